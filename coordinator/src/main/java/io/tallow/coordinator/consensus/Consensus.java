@@ -1,0 +1,42 @@
+package io.tallow.coordinator.consensus;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member's view of a replicated log of opaque entries.
+ *
+ * <p>Every method is called on the node's loop and must not block. Every future completes there.
+ */
+public interface Consensus extends AutoCloseable {
+  /** Begins to deliver the latest snapshot, later entries and leadership changes to the replica. */
+  void start(Replica replica);
+
+  /**
+   * Asks for an entry to be appended. The caller learns of its commit through {@link
+   * Replica#apply}, and uses the future only to learn that it should propose the entry again.
+   *
+   * <p>Entries name their predecessor, and the replica skips one that does not follow it. So a
+   * proposal that is repeated, fails and commits anyway, or commits in a later term is harmless.
+   */
+  CompletableFuture<Void> propose(long term, byte[] entry);
+
+  /** Tries to make another member the leader. Nothing is reported if it fails. */
+  void handOver(String member);
+
+  /** All members, this one included. */
+  List<Member> members();
+
+  /** Stops taking part in the log. */
+  @Override
+  void close();
+
+  /**
+   * A coordinator.
+   *
+   * @param name its node name
+   * @param caughtUp whether it votes freely and holds the recent entries, as far as this member
+   *     knows; only the leader's answer is used
+   */
+  record Member(String name, boolean caughtUp) {}
+}

@@ -1,0 +1,29 @@
+package io.tallow.coordinator.consensus;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine that a {@link Consensus} feeds. Every method is called on the node's loop. */
+public interface Replica {
+  /** Applies the next committed entry. Entries of the protocol's own are not passed on. */
+  void apply(byte[] entry);
+
+  /** This member leads the term, and every entry of earlier terms has been applied. */
+  void lead(long term);
+
+  /**
+   * This member does not lead, or no longer does.
+   *
+   * @param leader the name of the member believed to lead, if any
+   */
+  void follow(@Nullable String leader);
+
+  /**
+   * Captures the state as of the last applied entry. This is quick; the supplier does the encoding
+   * and may be called on any thread.
+   */
+  Supplier<byte[]> snapshot();
+
+  /** Replaces the whole state with a snapshot's. */
+  void restore(byte[] snapshot);
+}

@@ -1,0 +1,166 @@
+package io.tallow.check.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Talks to one gateway over HTTP. Immutable, thread-safe and cheap to derive from.
+ *
+ * <p>{@link #write} and {@link #sql} send exactly once and return any status. They throw
+ * ConnectException when the request surely never left, and another IOException when the outcome is
+ * unknown. {@link #execute} and {@link #store} retry temporary failures and throw on errors.
+ */
+public final class TallowClient {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final HttpClient SHARED = newHttpClient().build();
+
+  private final HttpClient http;
+  private final URI url;
+  private final Duration timeout;
+  private final Map<String, String> headers;
+
+  public TallowClient(URI url) {
+    this(SHARED, url, Duration.ofSeconds(60), Map.of());
+  }
+
+  private TallowClient(HttpClient http, URI url, Duration timeout, Map<String, String> headers) {
+    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+      throw new IllegalArgumentException(
+          "'" + url + "' is not a gateway's URL; give one such as http://127.0.0.1:4000");
+    }
+    this.http = http;
+    this.url = url;
+    this.timeout = timeout;
+    this.headers = headers;
+  }
+
+  public URI url() {
+    return url;
+  }
+
+  public TallowClient withTimeout(Duration timeout) {
+    return new TallowClient(http, url, timeout, headers);
+  }
+
+  public TallowClient withHeader(String name, String value) {
+    var extended = new HashMap<>(headers);
+    extended.put(name, value);
+    return new TallowClient(http, url, timeout, Map.copyOf(extended));
+  }
+
+  public TallowClient withToken(@Nullable String token) {
+    return token == null ? this : withHeader("Authorization", "Bearer " + token);
+  }
+
+  public TallowClient withTls(SSLContext context) {
+    return new TallowClient(newHttpClient().sslContext(context).build(), url, timeout, headers);
+  }
+
+  /** Sends line protocol with times in nanoseconds. */
+  public Reply write(String database, String lines) throws IOException {
+    return write(database, "ns", lines.getBytes(UTF_8));
+  }
+
+  public Reply write(String database, String precision, byte[] lines) throws IOException {
+    return post("/write?db=" + encode(database) + "&precision=" + encode(precision), lines);
+  }
+
+  public Reply sql(@Nullable String database, String statement) throws IOException {
+    String target = database == null ? "/sql" : "/sql?db=" + encode(database);
+    return post(target, statement.getBytes(UTF_8));
+  }
+
+  /** Runs a statement to its end. A schema change takes effect once, however often it is sent. */
+  public Rows execute(@Nullable String database, String statement) throws IOException {
+    TallowClient keyed = withHeader("Idempotency-Key", UUID.randomUUID().toString());
+    return retrying(() -> keyed.sql(database, statement)).rows();
+  }
+
+  /** Writes line protocol with times in nanoseconds, and returns once all of it is durable. */
+  public void store(String database, String lines) throws IOException {
+    retrying(() -> write(database, lines)).orThrow();
+  }
+
+  public Reply get(String target) throws IOException {
+    return send(request(target).GET());
+  }
+
+  public Reply post(String target, byte[] body) throws IOException {
+    return send(request(target).POST(BodyPublishers.ofByteArray(body)));
+  }
+
+  /** One try at a request. */
+  public interface Attempt {
+    Reply send() throws IOException;
+  }
+
+  /**
+   * Repeats a request through 503s and lost replies for up to a minute. A refused connection ends
+   * it at once, since that usually means a wrong URL.
+   */
+  public static Reply retrying(Attempt attempt) throws IOException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      boolean lastTry = System.nanoTime() > deadline;
+      try {
+        Reply reply = attempt.send();
+        if (!reply.retryable() || lastTry) {
+          return reply;
+        }
+      } catch (ConnectException | InterruptedIOException | SSLException hopeless) {
+        throw hopeless;
+      } catch (IOException lost) {
+        if (lastTry) {
+          throw lost;
+        }
+      }
+      Pause.sleep(RETRY_PAUSE);
+    }
+  }
+
+  private HttpRequest.Builder request(String target) {
+    URI address = URI.create(url.toString().replaceAll("/+$", "") + target);
+    HttpRequest.Builder request = HttpRequest.newBuilder(address).timeout(timeout);
+    headers.forEach(request::header);
+    return request;
+  }
+
+  private Reply send(HttpRequest.Builder request) throws IOException {
+    try {
+      HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
+      return new Reply(response.statusCode(), response.headers(), response.body());
+    } catch (ConnectException refused) {
+      var named = new ConnectException("cannot connect to " + url + "; is Tallow running there?");
+      named.initCause(refused);
+      throw named;
+    } catch (InterruptedException interrupted) {
+      throw Pause.interrupted();
+    }
+  }
+
+  private static HttpClient.Builder newHttpClient() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+  }
+
+  private static String encode(String parameter) {
+    return URLEncoder.encode(parameter, UTF_8);
+  }
+}

@@ -1,0 +1,26 @@
+package io.tallow.procedure;
+
+import java.time.Duration;
+
+/** What the {@link Executor} needs from the leader that it runs on. All on one thread. */
+public interface Host<P extends Step<P>, C> {
+  /** Runs the procedure's current step against the working state. */
+  Outcome<P, C> run(Procedure<P> procedure);
+
+  /** Applies a change to the working state, and adds it to the entry being gathered. */
+  void change(C change);
+
+  /** Applies an event to the working ledger, and adds it to the entry being gathered. */
+  void record(Event<P> event);
+
+  /** Whether the entry being gathered is large enough, so that further steps should wait. */
+  boolean entryIsFull();
+
+  /** Runs the action once all changes so far have committed, unless leadership ends first. */
+  void afterCommit(Runnable action);
+
+  /** Runs the action later, unless leadership ends first. */
+  void schedule(Duration delay, Runnable action);
+
+  long wallClockMillis();
+}

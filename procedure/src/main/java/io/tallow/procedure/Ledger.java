@@ -1,0 +1,144 @@
+package io.tallow.procedure;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated part of the framework: unfinished procedures, recent results and holds. */
+public final class Ledger<P extends Step<P>> {
+  /** Results expire by counted generations, so that no jump of a clock can expire one early. */
+  public static final int GENERATIONS_KEPT = 30;
+
+  /** The ledger as plain values, for a snapshot. */
+  public record Image<P extends Step<P>>(
+      long nextId,
+      long generation,
+      List<Procedure<P>> unfinished,
+      List<Result> results,
+      List<Hold> holds) {}
+
+  private final TreeMap<Long, Procedure<P>> unfinished = new TreeMap<>();
+  private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
+  private final Map<String, Long> idsByKey = new HashMap<>();
+  private List<Hold> holds;
+  private long nextId;
+  private long generation;
+
+  public Ledger() {
+    this(new Image<>(1, 0, List.of(), List.of(), List.of()));
+  }
+
+  public Ledger(Image<P> image) {
+    nextId = image.nextId();
+    generation = image.generation();
+    holds = image.holds();
+    for (Result result : image.results()) {
+      results.put(result.id(), result);
+      remember(result.key(), result.id());
+    }
+    image.unfinished().forEach(this::add);
+  }
+
+  public Image<P> image() {
+    return new Image<>(
+        nextId, generation, List.copyOf(unfinished.values()), List.copyOf(results.values()), holds);
+  }
+
+  public void apply(Event<P> event) {
+    switch (event) {
+      case Event.Submitted<P>(Procedure<P> procedure) -> {
+        add(procedure);
+        nextId = procedure.id() + 1;
+      }
+      case Event.Advanced<P>(long id, P step, Failure failure, long atMillis) ->
+          unfinished.put(id, get(id).advance(step, failure, atMillis));
+      case Event.Suspended<P>(long id, boolean suspended) ->
+          unfinished.put(id, get(id).suspend(suspended));
+      case Event.Finished<P> finished -> finish(finished);
+      case Event.HoldsSet<P>(List<Hold> newHolds) -> holds = newHolds;
+      case Event.Aged<P> _ -> age();
+    }
+  }
+
+  public @Nullable Procedure<P> find(long id) {
+    return unfinished.get(id);
+  }
+
+  public @Nullable Result result(long id) {
+    return results.get(id);
+  }
+
+  /** The procedure, finished or not, that was last submitted under a key. */
+  public @Nullable Long idOf(String key) {
+    return idsByKey.get(key);
+  }
+
+  /** In submission order. */
+  public Collection<Procedure<P>> unfinished() {
+    return Collections.unmodifiableCollection(unfinished.values());
+  }
+
+  /** The latest first. */
+  public Collection<Result> results() {
+    return Collections.unmodifiableCollection(results.sequencedValues().reversed());
+  }
+
+  public List<Hold> holds() {
+    return holds;
+  }
+
+  long nextId() {
+    return nextId;
+  }
+
+  Procedure<P> get(long id) {
+    return Objects.requireNonNull(unfinished.get(id), "no such unfinished procedure");
+  }
+
+  private void add(Procedure<P> procedure) {
+    unfinished.put(procedure.id(), procedure);
+    remember(procedure.key(), procedure.id());
+  }
+
+  private void remember(@Nullable String key, long id) {
+    if (key != null) {
+      idsByKey.merge(key, id, Math::max);
+    }
+  }
+
+  private void finish(Event.Finished<P> event) {
+    Procedure<P> procedure = get(event.id());
+    unfinished.remove(event.id());
+    results.put(
+        event.id(),
+        new Result(
+            event.id(),
+            procedure.type(),
+            procedure.subject(),
+            procedure.tenant(),
+            procedure.key(),
+            event.status(),
+            event.failure(),
+            procedure.history(),
+            event.atMillis(),
+            generation));
+  }
+
+  private void age() {
+    generation++;
+    while (!results.isEmpty()
+        && generation - results.firstEntry().getValue().generation() > GENERATIONS_KEPT) {
+      Result expired = results.pollFirstEntry().getValue();
+      if (expired.key() != null) {
+        idsByKey.remove(expired.key(), expired.id());
+      }
+    }
+  }
+}

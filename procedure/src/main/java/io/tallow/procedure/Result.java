@@ -1,0 +1,21 @@
+package io.tallow.procedure;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a finished procedure leaves behind for a while.
+ *
+ * @param generation the ledger's generation when it finished, which decides when this expires
+ */
+public record Result(
+    long id,
+    String type,
+    String subject,
+    @Nullable String tenant,
+    @Nullable String key,
+    Status status,
+    @Nullable Failure failure,
+    List<StepStart> history,
+    long finishedAtMillis,
+    long generation) {}

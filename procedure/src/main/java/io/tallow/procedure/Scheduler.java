@@ -1,0 +1,154 @@
+package io.tallow.procedure;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which procedure runs next. It is all derived from the ledger, and waking a procedure
+ * needlessly is always safe, because whether it may run is decided afresh each time.
+ */
+final class Scheduler<P extends Step<P>> {
+  private final Ledger<P> ledger;
+  private final LockTable locks = new LockTable();
+  private final Admission admission;
+  private final Map<Long, TreeSet<Long>> children = new HashMap<>();
+  private final Map<String, Integer> unfinishedByTenant = new HashMap<>();
+  private final Map<Object, Set<Long>> sleepers = new LinkedHashMap<>();
+
+  /** The cluster's own work goes first, so that no burst of schema changes delays it (S3). */
+  private final SequencedSet<Long> urgent = new LinkedHashSet<>();
+
+  private final SequencedSet<Long> ordinary = new LinkedHashSet<>();
+
+  Scheduler(Ledger<P> ledger, Limits limits) {
+    this.ledger = ledger;
+    this.admission = new Admission(limits);
+    ledger.unfinished().forEach(this::add);
+  }
+
+  void add(Procedure<P> procedure) {
+    locks.request(procedure.id(), procedure.locks());
+    if (procedure.parent() != Procedure.NO_PARENT) {
+      children.computeIfAbsent(procedure.parent(), _ -> new TreeSet<>()).add(procedure.id());
+    }
+    if (procedure.tenant() != null) {
+      unfinishedByTenant.merge(procedure.tenant(), 1, Integer::sum);
+    }
+    wake(procedure.id());
+  }
+
+  void remove(Procedure<P> procedure) {
+    locks.release(procedure.id(), procedure.locks(), this::wake);
+    TreeSet<Long> siblings = children.get(procedure.parent());
+    if (siblings != null && siblings.remove(procedure.id()) && siblings.isEmpty()) {
+      children.remove(procedure.parent());
+      wake(procedure.parent());
+    }
+    String tenant = procedure.tenant();
+    if (tenant != null) {
+      admission.leave(tenant, procedure.id());
+      unfinishedByTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  void wake(long id) {
+    Procedure<P> procedure = ledger.find(id);
+    if (procedure != null) {
+      (procedure.tenant() == null ? urgent : ordinary).add(id);
+    }
+  }
+
+  void sleep(long id, Object topic) {
+    sleepers.computeIfAbsent(topic, _ -> new LinkedHashSet<>()).add(id);
+  }
+
+  /** Returns whether anything slept on the topic. */
+  boolean signal(Object topic) {
+    Set<Long> woken = sleepers.remove(topic);
+    if (woken != null) {
+      woken.forEach(this::wake);
+    }
+    return woken != null;
+  }
+
+  void signalAll() {
+    List.copyOf(sleepers.keySet()).forEach(this::signal);
+  }
+
+  /** The next procedure that may run a step, or null if there is none. */
+  @Nullable Procedure<P> next(boolean urgentOnly) {
+    while (true) {
+      Long id = urgent.isEmpty() ? nextOrdinary(urgentOnly) : urgent.removeFirst();
+      if (id == null) {
+        return null;
+      }
+      Procedure<P> procedure = ledger.find(id);
+      if (procedure != null && mayRun(procedure)) {
+        return procedure;
+      }
+    }
+  }
+
+  private @Nullable Long nextOrdinary(boolean urgentOnly) {
+    if (urgentOnly) {
+      return null;
+    }
+    return ordinary.isEmpty() ? admission.admitNext() : ordinary.removeFirst();
+  }
+
+  private boolean mayRun(Procedure<P> procedure) {
+    String tenant = procedure.tenant();
+    if (obstacle(procedure) != null) {
+      // One that is stopped, perhaps for good, must not use up its tenant's share.
+      if (tenant != null) {
+        admission.leave(tenant, procedure.id());
+      }
+      return false;
+    }
+    if (tenant != null && !admission.isAdmitted(tenant, procedure.id())) {
+      admission.enqueue(tenant, procedure.id());
+      return false;
+    }
+    return true;
+  }
+
+  /** What keeps a procedure from running its step, apart from admission. */
+  @Nullable String obstacle(Procedure<P> procedure) {
+    if (procedure.suspended()) {
+      return "operator (suspended)";
+    }
+    LockTable.Blocker blocker = locks.blocker(procedure.id(), procedure.locks());
+    if (blocker != null) {
+      return "lock " + blocker.lock() + " (procedure " + blocker.procedure() + ")";
+    }
+    TreeSet<Long> unfinished = children.get(procedure.id());
+    if (unfinished != null) {
+      return "child procedure " + unfinished.first();
+    }
+    boolean held = ledger.holds().stream().anyMatch(hold -> hold.stops(procedure));
+    return held ? "operator (held at " + procedure.step().name() + ")" : null;
+  }
+
+  boolean holdsLocks(Procedure<P> procedure) {
+    return locks.blocker(procedure.id(), procedure.locks()) == null;
+  }
+
+  boolean isAdmitted(Procedure<P> procedure) {
+    return procedure.tenant() == null || admission.isAdmitted(procedure.tenant(), procedure.id());
+  }
+
+  List<Long> childrenOf(long id) {
+    return List.copyOf(children.getOrDefault(id, new TreeSet<>()));
+  }
+
+  int unfinishedOf(String tenant) {
+    return unfinishedByTenant.getOrDefault(tenant, 0);
+  }
+}

@@ -1,0 +1,14 @@
+package io.tallow.procedure;
+
+/**
+ * A checkpoint of a procedure: an immutable value that holds all that the rest of it needs.
+ *
+ * @param <P> the application's family of steps
+ */
+public interface Step<P> {
+  /** The name that operators see, and by which they can hold procedures here. */
+  String name();
+
+  /** What it takes to abandon the procedure when it has reached this step, but not run it. */
+  Undo<P> undo();
+}

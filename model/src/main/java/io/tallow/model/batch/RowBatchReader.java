@@ -1,0 +1,113 @@
+package io.tallow.model.batch;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.bytes.ByteSource;
+import java.util.Arrays;
+
+/** Steps through the rows of a batch. Offsets refer to the batch's own array. */
+public final class RowBatchReader {
+  private final ByteSource batch;
+  private final int firstTagId;
+  private int[] shapeOffsets = new int[4];
+  private int[] shapeLengths = new int[4];
+  private int[] fieldCounts = new int[4];
+  private int shapeCount;
+
+  private int tagsOffset;
+  private int tagsLength;
+  private long time;
+  private int shape;
+  private int cellsOffset;
+
+  public RowBatchReader(byte[] bytes) {
+    batch = new ByteSource(bytes, 0);
+    int version = batch.getByte();
+    if (version != RowBatchWriter.VERSION) {
+      throw new TallowException(ErrorCode.CORRUPT, "unknown row batch version " + version);
+    }
+    firstTagId = (int) batch.getSigned();
+  }
+
+  /** Decodes a shape's bytes into its field codes, in the order of the cells. */
+  public static int[] fieldsOfShape(byte[] bytes, int offset) {
+    ByteSource source = new ByteSource(bytes, offset);
+    int[] fields = new int[source.getCount()];
+    for (int i = 0; i < fields.length; i++) {
+      fields[i] = source.getCount();
+    }
+    return fields;
+  }
+
+  /** Moves to the next row, if there is one. */
+  public boolean next() {
+    if (batch.position() == batch.array().length) {
+      return false;
+    }
+    tagsLength = batch.getCount();
+    tagsOffset = batch.skip(tagsLength);
+    time += batch.getSigned();
+    shape = batch.getCount();
+    if (shape == shapeCount) {
+      readShape();
+    }
+    int tailLength = batch.getCount();
+    cellsOffset = batch.skip(fieldCounts[shape] * Cells.BYTES + tailLength);
+    return true;
+  }
+
+  private void readShape() {
+    if (shapeCount == fieldCounts.length) {
+      shapeOffsets = Arrays.copyOf(shapeOffsets, shapeCount * 2);
+      shapeLengths = Arrays.copyOf(shapeLengths, shapeCount * 2);
+      fieldCounts = Arrays.copyOf(fieldCounts, shapeCount * 2);
+    }
+    shapeLengths[shapeCount] = batch.getCount();
+    shapeOffsets[shapeCount] = batch.position();
+    fieldCounts[shapeCount] = batch.getCount();
+    batch.moveTo(shapeOffsets[shapeCount] + shapeLengths[shapeCount]);
+    shapeCount++;
+  }
+
+  public int firstTagId() {
+    return firstTagId;
+  }
+
+  public int tagsOffset() {
+    return tagsOffset;
+  }
+
+  public int tagsLength() {
+    return tagsLength;
+  }
+
+  public long time() {
+    return time;
+  }
+
+  /** Returns the number of the row's shape. Shapes are numbered from 0 as they first appear. */
+  public int shape() {
+    return shape;
+  }
+
+  public int shapeOffset() {
+    return shapeOffsets[shape];
+  }
+
+  public int shapeLength() {
+    return shapeLengths[shape];
+  }
+
+  public int fieldCount() {
+    return fieldCounts[shape];
+  }
+
+  public int cellsOffset() {
+    return cellsOffset;
+  }
+
+  /** Returns the length of the cells and their tail. */
+  public int cellsLength() {
+    return batch.position() - cellsOffset;
+  }
+}

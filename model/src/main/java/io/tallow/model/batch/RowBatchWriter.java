@@ -1,0 +1,95 @@
+package io.tallow.model.batch;
+
+import io.tallow.model.bytes.ByteInterner;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.Bytes;
+import java.util.Arrays;
+
+/**
+ * Builds the rows that one request brings for one region.
+ *
+ * <p>A batch is a version byte, the first tag's column id, and rows. A row is its tag set, its time
+ * as a difference from the row before, the number of its shape, and its {@link Cells}. A shape is a
+ * list of field codes, spelled out after its number the first time that the batch uses it.
+ */
+public final class RowBatchWriter {
+  static final int VERSION = 1;
+
+  private final ByteSink batch;
+  private final ByteInterner shapes = new ByteInterner(0);
+  private final ByteSink shape = new ByteSink(64);
+  private int[] previousFields = new int[32];
+  private int previousFieldCount = -1;
+  private int previousShape;
+  private long previousTime;
+  private int rowCount;
+  private long sampleCount;
+
+  /** Starts a batch, with room for the expected bytes. */
+  public RowBatchWriter(int firstTagId, int expectedBytes) {
+    batch = new ByteSink(expectedBytes);
+    batch.putByte(VERSION);
+    batch.putSigned(firstTagId);
+  }
+
+  /** Copies a row in. Later rows win over earlier ones of the same series and time. */
+  public void append(RowBuilder row, long time) {
+    batch.putSized(row.tags);
+    batch.putSigned(time - previousTime);
+    previousTime = time;
+    int count = row.fieldCount;
+    if (count == previousFieldCount
+        && Arrays.equals(row.fields, 0, count, previousFields, 0, count)) {
+      batch.putUnsigned(previousShape);
+    } else {
+      appendOtherShape(row.fields, count);
+    }
+    batch.putUnsigned(row.tail.size());
+    byte[] bytes = batch.reserve(count * Cells.BYTES);
+    int start = batch.size();
+    for (int i = 0; i < count; i++) {
+      Bytes.putInt(bytes, start + i * Cells.BYTES, row.cells[i]);
+    }
+    batch.resize(start + count * Cells.BYTES);
+    if (row.tail.size() > 0) {
+      batch.put(row.tail);
+    }
+    rowCount++;
+    sampleCount += count;
+  }
+
+  private void appendOtherShape(int[] fields, int count) {
+    shape.clear();
+    shape.putUnsigned(count);
+    for (int i = 0; i < count; i++) {
+      shape.putUnsigned(fields[i]);
+    }
+    int known = shapes.size();
+    previousShape = shapes.intern(shape.array(), 0, shape.size());
+    batch.putUnsigned(previousShape);
+    if (previousShape == known) {
+      batch.putSized(shape);
+    }
+    if (count > previousFields.length) {
+      previousFields = new int[fields.length];
+    }
+    System.arraycopy(fields, 0, previousFields, 0, count);
+    previousFieldCount = count;
+  }
+
+  public int rowCount() {
+    return rowCount;
+  }
+
+  public long sampleCount() {
+    return sampleCount;
+  }
+
+  public int byteCount() {
+    return batch.size();
+  }
+
+  public byte[] toBytes() {
+    return batch.toArray();
+  }
+}

@@ -1,0 +1,151 @@
+package io.tallow.model.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.model.bytes.ByteSink;
+import java.util.Arrays;
+
+/**
+ * One row on its way into a batch. A parser keeps one and fills it again for each line, so a line
+ * that turns out bad leaves nothing behind.
+ *
+ * <p>Tags and fields may come in any order. A null is simply not given. A row may have no fields.
+ * If a field is given twice, the later value wins. Text must be valid UTF-8.
+ */
+public final class RowBuilder {
+  private static final int ROUND_TRIP_SCALE = 3;
+
+  final ByteSink tags = new ByteSink(128);
+  final ByteSink tail = new ByteSink(64);
+  int[] fields = new int[32];
+  int[] cells = new int[32];
+  int fieldCount;
+
+  private final SeriesKey seriesKey = new SeriesKey();
+  private int[] tagIds = new int[8];
+  private int[] tagStarts = new int[8];
+  private int tagCount;
+
+  public void clear() {
+    tags.clear();
+    tagCount = 0;
+    clearFields();
+  }
+
+  /** Starts another row of the same series. */
+  public void clearFields() {
+    tail.clear();
+    fieldCount = 0;
+  }
+
+  /** Adds a tag. Returns false, and changes nothing, if the row has that tag already. */
+  public boolean tag(int columnId, byte[] value, int offset, int length) {
+    int rank = tagCount;
+    while (rank > 0 && tagIds[rank - 1] > columnId) {
+      rank--;
+    }
+    if (rank > 0 && tagIds[rank - 1] == columnId) {
+      return false;
+    }
+    if (tagCount == tagIds.length) {
+      tagIds = Arrays.copyOf(tagIds, tagCount * 2);
+      tagStarts = Arrays.copyOf(tagStarts, tagCount * 2);
+    }
+    tagIds[tagCount] = columnId;
+    tagStarts[tagCount] = tags.size();
+    tags.putUnsigned(columnId);
+    tags.putSized(value, offset, length);
+    if (rank < tagCount) {
+      moveLastTagTo(rank);
+    }
+    tagCount++;
+    return true;
+  }
+
+  public boolean tag(int columnId, String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    return tag(columnId, bytes, 0, bytes.length);
+  }
+
+  private void moveLastTagTo(int rank) {
+    int columnId = tagIds[tagCount];
+    int length = tags.size() - tagStarts[tagCount];
+    int target = tagStarts[rank];
+    byte[] bytes = tags.reserve(length);
+    System.arraycopy(bytes, target, bytes, target + length, tags.size() - target);
+    System.arraycopy(bytes, tags.size(), bytes, target, length);
+    for (int i = tagCount; i > rank; i--) {
+      tagIds[i] = tagIds[i - 1];
+      tagStarts[i] = tagStarts[i - 1] + length;
+    }
+    tagIds[rank] = columnId;
+  }
+
+  /** Returns the {@link SeriesKey} of the tags given so far. */
+  public long key(int firstTagId) {
+    return seriesKey.of(tags.array(), 0, tags.size(), firstTagId);
+  }
+
+  /**
+   * Adds the double nearest to mantissa / 10^decimals, the cheapest way for a parser. Returns false,
+   * and adds nothing, if that has too many digits: use {@link #doubleField} then, and for -0.0.
+   */
+  public boolean decimalField(int columnId, long mantissa, int decimals) {
+    if (decimals < 0 || decimals >= Cells.IN_TAIL || !Cells.fits(mantissa)) {
+      return false;
+    }
+    add(FieldKind.DOUBLE.field(columnId), (int) mantissa << Cells.SCALE_BITS | decimals);
+    return true;
+  }
+
+  public void doubleField(int columnId, double value) {
+    long bits = Double.doubleToRawLongBits(value);
+    double power = Cells.POWERS_OF_TEN[ROUND_TRIP_SCALE];
+    long mantissa = (long) Math.rint(value * power);
+    if (Double.doubleToRawLongBits(mantissa / power) != bits
+        || !decimalField(columnId, mantissa, ROUND_TRIP_SCALE)) {
+      addInTail(FieldKind.DOUBLE.field(columnId));
+      tail.putLong(bits);
+    }
+  }
+
+  /** Adds a signed or unsigned integer, a time, or a boolean as 0 or 1. */
+  public void integerField(int columnId, long value) {
+    if (Cells.fits(value)) {
+      add(FieldKind.INTEGER.field(columnId), (int) value << Cells.SCALE_BITS);
+    } else {
+      addInTail(FieldKind.INTEGER.field(columnId));
+      tail.putLong(value);
+    }
+  }
+
+  public void textField(int columnId, byte[] value, int offset, int length) {
+    addInTail(FieldKind.TEXT.field(columnId));
+    tail.putInt(length);
+    tail.put(value, offset, length);
+  }
+
+  public void textField(int columnId, String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    textField(columnId, bytes, 0, bytes.length);
+  }
+
+  public int fieldCount() {
+    return fieldCount;
+  }
+
+  private void addInTail(int field) {
+    add(field, tail.size() << Cells.SCALE_BITS | Cells.IN_TAIL);
+  }
+
+  private void add(int field, int cell) {
+    int index = fieldCount;
+    if (index == fields.length) {
+      fields = Arrays.copyOf(fields, index * 2);
+      cells = Arrays.copyOf(cells, index * 2);
+    }
+    fields[index] = field;
+    cells[index] = cell;
+    fieldCount = index + 1;
+  }
+}

@@ -1,0 +1,95 @@
+package io.tallow.model.bytes;
+
+import java.util.Arrays;
+
+/** A growing byte array. Growth copies, so an array handed out earlier keeps what it held. */
+public final class ByteSink {
+  private static final int LONGEST_VARIABLE = 10;
+
+  private byte[] bytes;
+  private int size;
+
+  public ByteSink(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  /** Returns the current array, valid up to {@link #size()}. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Sets the size, within what was written or reserved. */
+  public void resize(int newSize) {
+    size = newSize;
+  }
+
+  /** Makes room for this many more bytes, and returns the array. */
+  public byte[] reserve(int count) {
+    if (count > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+    }
+    return bytes;
+  }
+
+  public void putByte(int value) {
+    reserve(1)[size++] = (byte) value;
+  }
+
+  public void putInt(int value) {
+    Bytes.putInt(reserve(Integer.BYTES), size, value);
+    size += Integer.BYTES;
+  }
+
+  public void putLong(long value) {
+    Bytes.putLong(reserve(Long.BYTES), size, value);
+    size += Long.BYTES;
+  }
+
+  /** Writes seven bits a byte, lowest first. */
+  public void putUnsigned(long value) {
+    byte[] target = reserve(LONGEST_VARIABLE);
+    int position = size;
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      target[position++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    target[position] = (byte) rest;
+    size = position + 1;
+  }
+
+  public void putSigned(long value) {
+    putUnsigned(Bytes.zigzag(value));
+  }
+
+  public void put(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, reserve(length), size, length);
+    size += length;
+  }
+
+  public void put(ByteSink source) {
+    put(source.bytes, 0, source.size);
+  }
+
+  /** Writes the length, then the bytes. */
+  public void putSized(byte[] source, int offset, int length) {
+    putUnsigned(length);
+    put(source, offset, length);
+  }
+
+  public void putSized(ByteSink source) {
+    putSized(source.bytes, 0, source.size);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallow-acceptance</artifactId>
+  <description>Tests that drive a real cluster of processes</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,58 @@
+package io.tallow.model;
+
+
+/** Why a request failed, as SQLSTATE and as an HTTP status. */
+public enum ErrorCode {
+  SYNTAX_ERROR("42601", 400),
+  NOT_SUPPORTED("0A000", 400),
+  INVALID_VALUE("22023", 400),
+  INVALID_TEXT("22P02", 400),
+  INVALID_TIME("22007", 400),
+  OUT_OF_RANGE("22003", 400),
+  DIVISION_BY_ZERO("22012", 400),
+  NOT_NULL_VIOLATION("23502", 400),
+  TYPE_MISMATCH("42804", 400),
+  GROUPING_ERROR("42803", 400),
+  INVALID_DEFINITION("42P16", 400),
+  AMBIGUOUS_COLUMN("42702", 400),
+  UNKNOWN_COLUMN("42703", 400),
+  UNKNOWN_FUNCTION("42883", 400),
+  LIMIT_EXCEEDED("54000", 400),
+  CANCELLED("57014", 400),
+  UNAUTHENTICATED("28P01", 401),
+  FORBIDDEN("42501", 403),
+  UNKNOWN_DATABASE("3D000", 404),
+  UNKNOWN_TABLE("42P01", 404),
+  UNKNOWN_OBJECT("42704", 404),
+  DUPLICATE_DATABASE("42P04", 409),
+  DUPLICATE_TABLE("42P07", 409),
+  DUPLICATE_COLUMN("42701", 409),
+  DUPLICATE_OBJECT("42710", 409),
+  TOO_LARGE("54000", 413),
+  INTERNAL("XX000", 500),
+  CORRUPT("XX001", 500),
+  OVERLOADED("53000", 503),
+  UNAVAILABLE("57P03", 503),
+  /** This coordinator does not lead and did nothing. Its callers try another. */
+  NOT_LEADER("57P03", 503);
+
+  private final String sqlState;
+  private final int httpStatus;
+
+  ErrorCode(String sqlState, int httpStatus) {
+    this.sqlState = sqlState;
+    this.httpStatus = httpStatus;
+  }
+
+  public String sqlState() {
+    return sqlState;
+  }
+
+  public int httpStatus() {
+    return httpStatus;
+  }
+
+  public boolean isTemporary() {
+    return httpStatus == 503;
+  }
+}

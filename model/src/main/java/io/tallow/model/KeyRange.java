@@ -1,0 +1,30 @@
+package io.tallow.model;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The series keys from {@code first} to {@code last}, both included, compared as signed longs. */
+public record KeyRange(long first, long last) {
+  public static final KeyRange ALL = new KeyRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  /** Cuts all keys into equal ranges, between first-tag hashes, so that no farm spans two. */
+  public static List<KeyRange> evenly(int count) {
+    List<KeyRange> ranges = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      ranges.add(new KeyRange(boundary(i, count), boundary(i + 1, count) - 1));
+    }
+    return ranges;
+  }
+
+  private static long boundary(int index, int count) {
+    return ((((long) index << 32) / count) << 32) + Long.MIN_VALUE;
+  }
+
+  public boolean contains(long key) {
+    return first <= key && key <= last;
+  }
+
+  public boolean overlaps(KeyRange other) {
+    return first <= other.last && other.first <= last;
+  }
+}

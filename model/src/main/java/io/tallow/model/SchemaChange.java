@@ -1,0 +1,53 @@
+package io.tallow.model;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to the catalog, which the coordinator runs as one procedure.
+ *
+ * <p>Names are resolved when the procedure holds its locks, so they must be exact.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface SchemaChange {
+  String database();
+
+  record CreateDatabase(String database, Database.Options options, boolean ifNotExists)
+      implements SchemaChange {}
+
+  record AlterDatabase(String database, Database.Options options) implements SchemaChange {}
+
+  record DropDatabase(String database, boolean ifExists) implements SchemaChange {}
+
+  /**
+   * Creates a table.
+   *
+   * @param firstTag the key's first text column, if it has one
+   * @param regions 0 for the database's default
+   */
+  record CreateTable(
+      String database,
+      String table,
+      List<ColumnDefinition> columns,
+      @Nullable String firstTag,
+      int regions,
+      long ttlNanos,
+      boolean ifNotExists)
+      implements SchemaChange {}
+
+  /**
+   * Creates the table, or adds those of the columns whose names it lacks, on behalf of a write. It
+   * changes nothing when every name exists, whatever its type.
+   */
+  record EnsureTable(String database, String table, List<ColumnDefinition> columns)
+      implements SchemaChange {}
+
+  /** Applies all of the actions in order, or none. */
+  record AlterTable(String database, String table, List<AlterAction> actions, boolean ifExists)
+      implements SchemaChange {}
+
+  record TruncateTable(String database, String table) implements SchemaChange {}
+
+  record DropTable(String database, String table, boolean ifExists) implements SchemaChange {}
+}

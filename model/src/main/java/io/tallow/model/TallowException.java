@@ -1,0 +1,38 @@
+package io.tallow.model;
+
+import java.util.concurrent.CompletionException;
+
+/** An expected failure, with a message for users. It crosses the network with its code. */
+public final class TallowException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  public TallowException(ErrorCode code, String message) {
+    super(message, null, false, false);
+    this.code = code;
+  }
+
+  /** Returns the coded error behind a future's failure. Any other failure is INTERNAL. */
+  public static TallowException of(Throwable failure) {
+    Throwable cause = unwrap(failure);
+    return cause instanceof TallowException coded
+        ? coded
+        : new TallowException(ErrorCode.INTERNAL, cause.toString());
+  }
+
+  /** Strips the wrappers that dependent futures put around a failure. */
+  public static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? unwrap(cause) : failure;
+  }
+
+  public ErrorCode code() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

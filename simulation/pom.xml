@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallow-simulation</artifactId>
+  <description>The real control logic under a seeded network, disk and clock</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-coordinator</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-storage</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-gateway</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-wire</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

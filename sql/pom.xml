@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallow-sql</artifactId>
+  <description>Parses, binds, plans and merges SQL</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.jsqlparser</groupId>
+      <artifactId>jsqlparser</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

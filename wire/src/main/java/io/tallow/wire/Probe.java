@@ -1,0 +1,22 @@
+package io.tallow.wire;
+
+import java.util.List;
+
+/**
+ * The leader's heartbeat. The node answers after {@code holdMillis}, and the leader then asks
+ * again, so that a dying process breaks a call at once.
+ *
+ * @param lease a storage node's live lease, or 0 if it has none
+ * @param index the Raft index that {@code lease} reflects
+ */
+public record Probe(Address leader, int holdMillis, long lease, long index)
+    implements Request<Probe.Reply> {
+  /**
+   * A node's state.
+   *
+   * @param lease the lease that a storage node believes it holds, or 0
+   * @param healthy false when a storage node cannot reach its disks, or a disk node cannot write
+   * @param unreachable the names of storage nodes that a gateway has lately failed to reach
+   */
+  public record Reply(long bootId, long lease, boolean healthy, List<String> unreachable) {}
+}

@@ -1,0 +1,43 @@
+package io.tallow.wire;
+
+import io.tallow.model.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+
+/**
+ * A region's whole desired state on one node (S2).
+ *
+ * @param index the Raft index that this reflects; a node ignores a lower one than it has seen
+ * @param manifest the committed manifest, or null before the first flush
+ * @param replay what earlier owners logged after that manifest, oldest first. It and the manifest
+ *     are read only while the region opens.
+ */
+public record RegionSpec(
+    long regionId,
+    long epoch,
+    long index,
+    Goal goal,
+    KeyRange range,
+    TableSchema schema,
+    Mark mark,
+    Placement placement,
+    @Nullable ObjectName manifest,
+    List<LogSpan> replay) {
+
+  /** What the node should do with the region. */
+  public enum Goal {
+    SERVE,
+    /** Refuse new requests, drain, and report the last log position (S8). Never undone. */
+    RELEASE
+  }
+
+  /** The pending schema change, which decides who must first ask the coordinator (S6). */
+  public enum Mark {
+    NONE,
+    /** The change only adds columns: queries ask, writes do not. */
+    ADDITIVE,
+    FULL
+  }
+}

@@ -1,0 +1,43 @@
+package io.tallow.wire.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
+
+/** The one thread that owns a node's state. Only {@link #execute} may be called from others. */
+public interface Loop extends Executor {
+  /** A scheduled task. Cancelling it after it ran does nothing. */
+  interface Timer {
+    void cancel();
+  }
+
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Returns monotonic time. It decides when to try something, never what is right. */
+  long nanoTime();
+
+  /** Returns nanoseconds since 1970. It can jump. */
+  long wallNanos();
+
+  RandomGenerator random();
+
+  /** Returns threads, about one per core, for heavy work that does not block. */
+  Executor workers();
+
+  /** Runs blocking work, such as a file sync, on another thread. The result completes here. */
+  <T extends @Nullable Object> CompletableFuture<T> offload(Callable<T> work);
+
+  default CompletableFuture<@Nullable Void> sleep(Duration delay) {
+    CompletableFuture<@Nullable Void> woken = new CompletableFuture<>();
+    schedule(delay, () -> woken.complete(null));
+    return woken;
+  }
+
+  /** Returns a future that completes on this loop when one of any thread completes. */
+  default <T extends @Nullable Object> CompletableFuture<T> adopt(CompletableFuture<T> foreign) {
+    return foreign.isDone() ? foreign : foreign.whenCompleteAsync((_, _) -> {}, this);
+  }
+}

@@ -1,0 +1,28 @@
+package io.tallow.wire.runtime;
+
+import io.tallow.wire.Address;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.tallow.wire.Request;
+
+/**
+ * Typed calls between nodes. Call it on the loop; handlers run and futures complete there too.
+ *
+ * <p>Calls to one address normally arrive in order, but any may be lost, late, repeated or
+ * overtaken, and safety must not depend on it. Neither side may change an array in a message.
+ */
+public interface Network {
+  /** Answers requests. The future's value is the request's reply, and is never null. */
+  interface Handler {
+    CompletableFuture<?> handle(Request<?> request);
+  }
+
+  /**
+   * Sends a request once. The future never completes inside this call. It fails with {@link
+   * CallFailure}, or with the handler's failure as a {@code TallowException}.
+   */
+  <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout);
+
+  /** Starts answering at this node's address. */
+  void serve(Handler handler);
+}

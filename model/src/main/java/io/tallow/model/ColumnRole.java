@@ -1,6 +1,5 @@
 package io.tallow.model;
 
-
 /** What a column does in its table. Tags and time identify a row. */
 public enum ColumnRole {
   TIME,

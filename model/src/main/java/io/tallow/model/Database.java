@@ -1,6 +1,5 @@
 package io.tallow.model;
 
-
 /** A tenant. */
 public record Database(long id, String name, Options options) {
   /**

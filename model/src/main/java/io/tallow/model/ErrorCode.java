@@ -1,6 +1,5 @@
 package io.tallow.model;
 
-
 /** Why a request failed, as SQLSTATE and as an HTTP status. */
 public enum ErrorCode {
   SYNTAX_ERROR("42601", 400),

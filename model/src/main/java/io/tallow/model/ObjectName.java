@@ -1,6 +1,5 @@
 package io.tallow.model;
 
-
 /** Names an immutable object in a region's folder. Later objects have greater names (S14). */
 public record ObjectName(long epoch, long sequence) implements Comparable<ObjectName> {
   @Override

@@ -1,6 +1,5 @@
 package io.tallow.wire;
 
-
 /** Where a node listens for other nodes. */
 public record Address(String host, int port) {
   @Override

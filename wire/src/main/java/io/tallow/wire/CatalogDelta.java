@@ -1,12 +1,12 @@
 package io.tallow.wire;
 
 import io.tallow.model.Database;
-import java.util.List;
 import io.tallow.model.TableSchema;
+import java.util.List;
 
 /**
- * The visible catalog entries that changed after some index, as they stand at {@code index}.
- * Hidden regions and uncommitted tables never appear.
+ * The visible catalog entries that changed after some index, as they stand at {@code index}. Hidden
+ * regions and uncommitted tables never appear.
  *
  * @param complete true when this is the whole catalog, and replaces what the receiver has
  * @param removed the ids of databases, tables and regions that are gone; they share one sequence

@@ -1,10 +1,10 @@
 package io.tallow.wire;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Requests to the coordinators' leader. Each is safe to repeat. */
 public sealed interface CoordinatorRequest<R> extends Request<R> {
@@ -36,7 +36,8 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   record Rolled(@Nullable Segment segment) {}
 
   /**
-   * Commits a flush or a compaction (S14). It succeeds again if {@code manifest} is the current one.
+   * Commits a flush or a compaction (S14). It succeeds again if {@code manifest} is the current
+   * one.
    *
    * @param flushedBefore for a flush: the manifest holds all earlier epochs' records, and this
    *     epoch's before this entry. Null for a compaction.

@@ -1,6 +1,5 @@
 package io.tallow.wire;
 
-
 /**
  * One life of a node's process.
  *

@@ -1,10 +1,10 @@
 package io.tallow.wire;
 
 import io.tallow.model.KeyRange;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region's whole desired state on one node (S2).

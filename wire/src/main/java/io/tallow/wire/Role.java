@@ -1,6 +1,5 @@
 package io.tallow.wire;
 
-
 /** The job of a node. */
 public enum Role {
   COORDINATOR,

@@ -1,11 +1,11 @@
 package io.tallow.wire.runtime;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The one thread that owns a node's state. Only {@link #execute} may be called from others. */
 public interface Loop extends Executor {

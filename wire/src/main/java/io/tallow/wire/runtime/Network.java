@@ -1,9 +1,9 @@
 package io.tallow.wire.runtime;
 
 import io.tallow.wire.Address;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.tallow.wire.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Typed calls between nodes. Call it on the loop; handlers run and futures complete there too.

@@ -1,0 +1,29 @@
+package io.tallow.disk;
+
+import io.tallow.wire.Done;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The writing end of one lease's log. Its futures wait until they succeed or the log ends. */
+public interface LogWriter {
+  /**
+   * Appends the records to one entry, which other appends may share, and gives its number once two
+   * replicas have synced it (S10). Futures complete in the order of the calls. After a failure the
+   * records may or may not be in the log.
+   */
+  CompletableFuture<Long> append(List<LogRecord> records);
+
+  /** Succeeds once a round that began after this call finds the segment still open (S13). */
+  CompletableFuture<Done> confirmOpen();
+
+  /** Returns the bytes that are appended and not yet acknowledged. The caller bounds them. */
+  long pendingBytes();
+
+  /** Returns false while too few disk nodes have answered for about a second. */
+  boolean reachesDisks();
+
+  /** Completes when the log is closed, or known to be fenced or revoked. Waiting calls fail. */
+  CompletableFuture<Done> ended();
+
+  void close();
+}

@@ -1,0 +1,13 @@
+package io.tallow.engine;
+
+import io.tallow.model.ObjectName;
+import java.util.concurrent.CompletableFuture;
+
+/** A region's folder of objects. Safe on any thread; futures may complete on any thread. */
+public interface RegionObjects {
+  /** A length of -1 reads to the end. */
+  CompletableFuture<byte[]> read(ObjectName name, int offset, int length);
+
+  /** Stores an object durably under a fresh name. */
+  CompletableFuture<ObjectName> write(byte[] bytes);
+}

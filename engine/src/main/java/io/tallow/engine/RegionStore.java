@@ -1,0 +1,53 @@
+package io.tallow.engine;
+
+import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One region's rows. One thread at a time calls it, and at most one rewrite is under way. */
+public interface RegionStore {
+  /** The rows as of some moment at or after {@link #pin}. Closing it lets its objects go. */
+  interface Snapshot extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** A flush or a compaction. Scans see the same rows before, during and after it. */
+  interface Rewrite {
+    /**
+     * Writes objects and then a manifest, off the calling thread, and gives the manifest's name.
+     */
+    CompletableFuture<ObjectName> write();
+
+    /** Switches to the new manifest, once the coordinator has committed it. */
+    void install();
+
+    /** Gives up after a failure or a refusal. The next flush covers this one's rows too. */
+    void abandon();
+  }
+
+  /** Applies a durable row batch. Later values win per field. It needs no schema. */
+  void apply(byte[] batch);
+
+  Snapshot pin();
+
+  /** Returns the memory that unflushed rows hold. */
+  long unflushedBytes();
+
+  /** Starts to flush exactly the batches applied so far. */
+  Rewrite flush(TableSchema schema, long nowNanos);
+
+  /** Starts a compaction or an expiry, if one is worth it or {@code full} asks for one. */
+  @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full);
+
+  /** Returns the installed manifest, the objects that it lists and those that snapshots hold. */
+  List<ObjectName> liveObjects();
+
+  /** Loads the last hour into the cache, in the background. */
+  CompletableFuture<?> warm(long nowNanos);
+
+  /** Frees the region's memory. Open snapshots stay usable. */
+  void close();
+}

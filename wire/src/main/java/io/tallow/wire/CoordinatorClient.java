@@ -1,0 +1,129 @@
+package io.tallow.wire;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to whichever coordinator leads. Use it on its node's loop. */
+public final class CoordinatorClient {
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
+
+  /** A stalled leader never refuses, so a silent one is left after this long. */
+  private static final Duration PATIENCE = Duration.ofMillis(700);
+
+  private final Loop loop;
+  private final Network network;
+  private final List<Address> coordinators;
+  private final Set<Call<?>> unanswered = new LinkedHashSet<>();
+  private int favourite;
+
+  public CoordinatorClient(Loop loop, Network network, List<Address> coordinators) {
+    this.loop = loop;
+    this.network = network;
+    this.coordinators = List.copyOf(coordinators);
+  }
+
+  /** Learns the leader from its probe, and turns calls that wait on another to it. */
+  public void heardFrom(Address leader) {
+    int index = coordinators.indexOf(leader);
+    if (index >= 0 && index != favourite) {
+      favourite = index;
+      List.copyOf(unanswered).forEach(Call::send);
+    }
+  }
+
+  /**
+   * Tries until a coordinator answers. Fails with the leader's error, or with UNAVAILABLE at the
+   * time limit. The request may be carried out more than once, also after a failure.
+   */
+  public <R> CompletableFuture<R> call(CoordinatorRequest<R> request, Duration limit) {
+    Call<R> call = new Call<>(request, limit);
+    call.send();
+    return call.reply;
+  }
+
+  private final class Call<R> {
+    final CoordinatorRequest<R> request;
+    final Duration limit;
+    final CompletableFuture<R> reply = new CompletableFuture<>();
+    final boolean[] outstanding = new boolean[coordinators.size()];
+    Loop.@Nullable Timer next;
+    int refusals;
+
+    Call(CoordinatorRequest<R> request, Duration limit) {
+      this.request = request;
+      this.limit = limit;
+      unanswered.add(this);
+      Loop.Timer expiry = loop.schedule(limit, this::expire);
+      reply.whenComplete((_, _) -> {
+        unanswered.remove(this);
+        expiry.cancel();
+        cancelNext();
+      });
+    }
+
+    /** Asks the likeliest coordinator that is not already holding the request. */
+    void send() {
+      if (!reply.isDone()) {
+        sendFrom(favourite);
+      }
+    }
+
+    void sendFrom(int first) {
+      for (int i = 0; i < outstanding.length; i++) {
+        int target = (first + i) % outstanding.length;
+        if (!outstanding[target]) {
+          outstanding[target] = true;
+          sendLater(PATIENCE, target + 1);
+          network
+              .call(coordinators.get(target), request, limit)
+              .whenComplete((value, failure) -> answered(target, value, failure));
+          return;
+        }
+      }
+    }
+
+    void answered(int target, @Nullable R value, @Nullable Throwable failure) {
+      outstanding[target] = false;
+      if (reply.isDone()) {
+        return;
+      }
+      if (failure == null) {
+        favourite = target;
+        reply.complete(Objects.requireNonNull(value));
+      } else if (TallowException.unwrap(failure) instanceof TallowException error
+          && error.code() != ErrorCode.NOT_LEADER) {
+        reply.completeExceptionally(error);
+      } else {
+        refusals++;
+        // After one quick round, back off, so that an election does not start a stampede.
+        int rounds = Math.min(refusals / outstanding.length, 8);
+        sendLater(RETRY_PAUSE.multipliedBy(rounds), target + 1);
+      }
+    }
+
+    void sendLater(Duration delay, int first) {
+      cancelNext();
+      next = loop.schedule(delay, () -> sendFrom(first));
+    }
+
+    void cancelNext() {
+      if (next != null) {
+        next.cancel();
+      }
+    }
+
+    void expire() {
+      reply.completeExceptionally(
+          new TallowException(ErrorCode.UNAVAILABLE, "no coordinator answered in time"));
+    }
+  }
+}

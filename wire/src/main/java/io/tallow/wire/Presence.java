@@ -1,0 +1,49 @@
+package io.tallow.wire;
+
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers the leader's probes, and registers the node again whenever they stop coming. */
+public final class Presence {
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private final Loop loop;
+  private final CoordinatorClient coordinator;
+  private final Supplier<Probe.Reply> state;
+  private boolean probed;
+
+  public Presence(Loop loop, CoordinatorClient coordinator, Supplier<Probe.Reply> state) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+    this.state = state;
+  }
+
+  /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
+  public void register(NodeIdentity node) {
+    coordinator
+        .call(new CoordinatorRequest.Register(node), SILENCE)
+        .whenComplete((_, failure) -> watch(node, failure == null));
+  }
+
+  private void watch(NodeIdentity node, boolean registered) {
+    probed = false;
+    loop.schedule(
+        registered ? SILENCE : CHECK_PERIOD,
+        () -> {
+          if (registered && probed) {
+            watch(node, true);
+          } else {
+            register(node);
+          }
+        });
+  }
+
+  public CompletableFuture<Probe.Reply> answer(Probe probe) {
+    probed = true;
+    coordinator.heardFrom(probe.leader());
+    return loop.sleep(Duration.ofMillis(probe.holdMillis())).thenApply(_ -> state.get());
+  }
+}

@@ -1,0 +1,71 @@
+package io.tallow.wire;
+
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requests to a storage node. */
+public sealed interface StorageRequest<R> extends Request<R> {
+  /**
+   * Tells a lease what its regions should be (S2). Regions that are not named stay as they are. The
+   * reply comes when all have settled, or within a second. Another lease answers UNAVAILABLE.
+   */
+  record ApplyRegions(long lease, List<RegionSpec> specs, List<Closure> closures)
+      implements StorageRequest<Applied> {}
+
+  /** As of {@code index}, the region is not this lease's: it was dropped, split or moved away. */
+  record Closure(long regionId, long index) {}
+
+  record Applied(List<RegionStatus> regions) {}
+
+  /**
+   * Confirms a command (S7).
+   *
+   * @param index the highest that the node has taken for this region
+   * @param endEntry when RELEASED, one past the region's last log entry (S8)
+   */
+  record RegionStatus(long regionId, long epoch, long index, RegionState state, long endEntry) {}
+
+  /** OPENING and RELEASING are unsettled: send a fresh spec again. */
+  enum RegionState {
+    OPENING,
+    SERVING,
+    RELEASING,
+    RELEASED,
+    CLOSED
+  }
+
+  /** A region, and the schema version that the request was planned against (S5, S9). */
+  record Target(long regionId, long epoch, long tableId, long version) {}
+
+  /** What a region did with a request. */
+  enum Outcome {
+    DONE,
+    /** A definite refusal: the node does not serve that epoch, or does not yet. Try again soon. */
+    NOT_SERVING,
+    /** A definite refusal: the table has changed. Refresh and plan the whole request again. */
+    STALE_SCHEMA,
+    /** A definite refusal: the region is full, or needs a coordinator and found none. */
+    BUSY,
+    /** The write may or may not be stored. Send it again only to a higher epoch (S9). */
+    UNKNOWN
+  }
+
+  /** Writes row batches, in one log append. A region that is still opening holds the request. */
+  record Write(List<Batch> batches) implements StorageRequest<Written> {}
+
+  record Batch(Target target, byte[] rows) {}
+
+  /** One outcome for each batch, in order. */
+  record Written(List<Outcome> outcomes) {}
+
+  /** Scans regions of one table and merges their results. */
+  record Scan(List<Target> targets, ScanPlan plan) implements StorageRequest<Scanned> {}
+
+  /** {@code result} is there only when every region answered DONE. */
+  record Scanned(Outcome outcome, @Nullable ScanResult result) {}
+
+  /** Flushes the regions, compacts them fully if asked, and answers once that is committed. */
+  record Flush(List<Target> targets, boolean compact) implements StorageRequest<Outcome> {}
+}

@@ -1,0 +1,5 @@
+package io.tallow.model.scan;
+
+
+/** What to read from a table's regions. */
+public record ScanPlan() {}

@@ -1,0 +1,5 @@
+package io.tallow.model.scan;
+
+
+/** What a scan found. */
+public record ScanResult() {}

@@ -87,8 +87,9 @@ public final class RowBuilder {
   }
 
   /**
-   * Adds the double nearest to mantissa / 10^decimals, the cheapest way for a parser. Returns false,
-   * and adds nothing, if that has too many digits: use {@link #doubleField} then, and for -0.0.
+   * Adds the double nearest to mantissa / 10^decimals, the cheapest way for a parser. Returns
+   * false, and adds nothing, if that has too many digits: use {@link #doubleField} then, and for
+   * -0.0.
    */
   public boolean decimalField(int columnId, long mantissa, int decimals) {
     if (decimals < 0 || decimals >= Cells.IN_TAIL || !Cells.fits(mantissa)) {

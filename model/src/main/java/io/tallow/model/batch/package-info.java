@@ -1,4 +1,6 @@
-/** The series key, and the binary rows that go unchanged from a gateway to the log and the memtable. */
+/**
+ * The series key, and the binary rows that go unchanged from a gateway to the log and the memtable.
+ */
 @NullMarked
 package io.tallow.model.batch;
 

@@ -1,5 +1,4 @@
 package io.tallow.model.scan;
 
-
 /** What to read from a table's regions. */
 public record ScanPlan() {}

@@ -1,5 +1,4 @@
 package io.tallow.model.scan;
 
-
 /** What a scan found. */
 public record ScanResult() {}

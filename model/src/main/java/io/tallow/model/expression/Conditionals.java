@@ -1,0 +1,116 @@
+package io.tallow.model.expression;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Logic and branches. A later operand sees only the rows that are still undecided, so a guard such
+ * as {@code x <> 0 AND y / x > 1} works.
+ */
+final class Conditionals {
+  private Conditionals() {}
+
+  /** AND when the deciding value is 0, OR when it is 1. */
+  static Vector combine(Expression.Call call, Rows rows, long deciding) {
+    long[] values = new long[rows.size()];
+    Arrays.fill(values, 1 - deciding);
+    boolean[] nulls = new boolean[rows.size()];
+    int[] undecided = allRows(rows);
+    for (Expression operand : call.arguments()) {
+      Vector.Longs truth = (Vector.Longs) Evaluator.evaluate(operand, rows.subset(undecided));
+      int kept = 0;
+      for (int i = 0; i < undecided.length; i++) {
+        int row = undecided[i];
+        if (!truth.isNull(i) && truth.values()[i] == deciding) {
+          values[row] = deciding;
+          nulls[row] = false;
+        } else {
+          nulls[row] |= truth.isNull(i);
+          undecided[kept++] = row;
+        }
+      }
+      undecided = Arrays.copyOf(undecided, kept);
+    }
+    return new Vector.Longs(values, nulls, values.length);
+  }
+
+  static Vector not(Operands operands) {
+    long[] values = operands.longs(0);
+    return operands.toLongs(row -> 1 - values[row]);
+  }
+
+  static Vector isNull(Vector input) {
+    long[] values = new long[input.size()];
+    for (int row = 0; row < values.length; row++) {
+      values[row] = input.isNull(row) ? 1 : 0;
+    }
+    return new Vector.Longs(values, null, values.length);
+  }
+
+  static Vector choose(Expression.Call call, Rows rows) {
+    Branches branches = new Branches(call.type(), rows);
+    int last = call.arguments().size() - 1;
+    for (int i = 0; i < last; i += 2) {
+      Rows open = branches.undecided();
+      int[] chosen = Evaluator.select(call.argument(i), open);
+      branches.decide(chosen, Evaluator.evaluate(call.argument(i + 1), open.subset(chosen)));
+    }
+    return branches.otherwise(call.argument(last));
+  }
+
+  static Vector coalesce(Expression.Call call, Rows rows) {
+    Branches branches = new Branches(call.type(), rows);
+    for (Expression operand : call.arguments().subList(0, call.arguments().size() - 1)) {
+      Vector values = Evaluator.evaluate(operand, branches.undecided());
+      int[] chosen = IntStream.range(0, values.size()).filter(i -> !values.isNull(i)).toArray();
+      branches.decide(chosen, values.take(chosen));
+    }
+    return branches.otherwise(call.arguments().getLast());
+  }
+
+  private static int[] allRows(Rows rows) {
+    int[] all = new int[rows.size()];
+    Arrays.setAll(all, row -> row);
+    return all;
+  }
+
+  /** Collects each branch's values, and puts them back in row order at the end. */
+  private static final class Branches {
+    private final Rows rows;
+    private final VectorBuilder values;
+    private final int[] positionOfRow;
+    private int[] undecided;
+
+    Branches(ValueType type, Rows rows) {
+      this.rows = rows;
+      this.values = new VectorBuilder(type, rows.size());
+      this.positionOfRow = new int[rows.size()];
+      this.undecided = allRows(rows);
+    }
+
+    Rows undecided() {
+      return rows.subset(undecided);
+    }
+
+    /** {@code chosen} counts within the undecided rows. */
+    void decide(int[] chosen, Vector chosenValues) {
+      int[] remaining = new int[undecided.length - chosen.length];
+      int next = 0;
+      for (int i = 0; i < undecided.length; i++) {
+        if (next < chosen.length && chosen[next] == i) {
+          positionOfRow[undecided[i]] = values.size() + next++;
+        } else {
+          remaining[i - next] = undecided[i];
+        }
+      }
+      values.addAll(chosenValues);
+      undecided = remaining;
+    }
+
+    Vector otherwise(Expression fallback) {
+      Rows open = undecided();
+      decide(allRows(open), Evaluator.evaluate(fallback, open));
+      return values.build().take(positionOfRow);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.tallow.model.expression;
+
+import static io.tallow.model.expression.Arithmetic.mapDoubles;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** Evaluates expressions a column at a time, with PostgreSQL's results and errors. */
+public final class Evaluator {
+  private static final Rows ONE_ROW = Rows.of(1, List.of());
+
+  private Evaluator() {}
+
+  /** The value at every row. A bare column is returned as it is, without a copy. */
+  public static Vector evaluate(Expression expression, Rows rows) {
+    return switch (expression) {
+      case Expression.Column column -> rows.column(column.id());
+      case Expression.Constant constant -> constant.repeat(rows.size());
+      case Expression.Bucket bucket -> TimeFunctions.bucket(bucket, rows);
+      case Expression.Call call -> call(call, rows);
+    };
+  }
+
+  /** The value of an expression that reads no column. */
+  public static Expression.Constant fold(Expression expression) {
+    return Expression.Constant.at(expression.type(), evaluate(expression, ONE_ROW), 0);
+  }
+
+  /** The rows, ascending, at which a condition is true. */
+  public static int[] select(Expression condition, Rows rows) {
+    Vector.Longs truth = (Vector.Longs) evaluate(condition, rows);
+    long[] values = truth.values();
+    int[] selected = new int[rows.size()];
+    int count = 0;
+    for (int row = 0; row < selected.length; row++) {
+      selected[count] = row;
+      count += truth.isNull(row) ? 0 : (int) values[row];
+    }
+    return count == selected.length ? selected : Arrays.copyOf(selected, count);
+  }
+
+  private static Vector call(Expression.Call call, Rows rows) {
+    Operation operation = call.operation();
+    return switch (operation) {
+      case AND -> Conditionals.combine(call, rows, 0);
+      case OR -> Conditionals.combine(call, rows, 1);
+      case NOT -> Conditionals.not(new Operands(call, rows));
+      case IS_NULL -> Conditionals.isNull(evaluate(call.argument(0), rows));
+      case CASE -> Conditionals.choose(call, rows);
+      case COALESCE -> Conditionals.coalesce(call, rows);
+      case EQUAL -> Comparisons.compare(call, rows, false, true, false);
+      case NOT_EQUAL -> Comparisons.compare(call, rows, true, false, true);
+      case LESS -> Comparisons.compare(call, rows, true, false, false);
+      case LESS_OR_EQUAL -> Comparisons.compare(call, rows, true, true, false);
+      case GREATER -> Comparisons.compare(call, rows, false, false, true);
+      case GREATER_OR_EQUAL -> Comparisons.compare(call, rows, false, true, true);
+      case IN -> Comparisons.in(call, rows);
+      case GREATEST -> Comparisons.extreme(call, rows, 1);
+      case LEAST -> Comparisons.extreme(call, rows, -1);
+      case ADD -> Arithmetic.add(new Operands(call, rows));
+      case SUBTRACT -> Arithmetic.subtract(new Operands(call, rows));
+      case MULTIPLY -> Arithmetic.multiply(new Operands(call, rows));
+      case DIVIDE -> Arithmetic.divide(new Operands(call, rows));
+      case MODULO -> Arithmetic.modulo(new Operands(call, rows));
+      case NEGATE -> Arithmetic.negate(new Operands(call, rows));
+      case ABS -> Arithmetic.abs(new Operands(call, rows));
+      case FLOOR -> mapDoubles(call, rows, Math::floor);
+      case CEIL -> mapDoubles(call, rows, Math::ceil);
+      case ROUND -> mapDoubles(call, rows, Math::rint);
+      case ROUND_DECIMAL -> Arithmetic.roundDecimal(new Operands(call, rows));
+      case TRUNC -> mapDoubles(call, rows, x -> x < 0 ? Math.ceil(x) : Math.floor(x));
+      case SIGN -> mapDoubles(call, rows, x -> x > 0 ? 1 : x < 0 ? -1 : 0);
+      case SQRT -> mapDoubles(call, rows, Math::sqrt);
+      case CBRT -> mapDoubles(call, rows, Math::cbrt);
+      case EXP -> mapDoubles(call, rows, Math::exp);
+      case LN -> mapDoubles(call, rows, Math::log);
+      case LOG10 -> mapDoubles(call, rows, Math::log10);
+      case POWER -> Arithmetic.combineDoubles(new Operands(call, rows), Math::pow);
+      case SIN -> mapDoubles(call, rows, Math::sin);
+      case COS -> mapDoubles(call, rows, Math::cos);
+      case TAN -> mapDoubles(call, rows, Math::tan);
+      case ASIN -> mapDoubles(call, rows, Math::asin);
+      case ACOS -> mapDoubles(call, rows, Math::acos);
+      case ATAN -> mapDoubles(call, rows, Math::atan);
+      case ATAN2 -> Arithmetic.combineDoubles(new Operands(call, rows), Math::atan2);
+      case DEGREES -> mapDoubles(call, rows, Math::toDegrees);
+      case RADIANS -> mapDoubles(call, rows, Math::toRadians);
+      case CONCATENATE -> TextFunctions.concatenate(new Operands(call, rows));
+      case LOWER -> TextFunctions.map(call, rows, text -> text.toLowerCase(Locale.ROOT));
+      case UPPER -> TextFunctions.map(call, rows, text -> text.toUpperCase(Locale.ROOT));
+      case LENGTH -> TextFunctions.length(new Operands(call, rows));
+      case SUBSTRING -> TextFunctions.substring(new Operands(call, rows));
+      case LEFT -> TextFunctions.left(new Operands(call, rows));
+      case RIGHT -> TextFunctions.right(new Operands(call, rows));
+      case REPLACE -> TextFunctions.replace(new Operands(call, rows));
+      case SPLIT_PART -> TextFunctions.splitPart(new Operands(call, rows));
+      case STRPOS -> TextFunctions.position(new Operands(call, rows));
+      case LTRIM -> TextFunctions.trimStart(new Operands(call, rows));
+      case RTRIM -> TextFunctions.trimEnd(new Operands(call, rows));
+      case LIKE -> Patterns.like(new Operands(call, rows));
+      case MATCHES -> Patterns.matches(new Operands(call, rows));
+      case TO_LOCAL -> TimeFunctions.toLocal(new Operands(call, rows));
+      case FROM_LOCAL -> TimeFunctions.fromLocal(new Operands(call, rows));
+      case ADD_MONTHS -> TimeFunctions.addMonths(new Operands(call, rows));
+      case MONTH_BUCKET -> TimeFunctions.monthBucket(new Operands(call, rows));
+      case EXTRACT -> TimeFunctions.extract(new Operands(call, rows));
+      case CAST -> Casts.cast(new Operands(call, rows));
+    };
+  }
+}

@@ -1,0 +1,162 @@
+package io.tallow.model.expression;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A typed expression. The binder has already inserted every cast, so evaluation never guesses. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Expression {
+  ValueType type();
+
+  /** The direct operands. */
+  default List<Expression> children() {
+    return switch (this) {
+      case Column _, Constant _ -> List.of();
+      case Call call -> call.arguments();
+      case Bucket bucket -> List.of(bucket.input());
+    };
+  }
+
+  /** This expression with each direct operand replaced. */
+  default Expression mapChildren(UnaryOperator<Expression> change) {
+    return switch (this) {
+      case Column _, Constant _ -> this;
+      case Call call ->
+          new Call(call.operation(), call.arguments().stream().map(change).toList(), call.type());
+      case Bucket bucket ->
+          new Bucket(change.apply(bucket.input()), bucket.width(), bucket.origin());
+    };
+  }
+
+  /** The ids of all columns read, ascending. */
+  default SortedSet<Integer> columnIds() {
+    SortedSet<Integer> ids = new TreeSet<>();
+    collectColumnIds(this, ids);
+    return ids;
+  }
+
+  private static void collectColumnIds(Expression expression, Set<Integer> ids) {
+    if (expression instanceof Column column) {
+      ids.add(column.id());
+    }
+    for (Expression child : expression.children()) {
+      collectColumnIds(child, ids);
+    }
+  }
+
+  /** In a scan the id is the schema's column id; above a scan it is a position. */
+  record Column(int id, ValueType type) implements Expression {}
+
+  /** Text is in {@code text}, everything else in {@code bits}. With neither, it is NULL. */
+  record Constant(ValueType type, @Nullable Long bits, @Nullable String text)
+      implements Expression {
+    public static final Constant TRUE = of(ValueType.BOOLEAN, 1);
+    public static final Constant FALSE = of(ValueType.BOOLEAN, 0);
+
+    public static Constant of(ValueType type, long value) {
+      return new Constant(type, value, null);
+    }
+
+    public static Constant of(double value) {
+      return of(ValueType.DOUBLE, Double.doubleToRawLongBits(value));
+    }
+
+    public static Constant of(String value) {
+      return new Constant(ValueType.TEXT, null, value);
+    }
+
+    /** The value at one row of a vector. */
+    public static Constant at(ValueType type, Vector vector, int row) {
+      if (vector.isNull(row)) {
+        return nullOf(type);
+      }
+      return switch (vector) {
+        case Vector.Longs longs -> of(type, longs.values()[row]);
+        case Vector.Doubles doubles -> of(doubles.values()[row]);
+        case Vector.Texts texts -> of(texts.get(row));
+      };
+    }
+
+    public static Constant nullOf(ValueType type) {
+      return new Constant(type, null, null);
+    }
+
+    public boolean hasValue() {
+      return bits != null || text != null;
+    }
+
+    public long asLong() {
+      return Objects.requireNonNull(bits);
+    }
+
+    public double asDouble() {
+      return Double.longBitsToDouble(asLong());
+    }
+
+    public String asText() {
+      return Objects.requireNonNull(text);
+    }
+
+    /** This value, {@code count} times. */
+    public Vector repeat(int count) {
+      if (type == ValueType.TEXT) {
+        @Nullable String[] values = new String[count];
+        Arrays.fill(values, text);
+        return new Vector.Texts(values, count);
+      }
+      boolean[] nulls = null;
+      if (bits == null) {
+        nulls = new boolean[count];
+        Arrays.fill(nulls, true);
+      }
+      if (type == ValueType.DOUBLE) {
+        double[] values = new double[count];
+        Arrays.fill(values, bits == null ? 0 : asDouble());
+        return new Vector.Doubles(values, nulls, count);
+      }
+      long[] values = new long[count];
+      Arrays.fill(values, bits == null ? 0 : asLong());
+      return new Vector.Longs(values, nulls, count);
+    }
+  }
+
+  /** An operator or a function. {@link Operation} says what each expects. */
+  record Call(Operation operation, List<Expression> arguments, ValueType type)
+      implements Expression {
+    public static Call of(Operation operation, ValueType type, Expression... arguments) {
+      return new Call(operation, List.of(arguments), type);
+    }
+
+    public Expression argument(int index) {
+      return arguments.get(index);
+    }
+  }
+
+  /**
+   * The start of the fixed-width bucket that holds a time: the form that scans group by fastest.
+   *
+   * @param origin the start of some bucket, from 0 up to the width
+   */
+  record Bucket(Expression input, long width, long origin) implements Expression {
+    @Override
+    public ValueType type() {
+      return ValueType.TIMESTAMP;
+    }
+
+    public long floor(long time) {
+      long offset = Math.floorMod(time, width) - origin;
+      long start = time - (offset < 0 ? offset + width : offset);
+      if (start > time) {
+        throw Failures.outOfRange(ValueType.TIMESTAMP);
+      }
+      return start;
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.tallow.model.expression;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Times as nanoseconds since 1970, and the ISO spellings that PostgreSQL reads and writes. */
+public final class Timestamps {
+  public static final long SECOND = 1_000_000_000L;
+  public static final long MINUTE = 60 * SECOND;
+  public static final long HOUR = 60 * MINUTE;
+  public static final long DAY = 24 * HOUR;
+
+  private static final Pattern SPELLING =
+      Pattern.compile(
+          "(\\d{4})-(\\d\\d?)-(\\d\\d?)"
+              + "(?:[Tt ] *(\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9})\\d*)?)?)?"
+              + " *([+-][\\d:]+|[A-Za-z][\\w/+-]*)?");
+
+  private static final DateTimeFormatter POSTGRES =
+      new DateTimeFormatterBuilder()
+          .appendPattern("uuuu-MM-dd HH:mm:ss")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .appendOffset("+HH:mm:ss", "+00")
+          .toFormatter(Locale.ROOT);
+
+  private static final Map<String, String> ZONE_BY_LOWER_CASE_NAME =
+      ZoneId.getAvailableZoneIds().stream()
+          .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
+
+  private Timestamps() {}
+
+  /** Reads a time; the zone applies when the text names none. */
+  public static long parse(String text, ZoneId defaultZone) {
+    Matcher parts = SPELLING.matcher(text.strip());
+    if (!parts.matches()) {
+      throw Failures.invalidText(ValueType.TIMESTAMP, text);
+    }
+    String fraction = Objects.requireNonNullElse(parts.group(7), "");
+    try {
+      LocalDateTime local =
+          LocalDateTime.of(
+              number(parts, 1),
+              number(parts, 2),
+              number(parts, 3),
+              number(parts, 4),
+              number(parts, 5),
+              number(parts, 6),
+              Integer.parseInt(fraction + "0".repeat(9 - fraction.length())));
+      return of(local, parts.group(8) == null ? defaultZone : zone(parts.group(8)));
+    } catch (DateTimeException invalid) {
+      throw new TallowException(
+          ErrorCode.TIME_OUT_OF_RANGE, "date/time field value out of range: \"" + text + "\"");
+    }
+  }
+
+  public static String format(long time, ZoneId zone) {
+    return POSTGRES.format(Instant.EPOCH.plusNanos(time).atZone(zone));
+  }
+
+  /** A zone by its name in any case, or by an ISO offset such as +01:00 (east is positive). */
+  public static ZoneId zone(String name) {
+    if (name.equalsIgnoreCase("Z") || name.equalsIgnoreCase("UTC")) {
+      return ZoneOffset.UTC;
+    }
+    try {
+      return ZoneId.of(ZONE_BY_LOWER_CASE_NAME.getOrDefault(name.toLowerCase(Locale.ROOT), name))
+          .normalized();
+    } catch (DateTimeException unknown) {
+      throw Failures.invalidArgument("time zone \"" + name + "\" not recognized");
+    }
+  }
+
+  static long toLocal(long time, ZoneId zone) {
+    ZoneOffset offset = zone.getRules().getOffset(Instant.EPOCH.plusNanos(time));
+    return Math.addExact(time, offset.getTotalSeconds() * SECOND);
+  }
+
+  static LocalDateTime inUtc(long time) {
+    return LocalDateTime.ofInstant(Instant.EPOCH.plusNanos(time), ZoneOffset.UTC);
+  }
+
+  /** Like PostgreSQL, takes the later instant when clocks go back and a reading repeats. */
+  static long of(LocalDateTime local, ZoneId zone) {
+    try {
+      return Instant.EPOCH
+          .until(local.atZone(zone).withLaterOffsetAtOverlap().toInstant())
+          .toNanos();
+    } catch (ArithmeticException overflow) {
+      throw Failures.outOfRange(ValueType.TIMESTAMP);
+    }
+  }
+
+  private static int number(Matcher parts, int group) {
+    return parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group));
+  }
+}

@@ -1,0 +1,100 @@
+package io.tallow.model.expression;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of values. Arrays may be longer than the size and are never changed once wrapped. The
+ * value at a null row is arbitrary.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface Vector {
+  int size();
+
+  boolean isNull(int row);
+
+  /** The given rows, in the given order. */
+  Vector take(int[] rows);
+
+  /** Null flags by row, or null when no row is null. */
+  boolean @Nullable [] nulls();
+
+  /** Integers, booleans, times and intervals. */
+  record Longs(long[] values, boolean @Nullable [] nulls, int size) implements Vector {
+    @Override
+    public boolean isNull(int row) {
+      return nulls != null && nulls[row];
+    }
+
+    @Override
+    public Longs take(int[] rows) {
+      long[] taken = new long[rows.length];
+      for (int i = 0; i < rows.length; i++) {
+        taken[i] = values[rows[i]];
+      }
+      return new Longs(taken, takeNulls(nulls, rows), rows.length);
+    }
+  }
+
+  /** Floating-point numbers. */
+  record Doubles(double[] values, boolean @Nullable [] nulls, int size) implements Vector {
+    @Override
+    public boolean isNull(int row) {
+      return nulls != null && nulls[row];
+    }
+
+    @Override
+    public Doubles take(int[] rows) {
+      double[] taken = new double[rows.length];
+      for (int i = 0; i < rows.length; i++) {
+        taken[i] = values[rows[i]];
+      }
+      return new Doubles(taken, takeNulls(nulls, rows), rows.length);
+    }
+  }
+
+  /** Text. Repeating one String object for equal values makes comparisons cheap. */
+  record Texts(@Nullable String[] values, int size) implements Vector {
+    @Override
+    public boolean isNull(int row) {
+      return values[row] == null;
+    }
+
+    /** The text of a row that is not null. */
+    public String get(int row) {
+      return Objects.requireNonNull(values[row]);
+    }
+
+    @Override
+    public Texts take(int[] rows) {
+      @Nullable String[] taken = new String[rows.length];
+      for (int i = 0; i < rows.length; i++) {
+        taken[i] = values[rows[i]];
+      }
+      return new Texts(taken, rows.length);
+    }
+
+    @Override
+    public boolean @Nullable [] nulls() {
+      boolean[] nulls = null;
+      for (int row = 0; row < size; row++) {
+        if (values[row] == null) {
+          nulls = nulls == null ? new boolean[size] : nulls;
+          nulls[row] = true;
+        }
+      }
+      return nulls;
+    }
+  }
+
+  private static boolean @Nullable [] takeNulls(boolean @Nullable [] nulls, int[] rows) {
+    if (nulls == null) {
+      return null;
+    }
+    boolean[] taken = new boolean[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      taken[i] = nulls[rows[i]];
+    }
+    return taken;
+  }
+}

@@ -1,0 +1,109 @@
+package io.tallow.model.expression;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Appends values of one type. Call only the methods that suit the type. */
+public final class VectorBuilder {
+  private final ValueType type;
+  private long[] longs = {};
+  private double[] doubles = {};
+  private @Nullable String[] texts = {};
+  private boolean @Nullable [] nulls;
+  private int capacity;
+  private int size;
+
+  public VectorBuilder(ValueType type, int expectedSize) {
+    this.type = type;
+    resize(expectedSize);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void addLong(long value) {
+    reserve(1);
+    longs[size++] = value;
+  }
+
+  public void addDouble(double value) {
+    reserve(1);
+    doubles[size++] = value;
+  }
+
+  public void addText(@Nullable String value) {
+    reserve(1);
+    texts[size++] = value;
+  }
+
+  public void addNull() {
+    reserve(1);
+    if (type != ValueType.TEXT) {
+      nullFlags()[size] = true;
+    }
+    size++;
+  }
+
+  /** Appends one row of a vector of the same type. */
+  public void add(Vector source, int row) {
+    if (source.isNull(row)) {
+      addNull();
+      return;
+    }
+    switch (source) {
+      case Vector.Longs vector -> addLong(vector.values()[row]);
+      case Vector.Doubles vector -> addDouble(vector.values()[row]);
+      case Vector.Texts vector -> addText(vector.values()[row]);
+    }
+  }
+
+  public void addAll(Vector source) {
+    int count = source.size();
+    reserve(count);
+    switch (source) {
+      case Vector.Longs vector -> System.arraycopy(vector.values(), 0, longs, size, count);
+      case Vector.Doubles vector -> System.arraycopy(vector.values(), 0, doubles, size, count);
+      case Vector.Texts vector -> System.arraycopy(vector.values(), 0, texts, size, count);
+    }
+    boolean[] sourceNulls = type == ValueType.TEXT ? null : source.nulls();
+    if (sourceNulls != null) {
+      System.arraycopy(sourceNulls, 0, nullFlags(), size, count);
+    }
+    size += count;
+  }
+
+  /** The values so far, without a copy. */
+  public Vector build() {
+    return switch (type) {
+      case DOUBLE -> new Vector.Doubles(doubles, nulls, size);
+      case TEXT -> new Vector.Texts(texts, size);
+      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> new Vector.Longs(longs, nulls, size);
+    };
+  }
+
+  private boolean[] nullFlags() {
+    if (nulls == null) {
+      nulls = new boolean[capacity];
+    }
+    return nulls;
+  }
+
+  private void reserve(int count) {
+    if (size + count > capacity) {
+      resize(Math.max(size + count, capacity * 2));
+    }
+  }
+
+  private void resize(int newCapacity) {
+    capacity = newCapacity;
+    switch (type) {
+      case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
+      case TEXT -> texts = Arrays.copyOf(texts, capacity);
+      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> longs = Arrays.copyOf(longs, capacity);
+    }
+    if (nulls != null) {
+      nulls = Arrays.copyOf(nulls, capacity);
+    }
+  }
+}

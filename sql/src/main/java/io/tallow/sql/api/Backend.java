@@ -1,0 +1,74 @@
+package io.tallow.sql.api;
+
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one client may see it. Every call is made on the session's thread, and every
+ * future completes there. Failures are {@link TallowException}s, or {@link StaleSchemaException}.
+ */
+public interface Backend {
+  /** What a statement needs to be allowed on a database. */
+  enum Access {
+    READ,
+    WRITE,
+    /** Changing its tables. */
+    ADMIN,
+    /** Creating, altering or dropping the database itself. */
+    OWN
+  }
+
+  /** Throws FORBIDDEN unless the client has this access, whether or not the database exists. */
+  void authorize(String database, Access access);
+
+  /** The database with exactly this name in the gateway's copy of the catalog. */
+  @Nullable Database database(String name);
+
+  /** The databases that the client may read. */
+  Collection<Database> databases();
+
+  /** The table with exactly this name. */
+  @Nullable TableSchema table(Database database, String name);
+
+  Collection<TableSchema> tables(Database database);
+
+  int regionCount(TableSchema table);
+
+  /**
+   * Completes once the copy of the catalog is at least as new as the coordinator's was at the call.
+   * It comes before any answer that no region has confirmed (S5).
+   */
+  CompletableFuture<?> refreshCatalog();
+
+  /**
+   * Runs the plan on each region that it touches, with one call per node, and retries through
+   * failovers. The results are unmerged. At least one region must confirm the version.
+   */
+  CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan);
+
+  /** Writes rows whose types and times the engine has already checked against this version. */
+  CompletableFuture<?> write(TableSchema table, InsertedRows rows);
+
+  /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
+  CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
+
+  /** What the client may see of {@code system.NAME}. Fails with UNKNOWN_TABLE for other names. */
+  CompletableFuture<SystemTable> systemTable(String name);
+
+  /** Wall-clock nanoseconds since 1970. */
+  long wallNanos();
+
+  /** Monotonic time, for time limits. */
+  long nanoTime();
+
+  /** Runs heavy work on another thread. Only large sorts and aggregations come here. */
+  <T> CompletableFuture<T> compute(Supplier<T> work);
+}

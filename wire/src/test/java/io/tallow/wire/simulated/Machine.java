@@ -1,0 +1,92 @@
+package io.tallow.wire.simulated;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
+
+/** An address and a volume, with at most one process. */
+public final class Machine {
+  final World world;
+  private final Address address;
+  private SimulatedVolume volume;
+  private SimulatedProcess process;
+  private boolean powered = true;
+  long clockOffsetNanos;
+  long maxDiskNanos = 2_000_000;
+
+  Machine(World world, Address address) {
+    this.world = world;
+    this.address = address;
+    this.volume = new SimulatedVolume();
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public SimulatedVolume volume() {
+    return volume;
+  }
+
+  /** Starts a new process, killing any other. */
+  public Environment boot() {
+    kill();
+    powered = true;
+    process = new SimulatedProcess(this);
+    return new Environment(process, process, volume);
+  }
+
+  /** Ends the process. Its connections break, and its unsynced writes survive. */
+  public void kill() {
+    if (process != null) {
+      process.end(powered);
+      process = null;
+    }
+  }
+
+  /** Ends the process silently and loses some unsynced writes. Nothing answers until a boot. */
+  public void losePower() {
+    powered = false;
+    kill();
+    volume = volume.afterPowerLoss(world.random());
+  }
+
+  /** Kills the process and swaps its disk, for an empty one or an earlier copy. */
+  public void replaceVolume(SimulatedVolume replacement) {
+    kill();
+    volume = replacement;
+  }
+
+  public void pause() {
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  public void shiftWallClock(Duration offset) {
+    clockOffsetNanos = offset.toNanos();
+  }
+
+  /** Sets the longest that blocking work takes. */
+  public void slowDisk(Duration longest) {
+    maxDiskNanos = longest.toNanos();
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  SimulatedProcess process() {
+    return process;
+  }
+}

@@ -10,14 +10,10 @@ import java.util.Arrays;
  * turns a large table's cache misses into sequential reads.
  */
 public final class ByteInterner {
-  private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
-
   private final long seed;
   private final ByteSink text = new ByteSink(64);
   private int[] starts = new int[5];
   private int[] followers = new int[4];
-
-  /** Each slot holds a hash in its high half and a number plus one in its low half. */
   private long[] slots = new long[8];
 
   private int size;
@@ -90,24 +86,9 @@ public final class ByteInterner {
     text.put(bytes, offset, length);
     starts[++size] = text.size();
     if (size * 3L > slots.length * 2L) {
-      growSlots();
+      slots = HashSlots.doubled(slots);
     }
     return size - 1;
-  }
-
-  private void growSlots() {
-    long[] grown = new long[slots.length * 2];
-    int mask = grown.length - 1;
-    for (long slot : slots) {
-      if (slot != 0) {
-        int index = (int) (slot >>> 32) & mask;
-        while (grown[index] != 0) {
-          index = (index + 1) & mask;
-        }
-        grown[index] = slot;
-      }
-    }
-    slots = grown;
   }
 
   private int hash(byte[] bytes, int offset, int length) {
@@ -115,16 +96,12 @@ public final class ByteInterner {
     int end = offset + length;
     int position = offset;
     for (; position + Long.BYTES <= end; position += Long.BYTES) {
-      hash = fold(hash ^ Bytes.getLong(bytes, position));
+      hash = HashSlots.mix(hash ^ Bytes.getLong(bytes, position));
     }
     long rest = 0;
     for (; position < end; position++) {
       rest = rest << 8 | (bytes[position] & 0xFF);
     }
-    return (int) fold(fold(hash ^ rest));
-  }
-
-  private static long fold(long value) {
-    return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
+    return (int) HashSlots.mix(HashSlots.mix(hash ^ rest));
   }
 }

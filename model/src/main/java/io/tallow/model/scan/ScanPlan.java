@@ -1,4 +1,134 @@
 package io.tallow.model.scan;
 
-/** What to read from a table's regions. */
-public record ScanPlan() {}
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.SeriesKey;
+import io.tallow.model.expression.Expression;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to read from the regions of one table. Columns are named by id.
+ *
+ * @param minTime the earliest time wanted, included
+ * @param maxTime the latest time wanted, included
+ * @param tagFilters all must hold
+ * @param seriesFilter a further condition that reads tags only
+ * @param rowFilter a further condition on any column, checked after versions of a row are merged
+ * @param resume where a paged scan goes on, or null at its start
+ */
+public record ScanPlan(
+    Table table,
+    long minTime,
+    long maxTime,
+    List<TagFilter> tagFilters,
+    @Nullable Expression seriesFilter,
+    @Nullable Expression rowFilter,
+    Output output,
+    @Nullable Resume resume) {
+
+  /** As much of the schema as a scan needs. Any other column id is a field's. */
+  public record Table(int timeColumnId, int firstTagId, List<Integer> tagIds) {}
+
+  /** The tag has one of these values. */
+  public record TagFilter(int columnId, List<String> values) {}
+
+  /** The shape of the answer. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface Output {}
+
+  /**
+   * Rows, series by series and oldest first in each.
+   *
+   * @param order with a limit that fits a page, the answer holds at least the first {@code limit}
+   *     rows in this order; the caller still sorts and cuts
+   * @param limit how many rows the caller needs, or {@link #NO_LIMIT}
+   * @param pageRows about the most rows that one node returns at once
+   */
+  public record RawRows(List<Expression.Column> columns, RowOrder order, long limit, int pageRows)
+      implements Output {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+  }
+
+  /** Which rows a limit keeps. */
+  public enum RowOrder {
+    ANY,
+    OLDEST_FIRST,
+    NEWEST_FIRST
+  }
+
+  /** One row for each distinct value of the keys. More than {@code maxGroups} is an error. */
+  public record Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups)
+      implements Output {}
+
+  public static ScanPlan of(
+      TableSchema schema,
+      long minTime,
+      long maxTime,
+      List<TagFilter> tagFilters,
+      @Nullable Expression seriesFilter,
+      @Nullable Expression rowFilter,
+      Output output) {
+    int timeColumnId = -1;
+    List<Integer> tagIds = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      if (column.role() == ColumnRole.TAG) {
+        tagIds.add(column.id());
+      } else if (column.role() == ColumnRole.TIME) {
+        timeColumnId = column.id();
+      }
+    }
+    Table table = new Table(timeColumnId, schema.firstTagId(), tagIds);
+    return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, null);
+  }
+
+  /** Returns this plan without the rows that have expired. */
+  public ScanPlan notBefore(long oldestLiveTime) {
+    long earliest = Math.max(minTime, oldestLiveTime);
+    return new ScanPlan(
+        table, earliest, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
+  }
+
+  /** Returns the plan for one of a page's unfinished ranges. */
+  public ScanPlan resuming(Resume next) {
+    return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, next);
+  }
+
+  /** Tells whether a region can hold wanted rows. For many regions, use {@link #keyRanges}. */
+  public boolean touches(KeyRange region) {
+    return !keyRanges(region).isEmpty();
+  }
+
+  /** Returns the keys within a range that can hold wanted rows, ascending and disjoint. */
+  public List<KeyRange> keyRanges(KeyRange within) {
+    long first = Math.max(within.first(), resume == null ? Long.MIN_VALUE : resume.keys().first());
+    long last = Math.min(within.last(), resume == null ? Long.MAX_VALUE : resume.keys().last());
+    List<KeyRange> ranges = new ArrayList<>();
+    for (KeyRange range : firstTagRanges()) {
+      KeyRange cut = new KeyRange(Math.max(first, range.first()), Math.min(last, range.last()));
+      if (cut.first() <= cut.last() && minTime <= maxTime) {
+        ranges.add(cut);
+      }
+    }
+    return ranges;
+  }
+
+  private Collection<KeyRange> firstTagRanges() {
+    for (TagFilter filter : tagFilters) {
+      if (filter.columnId() == table.firstTagId()) {
+        Set<KeyRange> ranges = new TreeSet<>(Comparator.comparingLong(KeyRange::first));
+        filter.values().forEach(value -> ranges.add(SeriesKey.rangeOf(value)));
+        return ranges;
+      }
+    }
+    return List.of(KeyRange.ALL);
+  }
+}

@@ -1,4 +1,35 @@
 package io.tallow.model.scan;
 
-/** What a scan found. */
-public record ScanResult() {}
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.expression.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer of some regions to a plan. {@link ScanResults} combines answers. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ScanResult {
+  ScanStatistics statistics();
+
+  /** Finished rows. The scan is whole once every unfinished range has been resumed in turn. */
+  record Page(List<Vector> columns, int size, List<Resume> unfinished, ScanStatistics statistics)
+      implements ScanResult {}
+
+  /**
+   * Groups whose aggregates can still be merged. A group is a key and a time bucket.
+   *
+   * @param keys the distinct values of the plan's keys, without its time bucket
+   * @param keyOfGroup for each group, a row of {@code keys}
+   * @param states one for each aggregate
+   */
+  record Partial(
+      List<Vector> keys,
+      int keyCount,
+      int[] keyOfGroup,
+      long[] bucketOfGroup,
+      List<State> states,
+      ScanStatistics statistics)
+      implements ScanResult {}
+
+  /** One aggregate's state: a fixed number of cells for each group, and a text if it keeps one. */
+  record State(long[] cells, @Nullable String[] texts) {}
+}

@@ -1,0 +1,127 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.expression.VectorBuilder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One aggregate's state for all groups: {@code width} cells each, of which the first counts. */
+abstract sealed class Accumulator
+    permits CountAccumulator,
+        DoubleSumAccumulator,
+        IntegerSumAccumulator,
+        VarianceAccumulator,
+        ChoiceAccumulator {
+  final Aggregate aggregate;
+  final ValueType inputType;
+  long[] cells = {};
+  @Nullable String[] texts = {};
+
+  private final int width;
+  private final boolean keepsText;
+
+  Accumulator(Aggregate aggregate, int width) {
+    this.aggregate = aggregate;
+    this.inputType = aggregate.inputType();
+    this.width = width;
+    this.keepsText = aggregate.resultType() == ValueType.TEXT;
+  }
+
+  static Accumulator of(Aggregate aggregate) {
+    return switch (aggregate.function()) {
+      case COUNT -> new CountAccumulator(aggregate);
+      case SUM, AVG ->
+          aggregate.inputType() == ValueType.DOUBLE
+              ? new DoubleSumAccumulator(aggregate)
+              : new IntegerSumAccumulator(aggregate);
+      case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
+      case VAR_SAMP, VAR_POP -> new VarianceAccumulator(aggregate);
+    };
+  }
+
+  /** Adds a range of at least one sample, whose times are ascending, to one group. */
+  abstract void add(int group, Samples samples, int from, int to);
+
+  /** Adds a group of another state, which has counted something. */
+  abstract void merge(int group, ScanResult.State other, int otherGroup);
+
+  abstract void finish(ScanResult.State state, int group, VectorBuilder results);
+
+  final void add(int[] groupOfRow, Rows rows) {
+    Expression input = aggregate.input();
+    Expression order = aggregate.order();
+    Vector values = input == null ? null : Evaluator.evaluate(input, rows);
+    Vector times = order == null ? null : Evaluator.evaluate(order, rows);
+    Samples run = Samples.of(inputType);
+    run.reserve(groupOfRow.length);
+    for (int row = 0; row < groupOfRow.length; row++) {
+      if ((values == null || !values.isNull(row)) && (times == null || !times.isNull(row))) {
+        run.times[run.size] = times instanceof Vector.Longs longs ? longs.values()[row] : 0;
+        copyValue(values, row, run);
+        run.size++;
+      }
+      // General rows come in any order, so those that have an order are added one at a time.
+      boolean continues =
+          times == null && row + 1 < groupOfRow.length && groupOfRow[row + 1] == groupOfRow[row];
+      if (!continues && run.size > 0) {
+        add(groupOfRow[row], run, 0, run.size);
+        run.size = 0;
+      }
+    }
+  }
+
+  private static void copyValue(@Nullable Vector values, int row, Samples run) {
+    switch (values) {
+      case null -> {}
+      case Vector.Longs longs -> run.numbers[run.size] = longs.values()[row];
+      case Vector.Doubles doubles ->
+          run.numbers[run.size] = Double.doubleToRawLongBits(doubles.values()[row]);
+      case Vector.Texts strings -> run.texts[run.size] = strings.get(row);
+    }
+  }
+
+  final void merge(int[] ownGroups, ScanResult.State other) {
+    for (int group = 0; group < ownGroups.length; group++) {
+      if (other.cells()[group * width] > 0) {
+        merge(ownGroups[group], other, group);
+      }
+    }
+  }
+
+  final Vector finish(ScanResult.State state, int groupCount) {
+    VectorBuilder results = new VectorBuilder(aggregate.resultType(), groupCount);
+    boolean nullIfEmpty = aggregate.function() != Aggregate.Function.COUNT;
+    for (int group = 0; group < groupCount; group++) {
+      if (nullIfEmpty && state.cells()[group * width] == 0) {
+        results.addNull();
+      } else {
+        finish(state, group, results);
+      }
+    }
+    return results.build();
+  }
+
+  final void reserve(int groupCount) {
+    if (groupCount * width > cells.length) {
+      cells = Arrays.copyOf(cells, Math.max(groupCount * width, cells.length * 2));
+      texts = keepsText ? Arrays.copyOf(texts, cells.length / width) : texts;
+    }
+  }
+
+  final ScanResult.State state(int groupCount) {
+    return new ScanResult.State(
+        Arrays.copyOf(cells, groupCount * width), Arrays.copyOf(texts, keepsText ? groupCount : 0));
+  }
+
+  static double toDouble(long bits) {
+    return Double.longBitsToDouble(bits);
+  }
+
+  static long toBits(double value) {
+    return Double.doubleToRawLongBits(value);
+  }
+}

@@ -1,0 +1,160 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups rows and aggregates them. It takes general rows, one series' samples (much faster), or the
+ * partial result of another aggregator for the same plan.
+ */
+public final class Aggregator {
+  private final int bucketIndex;
+  private final Expression.@Nullable Bucket bucket;
+  private final List<Expression> plainKeys;
+  private final KeyTable keys;
+  private final GroupTable groups;
+  private final Accumulator[] accumulators;
+  private final BucketRuns runs;
+
+  /** Takes the id of a time column that is never null, or -1 if the rows have none. */
+  public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
+    bucketIndex = bucketIndex(plan, timeColumnId);
+    plainKeys = new ArrayList<>(plan.keys());
+    bucket = bucketIndex < 0 ? null : (Expression.Bucket) plainKeys.remove(bucketIndex);
+    keys = new KeyTable(plainKeys);
+    groups = new GroupTable(plan.maxGroups());
+    runs = new BucketRuns(bucket);
+    accumulators = plan.aggregates().stream().map(Accumulator::of).toArray(Accumulator[]::new);
+    if (plan.keys().isEmpty()) {
+      // Without GROUP BY there is one group, even over no rows.
+      groups.numberOf(keyOf(new Vector[0], 0), 0);
+      reserve();
+    }
+  }
+
+  private static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
+    for (int i = 0; i < plan.keys().size(); i++) {
+      if (plan.keys().get(i) instanceof Expression.Bucket key
+          && key.input() instanceof Expression.Column column
+          && column.id() == timeColumnId) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the plan's keys without its time bucket. */
+  public List<Expression> plainKeys() {
+    return plainKeys;
+  }
+
+  public Expression.@Nullable Bucket bucket() {
+    return bucket;
+  }
+
+  /** Numbers one row of values of the plain keys. A group must be started with it next. */
+  public int keyOf(Vector[] values, int row) {
+    return keys.numberOf(values, row);
+  }
+
+  /** Starts the groups of one series' rows, whose times are ascending and at least one. */
+  public void startSeries(int key, Samples rows) {
+    runs.cut(rows);
+    for (int run = 0; run < runs.count; run++) {
+      runs.groups[run] = groups.numberOf(key, runs.buckets[run]);
+    }
+    reserve();
+  }
+
+  /** Adds the inputs of one aggregate, whose times are among those of the started rows. */
+  public void addSeries(int aggregate, Samples inputs) {
+    Accumulator accumulator = accumulators[aggregate];
+    int from = 0;
+    for (int run = 0; run < runs.count; run++) {
+      int to = runs.end(run, inputs, from);
+      if (to > from) {
+        accumulator.add(runs.groups[run], inputs, from, to);
+      }
+      from = to;
+    }
+  }
+
+  public void add(Rows rows) {
+    int[] groupOfRow = groupsOf(rows);
+    reserve();
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i].add(groupOfRow, rows);
+    }
+  }
+
+  private int[] groupsOf(Rows rows) {
+    Vector[] values = new Vector[plainKeys.size()];
+    Arrays.setAll(values, i -> Evaluator.evaluate(plainKeys.get(i), rows));
+    long[] buckets =
+        bucket == null
+            ? new long[rows.size()]
+            : ((Vector.Longs) Evaluator.evaluate(bucket, rows)).values();
+    int[] groupOfRow = new int[rows.size()];
+    for (int row = 0; row < groupOfRow.length; row++) {
+      groupOfRow[row] = groups.numberOf(keyOf(values, row), buckets[row]);
+    }
+    return groupOfRow;
+  }
+
+  public void merge(ScanResult.Partial other) {
+    Vector[] values = other.keys().toArray(Vector[]::new);
+    int[] ownKeys = new int[other.keyCount()];
+    for (int key = 0; key < ownKeys.length; key++) {
+      ownKeys[key] = keyOf(values, key);
+    }
+    int[] ownGroups = new int[other.keyOfGroup().length];
+    for (int group = 0; group < ownGroups.length; group++) {
+      ownGroups[group] =
+          groups.numberOf(ownKeys[other.keyOfGroup()[group]], other.bucketOfGroup()[group]);
+    }
+    reserve();
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i].merge(ownGroups, other.states().get(i));
+    }
+  }
+
+  private void reserve() {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.reserve(groups.size());
+    }
+  }
+
+  public ScanResult.Partial toPartial(ScanStatistics statistics) {
+    List<ScanResult.State> states = new ArrayList<>();
+    for (Accumulator accumulator : accumulators) {
+      states.add(accumulator.state(groups.size()));
+    }
+    return new ScanResult.Partial(
+        keys.columns(), keys.size(), groups.keys(), groups.buckets(), states, statistics);
+  }
+
+  /** Returns the keys and then the aggregates, with groups in order of first appearance. */
+  public ScanResult.Page finish() {
+    return finish(toPartial(ScanStatistics.NONE));
+  }
+
+  /** Finishes any partial result of this plan, leaving this aggregator's own groups alone. */
+  ScanResult.Page finish(ScanResult.Partial partial) {
+    int size = partial.keyOfGroup().length;
+    List<Vector> columns = new ArrayList<>();
+    partial.keys().forEach(key -> columns.add(key.take(partial.keyOfGroup())));
+    if (bucketIndex >= 0) {
+      columns.add(bucketIndex, new Vector.Longs(partial.bucketOfGroup(), null, size));
+    }
+    for (int i = 0; i < accumulators.length; i++) {
+      columns.add(accumulators[i].finish(partial.states().get(i), size));
+    }
+    return new ScanResult.Page(columns, size, List.of(), partial.statistics());
+  }
+}

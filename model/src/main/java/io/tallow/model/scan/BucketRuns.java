@@ -1,0 +1,82 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.Expression;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts one series' ascending times into runs that share a time bucket. */
+final class BucketRuns {
+  long[] buckets = new long[1];
+  int[] groups = new int[1];
+  int count;
+
+  private final Expression.@Nullable Bucket bucket;
+  private int[] ends = new int[1];
+  private int rowCount;
+
+  BucketRuns(Expression.@Nullable Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  void cut(Samples rows) {
+    rowCount = rows.size;
+    count = 0;
+    if (bucket == null) {
+      add(0, rowCount);
+      return;
+    }
+    long[] times = rows.times;
+    long width = bucket.width();
+    long start = bucket.floor(times[0]);
+    int length = 1;
+    for (int from = 0; from < rowCount; from += length) {
+      if (!within(times[from], start, width)) {
+        boolean isNext = Long.compareUnsigned(times[from] - start, 2 * width) < 0;
+        start = isNext ? start + width : bucket.floor(times[from]);
+      }
+      length = endOfBucket(times, from, from + length - 1, start, width) - from;
+      add(start, from + length);
+    }
+  }
+
+  /** Sampling is regular, so the run is about as long as the one before. */
+  private int endOfBucket(long[] times, int from, int guess, long start, long width) {
+    int end = guess < rowCount && within(times[guess], start, width) ? guess + 1 : from + 1;
+    if (guess - 1 > end && guess <= rowCount && within(times[guess - 1], start, width)) {
+      end = guess;
+    }
+    while (end < rowCount && within(times[end], start, width)) {
+      end++;
+    }
+    return end;
+  }
+
+  private static boolean within(long time, long start, long width) {
+    return Long.compareUnsigned(time - start, width) < 0;
+  }
+
+  private void add(long start, int end) {
+    if (count == ends.length) {
+      ends = Arrays.copyOf(ends, count * 4);
+      buckets = Arrays.copyOf(buckets, count * 4);
+      groups = new int[count * 4];
+    }
+    buckets[count] = start;
+    ends[count++] = end;
+  }
+
+  /** Returns where a run ends among samples that may skip rows, given where it starts. */
+  int end(int run, Samples samples, int from) {
+    if (bucket == null) {
+      return samples.size;
+    }
+    if (samples.size == rowCount) {
+      return ends[run];
+    }
+    int end = from;
+    while (end < samples.size && within(samples.times[end], buckets[run], bucket.width())) {
+      end++;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallow.model.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.ValueOrder;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MIN, MAX, FIRST and LAST: each keeps the sample that is furthest in one direction, by time and
+ * then by value, or by value alone. The cells are 1 once there is one, its time and its number.
+ */
+final class ChoiceAccumulator extends Accumulator {
+  private final int direction;
+  private final boolean byTime;
+
+  ChoiceAccumulator(Aggregate aggregate) {
+    super(aggregate, 3);
+    Aggregate.Function function = aggregate.function();
+    direction = function == Aggregate.Function.MAX || function == Aggregate.Function.LAST ? 1 : -1;
+    byTime = function == Aggregate.Function.FIRST || function == Aggregate.Function.LAST;
+  }
+
+  @Override
+  void add(int group, Samples samples, int from, int to) {
+    int best = byTime ? (direction > 0 ? to - 1 : from) : furthest(samples, from, to);
+    long time = byTime ? samples.times[best] : 0;
+    if (inputType == ValueType.TEXT) {
+      offer(group, time, 0, samples.texts[best]);
+    } else {
+      offer(group, time, samples.numbers[best], null);
+    }
+  }
+
+  private int furthest(Samples samples, int from, int to) {
+    int best = from;
+    if (inputType == ValueType.TEXT) {
+      for (int i = from + 1; i < to; i++) {
+        best = direction * ValueOrder.compare(samples.texts[i], samples.texts[best]) > 0 ? i : best;
+      }
+      return best;
+    }
+    long bestRank = rank(samples.numbers[from]);
+    for (int i = from + 1; i < to; i++) {
+      long rank = rank(samples.numbers[i]);
+      if (rank > bestRank) {
+        bestRank = rank;
+        best = i;
+      }
+    }
+    return best;
+  }
+
+  /** Maps a number to a long that is greater the further the number is in the wanted direction. */
+  private long rank(long number) {
+    long ascending = inputType == ValueType.UNSIGNED ? number ^ Long.MIN_VALUE : number;
+    if (inputType == ValueType.DOUBLE) {
+      long bits = Double.doubleToLongBits(toDouble(number));
+      ascending = bits ^ ((bits >> 63) >>> 1);
+    }
+    return ascending ^ (direction >> 1);
+  }
+
+  private void offer(int group, long time, long number, @Nullable String text) {
+    int cell = group * 3;
+    if (cells[cell] == 0 || beats(group, time, number, text)) {
+      cells[cell] = 1;
+      cells[cell + 1] = time;
+      cells[cell + 2] = number;
+      if (text != null) {
+        texts[group] = text;
+      }
+    }
+  }
+
+  private boolean beats(int group, long time, long number, @Nullable String text) {
+    int cell = group * 3;
+    if (time != cells[cell + 1]) {
+      return (time > cells[cell + 1]) == (direction > 0);
+    }
+    return text == null
+        ? rank(number) > rank(cells[cell + 2])
+        : direction * ValueOrder.compare(text, requireNonNull(texts[group])) > 0;
+  }
+
+  @Override
+  void merge(int group, ScanResult.State other, int otherGroup) {
+    String text = inputType == ValueType.TEXT ? other.texts()[otherGroup] : null;
+    offer(group, other.cells()[otherGroup * 3 + 1], other.cells()[otherGroup * 3 + 2], text);
+  }
+
+  @Override
+  void finish(ScanResult.State state, int group, VectorBuilder results) {
+    long number = state.cells()[group * 3 + 2];
+    switch (inputType) {
+      case TEXT -> results.addText(state.texts()[group]);
+      case DOUBLE -> results.addDouble(toDouble(number));
+      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> results.addLong(number);
+    }
+  }
+}

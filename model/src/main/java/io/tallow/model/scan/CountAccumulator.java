@@ -1,0 +1,25 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.VectorBuilder;
+
+/** COUNT. */
+final class CountAccumulator extends Accumulator {
+  CountAccumulator(Aggregate aggregate) {
+    super(aggregate, 1);
+  }
+
+  @Override
+  void add(int group, Samples samples, int from, int to) {
+    cells[group] += to - from;
+  }
+
+  @Override
+  void merge(int group, ScanResult.State other, int otherGroup) {
+    cells[group] += other.cells()[otherGroup];
+  }
+
+  @Override
+  void finish(ScanResult.State state, int group, VectorBuilder results) {
+    results.addLong(state.cells()[group]);
+  }
+}

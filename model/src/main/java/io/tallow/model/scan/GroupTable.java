@@ -1,0 +1,114 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.bytes.HashSlots;
+import java.util.Arrays;
+
+/** Numbers pairs of a key and a time bucket, in order of first appearance. */
+final class GroupTable {
+  private static final int ABSENT = -1;
+
+  private final int maxGroups;
+  private int[] keys = new int[16];
+  private long[] buckets = new long[16];
+  private int size;
+  private int latest;
+
+  /** Groups before this one are in {@link #slots}. The rest enter when a search needs them. */
+  private int indexed;
+
+  private long[] slots = new long[16];
+  private int[] firstGroupOfKey = new int[16];
+  private long[] lastBucketOfKey = new long[16];
+  private int keyCount;
+
+  GroupTable(int maxGroups) {
+    this.maxGroups = maxGroups;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int[] keys() {
+    return Arrays.copyOf(keys, size);
+  }
+
+  long[] buckets() {
+    return Arrays.copyOf(buckets, size);
+  }
+
+  /**
+   * Returns the pair's number. Keys must first appear in ascending order. Scans walk each series
+   * through the same buckets, so most pairs are found, or known to be new, without hashing.
+   */
+  int numberOf(int key, long bucket) {
+    if (key >= keyCount || bucket > lastBucketOfKey[key]) {
+      latest = add(key, bucket);
+    } else if (holds(latest + 1, key, bucket)) {
+      latest++;
+    } else if (holds(firstGroupOfKey[key], key, bucket)) {
+      latest = firstGroupOfKey[key];
+    } else if (!holds(latest, key, bucket)) {
+      int found = search(key, bucket);
+      latest = found == ABSENT ? add(key, bucket) : found;
+    }
+    return latest;
+  }
+
+  private boolean holds(int group, int key, long bucket) {
+    return group < size && buckets[group] == bucket && keys[group] == key;
+  }
+
+  private int add(int key, long bucket) {
+    if (size == maxGroups) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the query makes more than "
+              + maxGroups
+              + " groups: narrow its time range or use wider buckets");
+    }
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, size * 2);
+      buckets = Arrays.copyOf(buckets, size * 2);
+    }
+    if (key >= keyCount) {
+      addKey(key, bucket);
+    }
+    lastBucketOfKey[key] = Math.max(lastBucketOfKey[key], bucket);
+    keys[size] = key;
+    buckets[size] = bucket;
+    return size++;
+  }
+
+  private void addKey(int key, long bucket) {
+    if (key >= firstGroupOfKey.length) {
+      firstGroupOfKey = Arrays.copyOf(firstGroupOfKey, key * 2);
+      lastBucketOfKey = Arrays.copyOf(lastBucketOfKey, key * 2);
+    }
+    keyCount = key + 1;
+    firstGroupOfKey[key] = size;
+    lastBucketOfKey[key] = bucket;
+  }
+
+  private int search(int key, long bucket) {
+    for (; indexed < size; indexed++) {
+      if (indexed * 2 >= slots.length) {
+        slots = HashSlots.doubled(slots);
+      }
+      HashSlots.insert(slots, (long) hash(keys[indexed], buckets[indexed]) << 32 | (indexed + 1));
+    }
+    int mask = slots.length - 1;
+    for (int index = hash(key, bucket) & mask; slots[index] != 0; index = (index + 1) & mask) {
+      if (holds((int) slots[index] - 1, key, bucket)) {
+        return (int) slots[index] - 1;
+      }
+    }
+    return ABSENT;
+  }
+
+  private static int hash(int key, long bucket) {
+    return (int) HashSlots.mix(HashSlots.mix(bucket) + key);
+  }
+}

@@ -1,0 +1,84 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.ValueType;
+import java.util.Arrays;
+
+/**
+ * A reusable buffer of one column's non-null values with their times. Its arrays are open to the
+ * loops of the data path. Doubles are held as raw bits, so that one loop moves every number.
+ */
+public final class Samples {
+  private static final long[] NO_NUMBERS = {};
+  private static final String[] NO_TEXTS = {};
+
+  /** Which array holds the values. */
+  public enum Holds {
+    ONLY_TIMES,
+    NUMBERS,
+    TEXTS
+  }
+
+  public final Holds holds;
+  public long[] times = NO_NUMBERS;
+  public long[] numbers = NO_NUMBERS;
+  public String[] texts = NO_TEXTS;
+  public int size;
+
+  public Samples(Holds holds) {
+    this.holds = holds;
+  }
+
+  public static Samples of(ValueType type) {
+    return new Samples(type == ValueType.TEXT ? Holds.TEXTS : Holds.NUMBERS);
+  }
+
+  /** Makes the arrays at least this long, keeping what they hold. */
+  public void reserve(int capacity) {
+    if (capacity > times.length) {
+      grow(Math.max(capacity, times.length * 2));
+    }
+  }
+
+  private void grow(int capacity) {
+    times = Arrays.copyOf(times, capacity);
+    numbers = holds == Holds.NUMBERS ? Arrays.copyOf(numbers, capacity) : numbers;
+    texts = holds == Holds.TEXTS ? Arrays.copyOf(texts, capacity) : texts;
+  }
+
+  /** Overwrites one sample, within the reserved room. */
+  public void set(int index, Samples source, int sourceIndex) {
+    times[index] = source.times[sourceIndex];
+    if (holds == Holds.NUMBERS) {
+      numbers[index] = source.numbers[sourceIndex];
+    } else if (holds == Holds.TEXTS) {
+      texts[index] = source.texts[sourceIndex];
+    }
+  }
+
+  /** Appends a range of samples. The source may be this buffer. */
+  public void append(Samples source, int from, int to) {
+    int count = to - from;
+    reserve(size + count);
+    System.arraycopy(source.times, from, times, size, count);
+    if (holds == Holds.NUMBERS) {
+      System.arraycopy(source.numbers, from, numbers, size, count);
+    } else if (holds == Holds.TEXTS) {
+      System.arraycopy(source.texts, from, texts, size, count);
+    }
+    size += count;
+  }
+
+  /** Returns the first index whose time is at least this one. Times must be ascending. */
+  public int firstAtOrAfter(long time) {
+    if (size == 0 || times[0] >= time) {
+      return 0;
+    }
+    int index = Arrays.binarySearch(times, 0, size, time);
+    return index < 0 ? ~index : index;
+  }
+
+  /** Returns the first index whose time is later than this one. Times must be ascending. */
+  public int firstAfter(long time) {
+    return size == 0 || times[size - 1] <= time ? size : firstAtOrAfter(time + 1);
+  }
+}

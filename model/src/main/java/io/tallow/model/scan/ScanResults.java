@@ -1,0 +1,57 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.Vector;
+import io.tallow.model.expression.VectorBuilder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Combines answers: a node its regions', and a gateway its nodes'. */
+public final class ScanResults {
+  private ScanResults() {}
+
+  /** Returns one answer that can be merged again. */
+  public static ScanResult merge(ScanPlan plan, List<? extends ScanResult> results) {
+    if (results.size() == 1) {
+      return results.getFirst();
+    }
+    ScanStatistics statistics = ScanStatistics.NONE;
+    for (ScanResult result : results) {
+      statistics = statistics.plus(result.statistics());
+    }
+    return switch (plan.output()) {
+      case ScanPlan.RawRows rows -> concatenate(rows, results, statistics);
+      case ScanPlan.Groups groups -> {
+        Aggregator aggregator = new Aggregator(groups, plan.table().timeColumnId());
+        results.forEach(result -> aggregator.merge((ScanResult.Partial) result));
+        yield aggregator.toPartial(statistics);
+      }
+    };
+  }
+
+  /** Returns final rows: the plan's columns, or its keys and then its aggregates. */
+  public static ScanResult.Page finish(ScanPlan plan, List<? extends ScanResult> results) {
+    return switch (merge(plan, results)) {
+      case ScanResult.Page page -> page;
+      case ScanResult.Partial partial ->
+          new Aggregator((ScanPlan.Groups) plan.output(), plan.table().timeColumnId())
+              .finish(partial);
+    };
+  }
+
+  private static ScanResult.Page concatenate(
+      ScanPlan.RawRows plan, List<? extends ScanResult> results, ScanStatistics statistics) {
+    List<ScanResult.Page> pages = results.stream().map(ScanResult.Page.class::cast).toList();
+    int size = pages.stream().mapToInt(ScanResult.Page::size).sum();
+    List<Vector> columns = new ArrayList<>();
+    for (int i = 0; i < plan.columns().size(); i++) {
+      VectorBuilder column = new VectorBuilder(plan.columns().get(i).type(), size);
+      for (ScanResult.Page page : pages) {
+        column.addAll(page.columns().get(i));
+      }
+      columns.add(column.build());
+    }
+    List<Resume> unfinished = new ArrayList<>();
+    pages.forEach(page -> unfinished.addAll(page.unfinished()));
+    return new ScanResult.Page(columns, size, unfinished, statistics);
+  }
+}

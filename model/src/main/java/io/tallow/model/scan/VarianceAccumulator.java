@@ -1,0 +1,67 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.VectorBuilder;
+
+/**
+ * VAR_SAMP and VAR_POP. The cells are the count, the mean and the sum of squared distances from it,
+ * which unlike a sum of squares stays accurate for a large mean.
+ */
+final class VarianceAccumulator extends Accumulator {
+  VarianceAccumulator(Aggregate aggregate) {
+    super(aggregate, 3);
+  }
+
+  @Override
+  void add(int group, Samples samples, int from, int to) {
+    // Measuring from the first value makes the variance of a constant exactly zero.
+    double origin = value(samples.numbers[from]);
+    double sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += value(samples.numbers[i]) - origin;
+    }
+    double offset = sum / (to - from);
+    double squares = 0;
+    for (int i = from; i < to; i++) {
+      double distance = value(samples.numbers[i]) - origin - offset;
+      squares += distance * distance;
+    }
+    combine(group * 3, to - from, origin + offset, squares);
+  }
+
+  private double value(long bits) {
+    if (inputType == ValueType.DOUBLE) {
+      return toDouble(bits);
+    }
+    boolean pastSigned = inputType == ValueType.UNSIGNED && bits < 0;
+    return pastSigned ? (double) (bits >>> 1 | (bits & 1)) * 2 : (double) bits;
+  }
+
+  private void combine(int cell, long count, double mean, double squares) {
+    long before = cells[cell];
+    double share = (double) count / (before + count);
+    double gap = mean - toDouble(cells[cell + 1]);
+    double between = before == 0 ? 0 : gap * gap * before * share;
+    cells[cell] = before + count;
+    cells[cell + 1] = toBits(toDouble(cells[cell + 1]) + gap * share);
+    cells[cell + 2] = toBits(toDouble(cells[cell + 2]) + squares + between);
+  }
+
+  @Override
+  void merge(int group, ScanResult.State other, int otherGroup) {
+    long[] theirs = other.cells();
+    int cell = otherGroup * 3;
+    combine(group * 3, theirs[cell], toDouble(theirs[cell + 1]), toDouble(theirs[cell + 2]));
+  }
+
+  @Override
+  void finish(ScanResult.State state, int group, VectorBuilder results) {
+    boolean isSample = aggregate.function() == Aggregate.Function.VAR_SAMP;
+    long freedom = state.cells()[group * 3] - (isSample ? 1 : 0);
+    if (freedom == 0) {
+      results.addNull();
+    } else {
+      results.addDouble(toDouble(state.cells()[group * 3 + 2]) / freedom);
+    }
+  }
+}

@@ -18,4 +18,11 @@ public interface ObjectStore {
   /** Deletes the region's objects whose names are below {@code bound} and not in {@code live}. */
   CompletableFuture<Done> retain(
       Placement placement, long regionId, List<ObjectName> live, ObjectName bound);
+
+  /**
+   * Gives a split's child the parent's objects, without copying them. The child must already have
+   * the parent's placement. Succeeds on the same terms as {@link #put}.
+   */
+  CompletableFuture<Done> link(
+      Placement placement, long parentId, long childId, List<ObjectName> names);
 }

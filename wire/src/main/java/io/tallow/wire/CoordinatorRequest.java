@@ -22,18 +22,23 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   record Lease(long id, long index) {}
 
   /**
-   * Seals a lease's open segment and opens the next, in one entry (S11). If {@code previous} is
-   * already sealed by such a request, the reply is the segment that followed it.
+   * Asks which disk nodes a writer's next segment should use. It changes nothing. Too few disks is
+   * an UNAVAILABLE error.
    *
-   * @param previous the open segment's id, or 0 for the lease's first segment
-   * @param endEntry one past the last acknowledged entry
+   * @param keep the replicas that serve the writer well
    * @param avoid the names of disk nodes that failed the writer
    */
-  record RollSegment(long lease, long previous, long endEntry, List<String> avoid)
-      implements CoordinatorRequest<Rolled> {}
+  record ChooseDisks(List<NodeIdentity> keep, List<String> avoid)
+      implements CoordinatorRequest<Disks> {}
 
-  /** The new segment, or null if the lease is revoked. Too few disks is an UNAVAILABLE error. */
-  record Rolled(@Nullable Segment segment) {}
+  /** Disk nodes on distinct hosts. There are fewer than {@code wanted} while hosts are down. */
+  record Disks(List<NodeIdentity> disks, int wanted) {}
+
+  /** Seals a lease's open segment where {@code next} begins, and opens that, in one entry (S11). */
+  record RollSegment(Segment next) implements CoordinatorRequest<Rolled> {}
+
+  /** Only a revoked lease is refused. */
+  record Rolled(boolean accepted) {}
 
   /**
    * Commits a flush or a compaction (S14). It succeeds again if {@code manifest} is the current
@@ -86,4 +91,13 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
 
   /** A catalog at {@code index} or later shows the change. */
   record Changed(long procedureId, long index) {}
+
+  /**
+   * Asks, linearizably, what a disk node should hold.
+   *
+   * @param leases the logs that it has some of
+   * @param regionIds the regions that it has a folder for, or null to leave regions out
+   */
+  record FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds)
+      implements CoordinatorRequest<DiskDuties> {}
 }

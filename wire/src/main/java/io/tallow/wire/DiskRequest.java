@@ -1,9 +1,95 @@
 package io.tallow.wire;
 
+import io.tallow.model.ObjectName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Requests to a disk node. */
+/** Requests to a disk node. Each is safe to repeat. Ranges of entries exclude their end. */
 public sealed interface DiskRequest<R> extends Request<R> {
-  /** Deletes the folders of dropped regions. */
-  record DeleteRegions(List<Long> regionIds) implements DiskRequest<Done> {}
+  /**
+   * Adds a writer's entries to its log, and answers once they are synced (S10).
+   *
+   * @param bootId the replica's boot id when the segment was made (S12)
+   * @param runStart the entry from which this replica gets every one; it refuses a gap after that
+   */
+  record AppendEntries(
+      long lease, long bootId, long runStart, long firstEntry, List<byte[]> entries)
+      implements DiskRequest<Verdict> {}
+
+  /** Asks whether the replica would still take the writer's appends (S13). */
+  record ConfirmOpen(long lease, long bootId) implements DiskRequest<Verdict> {}
+
+  /** A replica's answer to a writer. */
+  enum Verdict {
+    ACCEPTED,
+    /** Accepted, but the node is being drained, so the writer should roll. */
+    ACCEPTED_LEAVING,
+    /** An earlier append has not arrived. */
+    GAP,
+    /** Final for this boot id. */
+    RESTARTED,
+    /** Final for this lease. */
+    FENCED
+  }
+
+  /** Stops a lease's appends until this node restarts, and measures its log from an entry (S12). */
+  record FenceLog(long lease, long firstEntry) implements DiskRequest<Tail> {}
+
+  /**
+   * What a replica has synced.
+   *
+   * @param intactEnd it has every entry from the one asked about up to here
+   * @param endEntry it has none from here on. This exceeds {@code intactEnd} only after damage.
+   */
+  record Tail(long bootId, long intactEnd, long endEntry) {}
+
+  /** Reads the payloads that one region logged under one epoch. */
+  record ReadRecords(long lease, long regionId, long epoch, long firstEntry, long endEntry)
+      implements DiskRequest<Page> {}
+
+  /** Reads whole entries, for another replica. */
+  record ReadEntries(long lease, long firstEntry, long endEntry) implements DiskRequest<Page> {}
+
+  /** Everything from the first entry asked for up to {@code endEntry}, which is beyond that one. */
+  record Page(List<byte[]> items, long endEntry) {}
+
+  /**
+   * Makes the node fetch the entries that it lacks, and answers once it has synced them all.
+   *
+   * @param urgent true when a failover waits, which no throttle may delay
+   */
+  record CopyLog(long lease, long firstEntry, long endEntry, List<Address> sources, boolean urgent)
+      implements DiskRequest<Done> {}
+
+  /** Stores an object, and answers once it is synced. */
+  record PutObject(long regionId, ObjectName name, byte[] bytes) implements DiskRequest<Done> {}
+
+  /** Reads verified bytes. A length of -1 reads to the end. */
+  record GetObject(long regionId, ObjectName name, int offset, int length)
+      implements DiskRequest<byte[]> {}
+
+  record RetainObjects(long regionId, Retention retention) implements DiskRequest<Done> {}
+
+  /** Names below {@code bound} and not in {@code live} are garbage, for good (S14). */
+  record Retention(List<ObjectName> live, ObjectName bound) {}
+
+  /** Makes the node fetch those objects that it lacks, and answers once it has synced them all. */
+  record CopyObjects(long regionId, List<ObjectName> names, List<Address> sources)
+      implements DiskRequest<Done> {}
+
+  /** Gives a child region the parent's objects, fetching first any that the node lacks. */
+  record LinkObjects(long parentId, long childId, List<ObjectName> names, List<Address> sources)
+      implements DiskRequest<Done> {}
+
+  /** Lists those of the regions' folders that differ from the asker's. */
+  record CompareFolders(List<FolderDigest> digests) implements DiskRequest<Listings> {}
+
+  record FolderDigest(long regionId, long digest) {}
+
+  record Listings(List<Listing> listings) {}
+
+  record Listing(long regionId, List<ObjectName> names, @Nullable Retention retention) {}
+
+  /** Makes the node fetch from the regions' other disks all that it lacks (S14). */
+  record RestoreRegions(List<DiskDuties.RegionDuty> regions) implements DiskRequest<Done> {}
 }

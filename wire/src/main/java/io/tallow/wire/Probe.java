@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's heartbeat. The node answers after {@code holdMillis}, and the leader then asks
@@ -17,6 +18,16 @@ public record Probe(Address leader, int holdMillis, long lease, long index)
    * @param lease the lease that a storage node believes it holds, or 0
    * @param healthy false when a storage node cannot reach its disks, or a disk node cannot write
    * @param unreachable the names of storage nodes that a gateway has lately failed to reach
+   * @param disk what only a disk node reports
    */
-  public record Reply(long bootId, long lease, boolean healthy, List<String> unreachable) {}
+  public record Reply(
+      long bootId,
+      long lease,
+      boolean healthy,
+      List<String> unreachable,
+      @Nullable DiskHealth disk) {
+    public Reply(long bootId, long lease, boolean healthy, List<String> unreachable) {
+      this(bootId, lease, healthy, unreachable, null);
+    }
+  }
 }

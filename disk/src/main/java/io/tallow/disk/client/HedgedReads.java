@@ -1,0 +1,154 @@
+package io.tallow.disk.client;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from whichever replica answers. One is asked first; the next as soon as that one fails or
+ * falls silent, so that a stalled node costs a few milliseconds, and only once.
+ */
+public final class HedgedReads {
+  private static final Duration SILENCE = Duration.ofMillis(8);
+
+  /** A node that answers other reads is only busy, and gets this many periods for ours. */
+  private static final int PERIODS_FOR_A_BUSY_NODE = 12;
+
+  private static final Duration DEMOTION = Duration.ofSeconds(5);
+
+  private final Loop loop;
+  private final Network network;
+  private final Map<Address, Standing> standings = new HashMap<>();
+
+  private static final class Standing {
+    long answers;
+    boolean demoted;
+    long demotedAt;
+  }
+
+  public HedgedReads(Loop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+  }
+
+  /** Fails only when every source has: one's "I don't have it" proves nothing (S14). */
+  public <R> CompletableFuture<R> read(
+      List<Address> sources, DiskRequest<R> request, Duration timeout) {
+    Read<R> read = new Read<>(new ArrayList<>(sources), request, timeout);
+    read.askNext();
+    return read.result;
+  }
+
+  private Standing standing(Address source) {
+    return standings.computeIfAbsent(source, _ -> new Standing());
+  }
+
+  private boolean isDemoted(Address source) {
+    Standing standing = standing(source);
+    return standing.demoted && loop.nanoTime() - standing.demotedAt < DEMOTION.toNanos();
+  }
+
+  private void demote(Standing standing) {
+    standing.demoted = true;
+    standing.demotedAt = loop.nanoTime();
+  }
+
+  private final class Read<R> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    final List<Address> unasked;
+    final DiskRequest<R> request;
+    final Duration timeout;
+    final List<String> failures = new ArrayList<>();
+    int outstanding;
+    int corrupt;
+    Loop.@Nullable Timer hedge;
+
+    Read(List<Address> unasked, DiskRequest<R> request, Duration timeout) {
+      this.unasked = unasked;
+      this.request = request;
+      this.timeout = timeout;
+    }
+
+    void askNext() {
+      cancelHedge();
+      if (unasked.isEmpty()) {
+        if (outstanding == 0) {
+          fail();
+        }
+        return;
+      }
+      Address source =
+          unasked.stream().filter(each -> !isDemoted(each)).findFirst().orElse(unasked.getFirst());
+      unasked.remove(source);
+      outstanding++;
+      network
+          .call(source, request, timeout)
+          .whenComplete((reply, failure) -> answered(standing(source), reply, failure));
+      if (!unasked.isEmpty()) {
+        watch(standing(source), 1);
+      }
+    }
+
+    void watch(Standing source, int period) {
+      long answersBefore = source.answers;
+      hedge =
+          loop.schedule(
+              SILENCE,
+              () -> {
+                if (source.answers != answersBefore && period < PERIODS_FOR_A_BUSY_NODE) {
+                  watch(source, period + 1);
+                } else {
+                  demote(source);
+                  askNext();
+                }
+              });
+    }
+
+    void answered(Standing source, @Nullable R reply, @Nullable Throwable failure) {
+      outstanding--;
+      if (failure == null) {
+        source.answers++;
+        source.demoted = false;
+        cancelHedge();
+        result.complete(Objects.requireNonNull(reply));
+        return;
+      }
+      Throwable cause = TallowException.unwrap(failure);
+      if (cause instanceof CallFailure) {
+        demote(source);
+      } else if (TallowException.of(cause).code() == ErrorCode.CORRUPT) {
+        corrupt++;
+      }
+      failures.add(String.valueOf(cause.getMessage()));
+      if (!result.isDone()) {
+        askNext();
+      }
+    }
+
+    void fail() {
+      boolean allCorrupt = corrupt > 0 && corrupt == failures.size();
+      result.completeExceptionally(
+          new TallowException(
+              allCorrupt ? ErrorCode.CORRUPT : ErrorCode.UNAVAILABLE,
+              "no disk node could serve a read: " + failures));
+    }
+
+    void cancelHedge() {
+      if (hedge != null) {
+        hedge.cancel();
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.tallow.disk.client;
+
+import io.tallow.disk.LogRecovery;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.DiskRequest.CopyLog;
+import io.tallow.wire.DiskRequest.FenceLog;
+import io.tallow.wire.DiskRequest.Tail;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Seals the open segment of a revoked lease (S12).
+ *
+ * <p>An acknowledged entry is on two replicas, so any set that leaves out only one has it, and no
+ * two unfenced replicas remain to acknowledge another. A replica that restarted may have an old
+ * disk and proves nothing alone; when all answer, at most one of them has lost anything.
+ */
+public final class LogSealer implements LogRecovery {
+  private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A spare must copy the whole segment, so the replicas get this long to finish their tails. */
+  private static final Duration HEAD_START = Duration.ofMillis(100);
+
+  private final Loop loop;
+  private final Network network;
+
+  public LogSealer(Loop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+  }
+
+  @Override
+  public CompletableFuture<Segment> seal(
+      Segment open, long trimmedBefore, List<NodeIdentity> spares) {
+    Seal seal = new Seal(open, Math.max(open.firstEntry(), trimmedBefore));
+    return seal.fence(seal::isVouchedFor)
+        .thenCompose(vouched ->
+            vouched
+                ? seal.secureTail(spares)
+                : CompletableFuture.failedFuture(seal.tooFew("vouch for")));
+  }
+
+  @Override
+  public CompletableFuture<Segment> sealByForce(Segment open, long trimmedBefore) {
+    Seal seal = new Seal(open, Math.max(open.firstEntry(), trimmedBefore));
+    return seal.fence(() -> false).thenApply(_ -> seal.endAt(seal.longest(Tail::intactEnd)));
+  }
+
+  private final class Seal {
+    final Segment open;
+    final long firstEntry;
+    final Map<NodeIdentity, Tail> tails = new LinkedHashMap<>();
+    final Set<NodeIdentity> holders = new LinkedHashSet<>();
+
+    Seal(Segment open, long firstEntry) {
+      this.open = open;
+      this.firstEntry = firstEntry;
+    }
+
+    /** Gives true as soon as the replies are enough, or false when no more will come. */
+    CompletableFuture<Boolean> fence(BooleanSupplier enough) {
+      FenceLog request = new FenceLog(open.lease(), firstEntry);
+      return firstToSatisfy(
+          open.replicas().stream()
+              .map(replica ->
+                  network
+                      .call(replica.address(), request, FENCE_TIMEOUT)
+                      .thenAccept(tail -> tails.put(replica, tail)))
+              .toList(),
+          enough);
+    }
+
+    boolean isVouchedFor() {
+      long unrestarted =
+          tails.entrySet().stream()
+              .filter(reply -> reply.getKey().bootId() == reply.getValue().bootId())
+              .count();
+      int replicas = open.replicas().size();
+      return tails.size() == replicas || unrestarted >= Math.max(1, replicas - 1);
+    }
+
+    long longest(ToLongFunction<Tail> length) {
+      return tails.values().stream().mapToLong(length).reduce(firstEntry, Math::max);
+    }
+
+    CompletableFuture<Segment> secureTail(List<NodeIdentity> spares) {
+      long end = longest(Tail::endEntry);
+      tails.forEach((replica, tail) -> {
+        if (tail.intactEnd() >= end) {
+          holders.add(replica);
+        }
+      });
+      if (end == firstEntry || isSecure()) {
+        return CompletableFuture.completedFuture(endAt(end));
+      }
+      CopyLog request =
+          new CopyLog(open.lease(), firstEntry, end, Replicas.addresses(bestFirst()), true);
+      List<CompletableFuture<?>> copies = new ArrayList<>();
+      open.replicas().stream()
+          .filter(replica -> !holders.contains(replica))
+          .forEach(replica -> copies.add(copyTo(replica, request)));
+      Duration headStart = tails.size() > 1 ? HEAD_START : Duration.ZERO;
+      spares.stream()
+          .filter(spare -> !Replicas.coversHost(open.replicas(), spare.host()))
+          .findFirst()
+          .ifPresent(spare ->
+              copies.add(
+                  loop.sleep(headStart)
+                      .thenCompose(_ ->
+                          isSecure()
+                              ? CompletableFuture.completedFuture(true)
+                              : copyTo(spare, request))));
+      return firstToSatisfy(copies, this::isSecure)
+          .thenApply(secure -> {
+            if (!secure) {
+              throw tooFew("hold");
+            }
+            return endAt(end);
+          });
+    }
+
+    CompletableFuture<Boolean> copyTo(NodeIdentity disk, CopyLog request) {
+      return network.call(disk.address(), request, COPY_TIMEOUT).thenApply(_ -> holders.add(disk));
+    }
+
+    boolean isSecure() {
+      return holders.size() >= Quorum.of(open.replicas().size());
+    }
+
+    /** Readers ask in this order, so they meet a dead or stalled replica last. */
+    List<NodeIdentity> bestFirst() {
+      Set<NodeIdentity> replicas = new LinkedHashSet<>(holders);
+      replicas.addAll(tails.keySet());
+      replicas.addAll(open.replicas());
+      return List.copyOf(replicas);
+    }
+
+    Segment endAt(long end) {
+      return new Segment(open.id(), open.lease(), open.firstEntry(), end, bestFirst());
+    }
+
+    TallowException tooFew(String verb) {
+      List<String> silent =
+          open.replicas().stream()
+              .filter(replica -> !tails.containsKey(replica))
+              .map(NodeIdentity::name)
+              .toList();
+      return new TallowException(
+          ErrorCode.UNAVAILABLE,
+          "too few disk nodes %s the log of lease %d; no answer from %s"
+              .formatted(verb, open.lease(), silent));
+    }
+  }
+
+  /** Gives true once the condition holds after some call, or false when all are over. */
+  private static CompletableFuture<Boolean> firstToSatisfy(
+      List<? extends CompletableFuture<?>> calls, BooleanSupplier condition) {
+    CompletableFuture<Boolean> satisfied = new CompletableFuture<>();
+    CompletableFuture<?>[] checks =
+        calls.stream()
+            .map(
+                call -> call.handle((_, _) -> condition.getAsBoolean() && satisfied.complete(true)))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(checks).thenRun(() -> satisfied.complete(false));
+    return satisfied;
+  }
+}

@@ -1,0 +1,182 @@
+package io.tallow.disk.client;
+
+import io.tallow.disk.LogRecord;
+import io.tallow.disk.LogWriter;
+import io.tallow.disk.log.EntryFormat;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes a lease's log. It acknowledges on two replicas, and never waits for the third (S10). */
+final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
+  private static final int ENTRY_BYTES = 512 << 10;
+
+  /** A replica that is this far behind the quorum is given up, to bound memory. */
+  private static final long MOST_LAG_BYTES = 64 << 20;
+
+  private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
+
+  private record Append(long entry, CompletableFuture<Long> result) {}
+
+  private record Round(long number, CompletableFuture<Done> result) {}
+
+  private final Loop loop;
+  private final long lease;
+  private final Backlog backlog = new Backlog();
+  private final SegmentRoller segments;
+  private final CompletableFuture<Done> ended = new CompletableFuture<>();
+  private final Queue<Append> appends = new ArrayDeque<>();
+  private final Queue<Round> rounds = new ArrayDeque<>();
+  private final List<LogRecord> gathered = new ArrayList<>();
+  private long gatheredBytes;
+  private boolean gathering;
+  private long acknowledgedEnd;
+  private long latestRound;
+
+  QuorumWriter(Loop loop, Network network, CoordinatorClient coordinator, long lease) {
+    this.loop = loop;
+    this.lease = lease;
+    this.segments =
+        new SegmentRoller(
+            loop,
+            coordinator,
+            new DiskSearch(network, coordinator, lease),
+            lease,
+            this,
+            () -> acknowledgedEnd,
+            (segment, disk) -> new ReplicaStream(loop, network, this, backlog, segment, disk));
+  }
+
+  void start() {
+    if (!ended.isDone()) {
+      segments.streams().forEach(ReplicaStream::checkIfIdle);
+      segments.rollIfNeeded();
+      loop.schedule(IDLE_CHECK_PERIOD, this::start);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Long> append(List<LogRecord> records) {
+    if (ended.isDone()) {
+      return CompletableFuture.failedFuture(endedError());
+    }
+    Append append = new Append(backlog.endEntry(), new CompletableFuture<>());
+    appends.add(append);
+    for (LogRecord record : records) {
+      gathered.add(record);
+      gatheredBytes += record.payload().length;
+    }
+    boolean first = !gathering;
+    gathering = true;
+    if (gatheredBytes >= ENTRY_BYTES) {
+      sendGathered();
+    } else if (first) {
+      // Appends that arrive in the same turn of the loop share an entry.
+      loop.execute(this::sendGathered);
+    }
+    return append.result();
+  }
+
+  private void sendGathered() {
+    if (gathering && !ended.isDone()) {
+      backlog.add(EntryFormat.encode(lease, backlog.endEntry(), gathered));
+      gathering = false;
+      gathered.clear();
+      gatheredBytes = 0;
+      segments.streams().forEach(ReplicaStream::sendEntries);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Done> confirmOpen() {
+    if (ended.isDone()) {
+      return CompletableFuture.failedFuture(endedError());
+    }
+    Round round = new Round(++latestRound, new CompletableFuture<>());
+    rounds.add(round);
+    segments.streams().forEach(ReplicaStream::sendRound);
+    return round.result();
+  }
+
+  @Override
+  public long round() {
+    return latestRound;
+  }
+
+  @Override
+  public void streamChanged() {
+    if (ended.isDone()) {
+      return;
+    }
+    acknowledgedEnd = Math.max(acknowledgedEnd, segments.reached(ReplicaStream::syncedEnd));
+    long confirmedRound = segments.reached(ReplicaStream::vouchedRound);
+    trimBacklog();
+    segments.rollIfNeeded();
+    while (!appends.isEmpty() && appends.element().entry() < acknowledgedEnd) {
+      Append append = appends.remove();
+      append.result().complete(append.entry());
+    }
+    while (!rounds.isEmpty() && rounds.element().number() <= confirmedRound) {
+      rounds.remove().result().complete(Done.DONE);
+    }
+  }
+
+  private void trimBacklog() {
+    long unacknowledged = backlog.bytesFrom(acknowledgedEnd);
+    long needed = acknowledgedEnd;
+    for (ReplicaStream stream : segments.streams()) {
+      if (backlog.bytesFrom(stream.syncedEnd()) - unacknowledged > MOST_LAG_BYTES) {
+        stream.abandon();
+      }
+      if (!stream.isAbandoned()) {
+        needed = Math.min(needed, stream.syncedEnd());
+      }
+    }
+    backlog.discardBefore(needed);
+  }
+
+  @Override
+  public long pendingBytes() {
+    return gatheredBytes + backlog.bytesFrom(acknowledgedEnd);
+  }
+
+  @Override
+  public boolean reachesDisks() {
+    return segments.reachesDisks();
+  }
+
+  @Override
+  public CompletableFuture<Done> ended() {
+    return ended;
+  }
+
+  @Override
+  public void fenced() {
+    close();
+  }
+
+  @Override
+  public void close() {
+    segments.close();
+    ended.complete(Done.DONE);
+    while (!appends.isEmpty()) {
+      appends.remove().result().completeExceptionally(endedError());
+    }
+    while (!rounds.isEmpty()) {
+      rounds.remove().result().completeExceptionally(endedError());
+    }
+  }
+
+  private TallowException endedError() {
+    return new TallowException(ErrorCode.UNAVAILABLE, "the log of lease " + lease + " has ended");
+  }
+}

@@ -1,0 +1,234 @@
+package io.tallow.disk.client;
+
+import io.tallow.model.TallowException;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.DiskRequest.AppendEntries;
+import io.tallow.wire.DiskRequest.ConfirmOpen;
+import io.tallow.wire.DiskRequest.Verdict;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Feeds one boot of one disk node with a log's entries, in order, at that node's own pace. After a
+ * failure it starts again from the last entry known to be synced.
+ */
+final class ReplicaStream {
+  /** The writer, as its streams see it. */
+  interface Owner {
+    /** Returns the latest round of S13. Whatever is sent now began after it was asked for. */
+    long round();
+
+    void streamChanged();
+
+    void fenced();
+  }
+
+  private static final int WINDOW = 4;
+  private static final int REQUEST_BYTES = 2 << 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final int MOST_TIMEOUT_DOUBLINGS = 3;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  private final Loop loop;
+  private final Network network;
+  private final Owner owner;
+  private final Backlog backlog;
+  private final long lease;
+  private final NodeIdentity replica;
+  private final long runStart;
+
+  private long syncedEnd;
+  private long sentEnd;
+  private long askedRound;
+  private long vouchedRound;
+  private boolean sentLately;
+
+  /** Counts restarts of the stream, so that the failures of one window count once. */
+  private int attempt;
+
+  private int appendsInFlight;
+  private boolean confirming;
+  private int failures;
+  private int timeouts;
+  private boolean pausing;
+  private boolean leaving;
+  private boolean abandoned;
+
+  ReplicaStream(
+      Loop loop,
+      Network network,
+      Owner owner,
+      Backlog backlog,
+      Segment segment,
+      NodeIdentity replica) {
+    this.loop = loop;
+    this.network = network;
+    this.owner = owner;
+    this.backlog = backlog;
+    this.lease = segment.lease();
+    this.replica = replica;
+    this.runStart = segment.firstEntry();
+    this.syncedEnd = runStart;
+    this.sentEnd = runStart;
+  }
+
+  NodeIdentity replica() {
+    return replica;
+  }
+
+  long syncedEnd() {
+    return syncedEnd;
+  }
+
+  long vouchedRound() {
+    return vouchedRound;
+  }
+
+  /** Whether the replica seems to have failed. It may yet recover. */
+  boolean isSuspect() {
+    return !abandoned && (failures > 1 || timeouts > 0);
+  }
+
+  boolean isWorking() {
+    return !abandoned && !isSuspect();
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /** Stops for good. What the replica has synced and vouched for so far still counts. */
+  void abandon() {
+    abandoned = true;
+  }
+
+  void sendEntries() {
+    int window = failures == 0 ? WINDOW : 1;
+    while (!abandoned && !pausing && appendsInFlight < window && sentEnd < backlog.endEntry()) {
+      List<byte[]> entries = backlog.from(sentEnd, REQUEST_BYTES);
+      AppendEntries request =
+          new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries);
+      sentEnd += entries.size();
+      appendsInFlight++;
+      send(request, sentEnd, () -> appendsInFlight--);
+    }
+  }
+
+  /** Asks the replica to vouch for the latest round, unless it is being asked already. */
+  void sendRound() {
+    if (askedRound < owner.round()) {
+      sendConfirmation();
+    }
+  }
+
+  /** Keeps an idle writer aware of failed, restarted and fenced replicas (S11). */
+  void checkIfIdle() {
+    if (!sentLately) {
+      sendConfirmation();
+    }
+    sentLately = false;
+  }
+
+  private void sendConfirmation() {
+    if (!abandoned && !confirming) {
+      confirming = true;
+      askedRound = owner.round();
+      send(new ConfirmOpen(lease, replica.bootId()), syncedEnd, () -> confirming = false);
+    }
+  }
+
+  private void send(DiskRequest<Verdict> request, long endEntry, Runnable whenOver) {
+    int sentInAttempt = attempt;
+    long round = owner.round();
+    sentLately = true;
+    Duration timeout = TIMEOUT.multipliedBy(1L << Math.min(timeouts, MOST_TIMEOUT_DOUBLINGS));
+    network
+        .call(replica.address(), request, request instanceof ConfirmOpen ? TIMEOUT : timeout)
+        .whenComplete((verdict, failure) -> {
+          if (abandoned) {
+            return;
+          }
+          boolean current = sentInAttempt == attempt;
+          if (current) {
+            whenOver.run();
+          }
+          if (failure == null) {
+            answered(verdict, endEntry, round, current);
+          } else if (current) {
+            failed(TallowException.unwrap(failure));
+          }
+          owner.streamChanged();
+        });
+  }
+
+  private void answered(Verdict verdict, long endEntry, long round, boolean current) {
+    switch (verdict) {
+      case ACCEPTED, ACCEPTED_LEAVING -> {
+        // A node whose disk hangs still confirms, so only progress clears it of suspicion.
+        if (endEntry > syncedEnd || syncedEnd == backlog.endEntry()) {
+          failures = 0;
+          timeouts = 0;
+        }
+        leaving = verdict == Verdict.ACCEPTED_LEAVING;
+        syncedEnd = Math.max(syncedEnd, endEntry);
+        sentEnd = Math.max(sentEnd, syncedEnd);
+        // An append counts as a round too (S13).
+        vouchedRound = Math.max(vouchedRound, round);
+      }
+      case GAP -> {
+        if (current) {
+          rewind();
+        }
+      }
+      case RESTARTED -> abandon();
+      case FENCED -> owner.fenced();
+    }
+    resume();
+  }
+
+  private void failed(Throwable cause) {
+    failures++;
+    if (cause instanceof CallFailure failure && failure.kind() == CallFailure.Kind.TIMED_OUT) {
+      timeouts++;
+    }
+    rewind();
+    if (failures == 1) {
+      resume();
+      sendConfirmation();
+    } else if (!pausing) {
+      pausing = true;
+      loop.schedule(
+          RETRY_PAUSE,
+          () -> {
+            pausing = false;
+            resume();
+          });
+    }
+  }
+
+  private void rewind() {
+    attempt++;
+    appendsInFlight = 0;
+    confirming = false;
+    sentEnd = syncedEnd;
+    askedRound = vouchedRound;
+  }
+
+  private void resume() {
+    if (!pausing) {
+      sendEntries();
+      if (vouchedRound < owner.round()) {
+        sendRound();
+      }
+    }
+  }
+}

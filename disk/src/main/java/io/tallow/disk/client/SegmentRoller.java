@@ -1,0 +1,186 @@
+package io.tallow.disk.client;
+
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest.Disks;
+import io.tallow.wire.CoordinatorRequest.RollSegment;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a writer's segment on working replicas, by rolling to a new one (S11).
+ *
+ * <p>From when a roll is proposed until the coordinator answers, nobody knows which segment a
+ * recovery would seal. Progress then needs a quorum of both, which is safe either way, and lets
+ * writes go on if the answer never comes.
+ */
+final class SegmentRoller {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentRoller.class);
+  private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
+  private static final Duration URGENT_PAUSE = Duration.ofMillis(50);
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final CoordinatorClient coordinator;
+  private final DiskSearch search;
+  private final long lease;
+  private final ReplicaStream.Owner writer;
+  private final LongSupplier acknowledgedEnd;
+  private final BiFunction<Segment, NodeIdentity, ReplicaStream> newStream;
+
+  private Ensemble committed;
+  private @Nullable Ensemble proposed;
+  private final List<ReplicaStream> streams = new ArrayList<>();
+  private int wantedCopies = 1;
+  private boolean rolling;
+  private long lastSearchAt;
+  private boolean searchFailed;
+  private boolean closed;
+
+  SegmentRoller(
+      Loop loop,
+      CoordinatorClient coordinator,
+      DiskSearch search,
+      long lease,
+      ReplicaStream.Owner writer,
+      LongSupplier acknowledgedEnd,
+      BiFunction<Segment, NodeIdentity, ReplicaStream> newStream) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+    this.search = search;
+    this.lease = lease;
+    this.writer = writer;
+    this.acknowledgedEnd = acknowledgedEnd;
+    this.newStream = newStream;
+    this.committed = new Ensemble(new Segment(0, lease, 0, 0, List.of()), List.of());
+    this.lastSearchAt = loop.nanoTime() - PAUSE.toNanos();
+  }
+
+  /** Returns the streams of the open segment, and of a proposed one. */
+  List<ReplicaStream> streams() {
+    return streams;
+  }
+
+  /** Returns the highest value that a quorum has reached, in every segment that may be open. */
+  long reached(ToLongFunction<ReplicaStream> progress) {
+    long reached = committed.reached(progress);
+    return proposed == null ? reached : Math.min(reached, proposed.reached(progress));
+  }
+
+  boolean reachesDisks() {
+    return committed.streams().isEmpty() ? !searchFailed : committed.hasWorkingQuorum();
+  }
+
+  void close() {
+    closed = true;
+    streams.forEach(ReplicaStream::abandon);
+  }
+
+  void rollIfNeeded() {
+    if (rolling || closed || isSound() || loop.nanoTime() - lastSearchAt < pause().toNanos()) {
+      return;
+    }
+    rolling = true;
+    List<String> avoid =
+        committed.replicasWhere(ReplicaStream::isSuspect).stream().map(NodeIdentity::name).toList();
+    search
+        .find(committed.replicasWhere(SegmentRoller::isWorthKeeping), avoid)
+        .whenComplete((offer, failure) -> {
+          lastSearchAt = loop.nanoTime();
+          searchFailed = failure != null;
+          if (failure == null && !closed && improves(offer)) {
+            propose(offer.disks());
+          } else {
+            rolling = false;
+            loop.schedule(pause(), this::rollIfNeeded);
+          }
+        });
+  }
+
+  private boolean isSound() {
+    int sound = 0;
+    for (ReplicaStream stream : committed.streams()) {
+      sound += isWorthKeeping(stream) ? 1 : 0;
+    }
+    return sound >= wantedCopies;
+  }
+
+  private static boolean isWorthKeeping(ReplicaStream stream) {
+    return stream.isWorking() && !stream.isLeaving();
+  }
+
+  private Duration pause() {
+    return committed.hasWorkingQuorum() ? PAUSE : URGENT_PAUSE;
+  }
+
+  private boolean improves(Disks offer) {
+    wantedCopies = offer.wanted();
+    List<NodeIdentity> inUse = committed.replicasWhere(stream -> !stream.isAbandoned());
+    return offer.disks().size() != committed.streams().size() || !inUse.containsAll(offer.disks());
+  }
+
+  /** Every entry that is not yet acknowledged goes into the new segment, in order. */
+  private void propose(List<NodeIdentity> disks) {
+    long id = committed.segment().id() + 1;
+    Segment next = new Segment(id, lease, acknowledgedEnd.getAsLong(), Segment.OPEN, disks);
+    proposed = new Ensemble(next, disks.stream().map(disk -> streamTo(disk, next)).toList());
+    commit(proposed);
+  }
+
+  private ReplicaStream streamTo(NodeIdentity disk, Segment next) {
+    for (ReplicaStream stream : streams) {
+      if (stream.replica().equals(disk) && !stream.isAbandoned()) {
+        return stream;
+      }
+    }
+    ReplicaStream stream = newStream.apply(next, disk);
+    streams.add(stream);
+    stream.sendEntries();
+    stream.sendRound();
+    return stream;
+  }
+
+  private void commit(Ensemble next) {
+    if (closed) {
+      return;
+    }
+    coordinator
+        .call(new RollSegment(next.segment()), COMMIT_LIMIT)
+        .whenComplete((rolled, failure) -> {
+          if (failure != null) {
+            loop.schedule(URGENT_PAUSE, () -> commit(next));
+          } else if (rolled.accepted()) {
+            switchTo(next);
+          } else {
+            writer.fenced();
+          }
+        });
+  }
+
+  private void switchTo(Ensemble next) {
+    if (next.segment().id() > 1) {
+      LOG.info(
+          "lease {} rolled its log at entry {} to {}",
+          lease,
+          next.segment().firstEntry(),
+          next.segment().replicas().stream().map(NodeIdentity::name).toList());
+    }
+    streams.removeAll(next.streams());
+    streams.forEach(ReplicaStream::abandon);
+    streams.clear();
+    streams.addAll(next.streams());
+    committed = next;
+    proposed = null;
+    rolling = false;
+    writer.streamChanged();
+  }
+}

@@ -1,0 +1,88 @@
+package io.tallow.disk.log;
+
+import io.tallow.disk.LogRecord;
+import io.tallow.disk.io.Checksums;
+import io.tallow.disk.io.DamageException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A log entry's bytes, the same from the writer to the disk. A directory comes first and each
+ * payload has its own checksum, so that one region's record is read and verified without the rest.
+ *
+ * <pre>
+ * int directoryChecksum, int count, long lease, long entry
+ * count * (long regionId, long epoch, int length, int checksum)
+ * count * payload
+ * </pre>
+ */
+public final class EntryFormat {
+  static final int HEADER_BYTES = 24;
+  private static final int SLOT_BYTES = 24;
+
+  /** One record, and where its payload lies in the entry. */
+  record Slot(long regionId, long epoch, int offset, int length, int checksum) {}
+
+  /** An entry's verified directory. */
+  record Directory(long lease, long entry, List<Slot> slots, int entryBytes) {}
+
+  private EntryFormat() {}
+
+  public static byte[] encode(long lease, long entry, List<LogRecord> records) {
+    int directoryBytes = HEADER_BYTES + records.size() * SLOT_BYTES;
+    int size = directoryBytes;
+    for (LogRecord record : records) {
+      size = Math.addExact(size, record.payload().length);
+    }
+    byte[] bytes = new byte[size];
+    ByteBuffer out = ByteBuffer.wrap(bytes).putInt(0).putInt(records.size());
+    out.putLong(lease).putLong(entry);
+    for (LogRecord record : records) {
+      byte[] payload = record.payload();
+      out.putLong(record.regionId()).putLong(record.epoch());
+      out.putInt(payload.length).putInt(Checksums.of(payload, 0, payload.length));
+    }
+    records.forEach(record -> out.put(record.payload()));
+    out.putInt(0, Checksums.of(bytes, Integer.BYTES, directoryBytes - Integer.BYTES));
+    return bytes;
+  }
+
+  /** Returns the directory's size, as the entry's first bytes claim it. It is not verified. */
+  static long directoryBytes(byte[] start) {
+    long count = Integer.toUnsignedLong(ByteBuffer.wrap(start).getInt(Integer.BYTES));
+    return HEADER_BYTES + count * SLOT_BYTES;
+  }
+
+  /** Reads the directory from the entry, or from enough of its start. */
+  static Directory directory(byte[] start) throws DamageException {
+    if (start.length < HEADER_BYTES || directoryBytes(start) > start.length) {
+      throw new DamageException("a log entry is cut short");
+    }
+    int offset = (int) directoryBytes(start);
+    ByteBuffer in = ByteBuffer.wrap(start);
+    Checksums.verify(start, Integer.BYTES, offset - Integer.BYTES, in.getInt());
+    int count = in.getInt();
+    long lease = in.getLong();
+    long entry = in.getLong();
+    List<Slot> slots = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      Slot slot = new Slot(in.getLong(), in.getLong(), offset, in.getInt(), in.getInt());
+      slots.add(slot);
+      offset += slot.length();
+    }
+    return new Directory(lease, entry, slots, offset);
+  }
+
+  /** Checks every byte of an entry. */
+  static Directory verify(byte[] entry) throws DamageException {
+    Directory directory = directory(entry);
+    if (directory.entryBytes() != entry.length) {
+      throw new DamageException("a log entry has the wrong length");
+    }
+    for (Slot slot : directory.slots()) {
+      Checksums.verify(entry, slot.offset(), slot.length(), slot.checksum());
+    }
+    return directory;
+  }
+}

@@ -9,7 +9,8 @@ import java.util.List;
  * regions and uncommitted tables never appear.
  *
  * @param complete true when this is the whole catalog, and replaces what the receiver has
- * @param removed the ids of databases, tables and regions that are gone; they share one sequence
+ * @param removed the ids of databases, tables, regions and tokens that are gone; they share one
+ *     sequence
  */
 public record CatalogDelta(
     long index,
@@ -17,4 +18,5 @@ public record CatalogDelta(
     List<Database> databases,
     List<TableSchema> tables,
     List<Route> routes,
+    List<Token> tokens,
     List<Long> removed) {}

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests to the coordinators' leader. Each is safe to repeat. */
 public sealed interface CoordinatorRequest<R> extends Request<R> {
+  /** Lets operators' requests be declared in a file of their own. */
+  sealed interface Administrative<R> extends CoordinatorRequest<R> permits AdminRequest {}
+
   /** Announces a disk node or a gateway, at start and whenever no probe has come for a while. */
   record Register(NodeIdentity node) implements CoordinatorRequest<Done> {}
 

@@ -1,0 +1,42 @@
+package io.tallow.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/** Requests from operators. Lists are read through the log, so they are never stale. */
+public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrative<R> {
+  record ListNodes() implements AdminRequest<Reports.Nodes> {}
+
+  /** Lists the visible regions of one database, or of all. */
+  record ListRegions(@Nullable String database) implements AdminRequest<Reports.Regions> {}
+
+  /** Lists all unfinished procedures, their locks, and the latest finished ones. */
+  record ListProcedures(@Nullable String database, int finishedLimit)
+      implements AdminRequest<Reports.Procedures> {}
+
+  /** Answers once the operation is queued, or at once with the one that has the same key. */
+  record StartOperation(Operation operation, String idempotencyKey)
+      implements AdminRequest<Reports.Procedure> {}
+
+  /** Answers when the procedure has finished, or after {@code waitMillis}. */
+  record AwaitProcedure(long id, int waitMillis) implements AdminRequest<Reports.Procedure> {}
+
+  /** Rolls a procedure back. It is refused past the commit point. */
+  record CancelProcedure(long id) implements AdminRequest<Reports.Procedure> {}
+
+  /** Stops a schema change before its next step, with its locks held, or lets it go on. */
+  record SuspendProcedure(long id, boolean suspended) implements AdminRequest<Reports.Procedure> {}
+
+  /**
+   * Stops schema changes, of one database or of all, before they run the named step; or, with
+   * {@code held} false, lifts that hold.
+   */
+  record HoldStep(String step, @Nullable String database, boolean held)
+      implements AdminRequest<Done> {}
+
+  /** Adds a token for one database, or for all. Its name must be new. */
+  record CreateToken(String name, @Nullable String database, Token.Right right, String hash)
+      implements AdminRequest<CoordinatorRequest.Changed> {}
+
+  /** Removes a token, if there is one of that name. */
+  record DropToken(String name) implements AdminRequest<CoordinatorRequest.Changed> {}
+}

@@ -1,0 +1,23 @@
+package io.tallow.wire;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Work on the cluster that an operator asks for, and that runs as one procedure. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Operation {
+  /** Moves a region to a storage node, or to the one that the coordinator picks. */
+  record MoveRegion(long regionId, @Nullable String node) implements Operation {}
+
+  /** Cuts a region's key range in two. */
+  record SplitRegion(long regionId) implements Operation {}
+
+  /** Moves everything off a node, or off all nodes of a host, and keeps it empty. */
+  record Drain(String nodeOrHost) implements Operation {}
+
+  /** Lets a drained node, or a drained host's nodes, be used again. */
+  record Undrain(String nodeOrHost) implements Operation {}
+
+  /** Forgets a node that is down for good, once nothing depends on it. */
+  record RemoveNode(String node) implements Operation {}
+}

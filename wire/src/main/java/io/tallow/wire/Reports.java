@@ -1,0 +1,81 @@
+package io.tallow.wire;
+
+import io.tallow.model.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of the system tables. */
+public final class Reports {
+  private Reports() {}
+
+  public record Nodes(List<Node> nodes) {}
+
+  /**
+   * A node.
+   *
+   * @param state up, catching_up, unhealthy, draining, drained or down
+   * @param regions those that a storage node owns, or that a disk node holds
+   * @param lease a storage node's live lease, or 0
+   */
+  public record Node(
+      String node,
+      Role role,
+      String host,
+      Address address,
+      String state,
+      boolean isLeader,
+      int regions,
+      long lease,
+      long silentMillis) {}
+
+  public record Regions(List<Region> regions) {}
+
+  /**
+   * A region.
+   *
+   * @param state open, opening, releasing or failing_over
+   * @param schemaVersion the table's version, which an open region has unless a change is pending
+   */
+  public record Region(
+      String database,
+      String table,
+      long regionId,
+      @Nullable String node,
+      long epoch,
+      String state,
+      KeyRange range,
+      long schemaVersion,
+      boolean changePending,
+      List<String> disks) {}
+
+  public record Procedures(List<Procedure> procedures, List<Lock> locks, List<Hold> holds) {}
+
+  /**
+   * A procedure.
+   *
+   * @param target what it acts on, such as {@code north.turbines} or {@code region 17}
+   * @param state queued, running, succeeded, failed or rolled_back
+   * @param parent the procedure that waits for it, or 0
+   * @param finishedAtMillis 0 until it has finished
+   */
+  public record Procedure(
+      long id,
+      String type,
+      @Nullable String database,
+      String target,
+      String state,
+      String step,
+      @Nullable String waitingFor,
+      @Nullable String error,
+      long parent,
+      List<Step> steps,
+      long finishedAtMillis) {}
+
+  /** When a procedure reached a step. The first one's time is that of its submission. */
+  public record Step(String name, long startedAtMillis) {}
+
+  /** One procedure's request for one lock. The mode is shared or exclusive. */
+  public record Lock(String name, String mode, long procedureId, boolean granted) {}
+
+  public record Hold(String step, @Nullable String database) {}
+}

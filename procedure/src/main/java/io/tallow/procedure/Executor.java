@@ -210,9 +210,8 @@ public final class Executor<P extends Step<P>, C> {
     var _ =
         CompletableFuture.completedFuture(call)
             .thenCompose(_ -> call.start().get())
-            .whenComplete(
-                (rest, error) ->
-                    host.schedule(Duration.ZERO, () -> callEnded(id, attempt, rest, error)));
+            .whenComplete((rest, error) ->
+                host.schedule(Duration.ZERO, () -> callEnded(id, attempt, rest, error)));
   }
 
   private void callEnded(

@@ -57,7 +57,7 @@ final class LockTable {
       Long barrier = queue.exclusive.isEmpty() ? null : queue.exclusive.first();
       if (queue.all.isEmpty()) {
         queues.remove(lock.name());
-      } else if (queue.all.first().equals(barrier)) {
+      } else if (barrier != null && barrier.equals(queue.all.first())) {
         unblocked.accept(barrier);
       } else if (wasExclusive) {
         queue.all.headSet(barrier == null ? Long.MAX_VALUE : barrier).forEach(unblocked::accept);

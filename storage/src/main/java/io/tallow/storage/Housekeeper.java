@@ -1,0 +1,249 @@
+package io.tallow.storage;
+
+import io.tallow.wire.CoordinatorRequest.TrimLog;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Decides when regions flush, compact and warm up, and when the log is trimmed. */
+final class Housekeeper {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** The shares of the flush age after which each of these is due. */
+  private static final double INHERITED_FLUSH = 1 / 6.0;
+
+  private static final double TRIM = 1 / 12.0;
+  private static final double COMPACTION = 1 / 3.0;
+
+  private final Services services;
+  private final StorageConfig config;
+  private final long lease;
+  private final Regions regions;
+  private final Map<Region, Chores> chores = new LinkedHashMap<>();
+  private Loop.Timer nextRound;
+  private boolean roundRequested;
+  private boolean stopped;
+  private boolean warming;
+  private int rewrites;
+  private long unflushedBytes;
+  private long trimmedBefore;
+  private long trimDue;
+
+  /** When one region's next chores are due. */
+  private final class Chores {
+    final Region region;
+    final Rewriter rewriter;
+    long flushDue = NEVER;
+    long compactionDue = after(COMPACTION);
+    long restUntil = Long.MIN_VALUE;
+    boolean warm;
+
+    Chores(Region region) {
+      this.region = region;
+      this.rewriter = new Rewriter(services, lease, regions, region);
+    }
+  }
+
+  Housekeeper(Services services, long lease, Regions regions) {
+    this.services = services;
+    this.config = services.config();
+    this.lease = lease;
+    this.regions = regions;
+    this.trimDue = services.loop().nanoTime();
+    this.nextRound = services.loop().schedule(PERIOD, this::round);
+  }
+
+  void stop() {
+    stopped = true;
+    nextRound.cancel();
+  }
+
+  /**
+   * Near the limit, only regions that hold less than their share may grow: overload stays local.
+   */
+  boolean hasRoomFor(Region region) {
+    long limit = config.unflushedLimit();
+    return unflushedBytes < limit * 3 / 4
+        || (unflushedBytes < limit && region.unflushedBytes() < limit / regions.all().size());
+  }
+
+  void grew(Region region, int bytes) {
+    unflushedBytes += bytes;
+    if (rewrites < config.parallelRewrites()
+        && (region.tail().bytes() > config.flushBytes() || isCrowded())) {
+      roundSoon();
+    }
+  }
+
+  CompletableFuture<Outcome> flushNow(StorageRequest.Flush request) {
+    CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+    for (StorageRequest.Target target : request.targets()) {
+      Region region = regions.serving(target);
+      if (region == null) {
+        return CompletableFuture.completedFuture(Outcome.NOT_SERVING);
+      }
+      Rewriter rewriter = chores.computeIfAbsent(region, Chores::new).rewriter;
+      all =
+          all.thenCompose(
+              done -> done ? rewriter.flush() : CompletableFuture.completedFuture(false));
+      if (request.compact()) {
+        all =
+            all.thenCompose(
+                done -> done ? rewriter.compact(true) : CompletableFuture.completedFuture(false));
+      }
+    }
+    return all.thenApply(done -> done ? Outcome.DONE : Outcome.BUSY);
+  }
+
+  private boolean isCrowded() {
+    return unflushedBytes > config.unflushedLimit() / 2;
+  }
+
+  /** A round never runs inside an append's completion, when an entry may be half applied. */
+  private void roundSoon() {
+    if (!roundRequested) {
+      roundRequested = true;
+      services.loop().execute(this::round);
+    }
+  }
+
+  private void round() {
+    roundRequested = false;
+    nextRound.cancel();
+    if (stopped) {
+      return;
+    }
+    nextRound = services.loop().schedule(PERIOD, this::round);
+    List<Chores> idle = survey();
+    long now = services.loop().nanoTime();
+    startFlushes(idle, now);
+    startCompaction(idle, now);
+    warmNext();
+    if (now >= trimDue) {
+      trimLog();
+    }
+  }
+
+  /**
+   * Recounts memory, and returns the regions that could start a rewrite, the largest tail first.
+   */
+  private List<Chores> survey() {
+    chores.keySet().removeIf(region -> region.state() != RegionState.SERVING);
+    unflushedBytes = 0;
+    List<Chores> idle = new ArrayList<>();
+    for (Region region : regions.all()) {
+      unflushedBytes += region.unflushedBytes();
+      if (region.state() == RegionState.SERVING) {
+        Chores due = chores.computeIfAbsent(region, Chores::new);
+        if (!region.tail().isDirty()) {
+          due.flushDue = NEVER;
+        } else if (due.flushDue == NEVER) {
+          due.flushDue = after(region.tail().isInherited() ? INHERITED_FLUSH : 1);
+        }
+        if (!due.rewriter.isBusy() && services.loop().nanoTime() >= due.restUntil) {
+          idle.add(due);
+        }
+      }
+    }
+    idle.sort(Comparator.comparingLong(due -> -due.region.tail().bytes()));
+    return idle;
+  }
+
+  private void startFlushes(List<Chores> idle, long now) {
+    for (Chores due : idle) {
+      LogTail tail = due.region.tail();
+      boolean wanted =
+          now >= due.flushDue
+              || tail.bytes() > config.flushBytes()
+              || (isCrowded() && tail.isDirty());
+      if (wanted && rewrites < config.parallelRewrites()) {
+        watch(
+            due,
+            due.rewriter
+                .flush()
+                .thenApply(committed -> {
+                  if (committed) {
+                    due.flushDue = NEVER;
+                  }
+                  return committed;
+                }));
+      }
+    }
+  }
+
+  /** Compactions run one at a time and only beside no flush, which writes may be waiting for. */
+  private void startCompaction(List<Chores> idle, long now) {
+    for (Chores due : idle) {
+      if (rewrites == 0 && now >= due.compactionDue && !due.rewriter.isBusy()) {
+        due.compactionDue = after(COMPACTION);
+        due.region.folder().collectGarbage(due.region.store().liveObjects());
+        watch(due, due.rewriter.compact(false));
+      }
+    }
+  }
+
+  private void watch(Chores due, CompletableFuture<Boolean> rewrite) {
+    rewrites++;
+    boolean waits = !rewrite.isDone();
+    rewrite.thenAccept(committed -> {
+      rewrites--;
+      if (!committed) {
+        due.restUntil = services.loop().nanoTime() + PERIOD.toNanos();
+      }
+      if (waits) {
+        roundSoon();
+      }
+    });
+  }
+
+  /** One region at a time, so that warming up never competes much with replays and queries. */
+  private void warmNext() {
+    for (Chores due : chores.values()) {
+      if (!warming && !due.warm && due.region.state() == RegionState.SERVING) {
+        due.warm = true;
+        CompletableFuture<?> loaded = due.region.store().warm(services.loop().wallNanos());
+        if (!loaded.isDone()) {
+          warming = true;
+          loaded.whenCompleteAsync(
+              (_, _) -> {
+                warming = false;
+                warmNext();
+              },
+              services.loop());
+        }
+      }
+    }
+  }
+
+  /** Released regions count too, until the coordinator has recorded their tails and closed them. */
+  private void trimLog() {
+    trimDue = after(TRIM);
+    long needed = regions.logEnd();
+    for (Region region : regions.all()) {
+      needed = Math.min(needed, region.tail().firstNeededEntry());
+    }
+    long before = needed;
+    if (before > trimmedBefore) {
+      services
+          .coordinator()
+          .call(new TrimLog(lease, before), PERIOD)
+          .thenRun(() -> trimmedBefore = Math.max(trimmedBefore, before));
+    }
+  }
+
+  /** Returns a jittered time, so that regions that opened together do not flush together. */
+  private long after(double shareOfFlushAge) {
+    double jitter = services.loop().random().nextDouble(0.6, 1.2);
+    return services.loop().nanoTime()
+        + (long) (config.flushAge().toNanos() * shareOfFlushAge * jitter);
+  }
+}

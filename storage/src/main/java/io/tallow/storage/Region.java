@@ -1,0 +1,117 @@
+package io.tallow.storage;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch of one region on this node: opening, serving, releasing, released, closed. */
+final class Region {
+  private final RegionFolder folder;
+  private final LogTail tail = new LogTail();
+  private RegionSpec spec;
+  private TableSchema schema;
+  private RegionState state = RegionState.OPENING;
+  private CompletableFuture<Done> settled = new CompletableFuture<>();
+  private @Nullable RegionStore store;
+  private int writesInLog;
+
+  Region(RegionSpec spec, RegionFolder folder) {
+    this.spec = spec;
+    this.schema = spec.schema();
+    this.folder = folder;
+  }
+
+  RegionSpec spec() {
+    return spec;
+  }
+
+  /** Returns the newest version that is known to be committed. It can be ahead of the spec's. */
+  TableSchema schema() {
+    return schema;
+  }
+
+  RegionState state() {
+    return state;
+  }
+
+  RegionFolder folder() {
+    return folder;
+  }
+
+  LogTail tail() {
+    return tail;
+  }
+
+  RegionStore store() {
+    return Objects.requireNonNull(store);
+  }
+
+  long unflushedBytes() {
+    return store == null ? 0 : store.unflushedBytes();
+  }
+
+  /** Completes when the region has finished opening or releasing. */
+  CompletableFuture<Done> settled() {
+    return settled;
+  }
+
+  void adopt(RegionSpec newer) {
+    spec = newer;
+    learn(newer.schema());
+    folder.learn(newer.placement());
+    if (newer.goal() == RegionSpec.Goal.RELEASE
+        && (state == RegionState.OPENING || state == RegionState.SERVING)) {
+      settle(RegionState.RELEASING);
+      settled = new CompletableFuture<>();
+      releaseOnceDrained();
+    }
+  }
+
+  void learn(TableSchema committed) {
+    if (committed.version() > schema.version()) {
+      schema = committed;
+    }
+  }
+
+  void opened(RegionStore replayed) {
+    store = replayed;
+    settle(RegionState.SERVING);
+  }
+
+  void writeBegan() {
+    writesInLog++;
+  }
+
+  /** Makes a durable write visible (S10). */
+  void writeLogged(long entry, byte[] rows) {
+    writesInLog--;
+    if (state != RegionState.CLOSED) {
+      tail.add(entry, rows.length);
+      store().apply(rows);
+      releaseOnceDrained();
+    }
+  }
+
+  void close() {
+    if (store != null) {
+      store.close();
+    }
+    settle(RegionState.CLOSED);
+  }
+
+  private void releaseOnceDrained() {
+    if (state == RegionState.RELEASING && writesInLog == 0) {
+      settle(RegionState.RELEASED);
+    }
+  }
+
+  private void settle(RegionState next) {
+    state = next;
+    settled.complete(Done.DONE);
+  }
+}

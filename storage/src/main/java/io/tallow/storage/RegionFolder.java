@@ -1,0 +1,94 @@
+package io.tallow.storage;
+
+import io.tallow.engine.RegionObjects;
+import io.tallow.model.ObjectName;
+import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's view of a region's objects: where they are, how they are named, which are garbage.
+ */
+final class RegionFolder implements RegionObjects {
+  private final Services services;
+  private final long regionId;
+  private final long epoch;
+  private Placement placement;
+  private Placement rewritePlacement;
+  private @Nullable ObjectName manifest;
+  private long nextSequence;
+  private @Nullable ObjectName garbageBound;
+  private List<ObjectName> retained = List.of();
+
+  RegionFolder(Services services, RegionSpec spec) {
+    this.services = services;
+    this.regionId = spec.regionId();
+    this.epoch = spec.epoch();
+    this.placement = spec.placement();
+    this.rewritePlacement = placement;
+  }
+
+  void learn(Placement newer) {
+    if (newer.version() >= placement.version()) {
+      placement = newer;
+    }
+  }
+
+  @Nullable ObjectName manifest() {
+    return manifest;
+  }
+
+  /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
+  long beginRewrite() {
+    rewritePlacement = placement;
+    return placement.version();
+  }
+
+  /** Notes the committed manifest. No later one can add an object that is named by now. */
+  void committed(@Nullable ObjectName current) {
+    manifest = current;
+    garbageBound = current == null ? null : new ObjectName(epoch, nextSequence);
+    retained = List.of();
+  }
+
+  /**
+   * Deletes what neither the manifest nor a running scan needs.
+   *
+   * <p>The bound moves only on an accepted commit. A refusal proves nothing, since an earlier try
+   * of that commit may have been accepted and then built on by the next owner.
+   */
+  void collectGarbage(List<ObjectName> live) {
+    if (garbageBound == null || live.equals(retained)) {
+      return;
+    }
+    retained = live;
+    services
+        .objects()
+        .retain(placement, regionId, live, garbageBound)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            retained = List.of();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
+    return onLoop(() -> services.objects().get(placement, regionId, name, offset, length));
+  }
+
+  @Override
+  public CompletableFuture<ObjectName> write(byte[] bytes) {
+    return onLoop(() -> {
+      ObjectName name = new ObjectName(epoch, nextSequence++);
+      return services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
+    });
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(call, services.loop()).thenCompose(reply -> reply);
+  }
+}

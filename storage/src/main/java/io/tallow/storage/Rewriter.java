@@ -1,0 +1,143 @@
+package io.tallow.storage;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one region's flushes and compactions in turn, each through to its commit (S14). */
+final class Rewriter {
+  private static final Logger logger = LoggerFactory.getLogger(Rewriter.class);
+  private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
+  private static final Duration COMMIT_PAUSE = Duration.ofMillis(200);
+
+  private final Services services;
+  private final long lease;
+  private final Regions regions;
+  private final Region region;
+  private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
+
+  Rewriter(Services services, long lease, Regions regions, Region region) {
+    this.services = services;
+    this.lease = lease;
+    this.regions = regions;
+    this.region = region;
+  }
+
+  boolean isBusy() {
+    return !latest.isDone();
+  }
+
+  /** Flushes all that is applied by now. Gives false if that was not committed. */
+  CompletableFuture<Boolean> flush() {
+    return inTurn(() -> {
+      if (!region.tail().isDirty()) {
+        return CompletableFuture.completedFuture(true);
+      }
+      RegionStore.Rewrite flush = region.store().flush(region.schema(), expiryClock());
+      region.tail().flushBegan();
+      return run(flush, regions.logEnd())
+          .whenComplete(
+              (committed, failure) -> region.tail().flushEnded(failure == null && committed));
+    });
+  }
+
+  CompletableFuture<Boolean> compact(boolean full) {
+    return inTurn(() -> {
+      RegionStore.Rewrite compaction = region.store().compact(region.schema(), expiryClock(), full);
+      return compaction == null ? CompletableFuture.completedFuture(true) : run(compaction, null);
+    });
+  }
+
+  /** A pending change may have raised the TTL already, so nothing more expires under a mark. */
+  private long expiryClock() {
+    return region.spec().mark() == RegionSpec.Mark.FULL ? 0 : services.loop().wallNanos();
+  }
+
+  private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {
+    latest =
+        latest
+            .thenCompose(_ ->
+                region.state() == RegionState.SERVING
+                    ? rewrite.get()
+                    : CompletableFuture.completedFuture(false))
+            .exceptionally(this::failed);
+    return latest;
+  }
+
+  private boolean failed(Throwable failure) {
+    if (region.state() == RegionState.SERVING
+        && !TallowException.of(failure).code().isTemporary()) {
+      logger.error("Region {} could not write its objects", region.spec().regionId(), failure);
+    }
+    return false;
+  }
+
+  private CompletableFuture<Boolean> run(
+      RegionStore.Rewrite rewrite, @Nullable Long flushedBefore) {
+    RegionFolder folder = region.folder();
+    RegionSpec spec = region.spec();
+    long placementVersion = folder.beginRewrite();
+    return services
+        .loop()
+        .adopt(rewrite.write())
+        .thenCompose(manifest ->
+            commit(
+                new CommitManifest(
+                    lease,
+                    spec.regionId(),
+                    spec.epoch(),
+                    placementVersion,
+                    folder.manifest(),
+                    manifest,
+                    flushedBefore)))
+        .whenComplete((committed, failure) -> {
+          if (region.state() == RegionState.CLOSED) {
+            return;
+          }
+          if (failure == null && committed) {
+            rewrite.install();
+            folder.collectGarbage(region.store().liveObjects());
+          } else {
+            rewrite.abandon();
+          }
+        });
+  }
+
+  /** Asks until it knows, because no other rewrite can start while this one's fate is open. */
+  private CompletableFuture<Boolean> commit(CommitManifest request) {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    ask(request, outcome);
+    return outcome;
+  }
+
+  private void ask(CommitManifest request, CompletableFuture<Boolean> outcome) {
+    if (region.state() == RegionState.CLOSED) {
+      outcome.complete(false);
+      return;
+    }
+    services
+        .coordinator()
+        .call(request, COMMIT_LIMIT)
+        .whenComplete((reply, failure) -> {
+          if (failure != null) {
+            services.loop().schedule(COMMIT_PAUSE, () -> ask(request, outcome));
+            return;
+          }
+          if (reply.placement() != null) {
+            region.folder().learn(reply.placement());
+          }
+          if (reply.accepted()) {
+            region.folder().committed(request.manifest());
+          }
+          outcome.complete(reply.accepted());
+        });
+  }
+}

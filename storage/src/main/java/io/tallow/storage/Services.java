@@ -1,0 +1,16 @@
+package io.tallow.storage;
+
+import io.tallow.disk.ObjectStore;
+import io.tallow.disk.SharedLog;
+import io.tallow.engine.Engine;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.runtime.Loop;
+
+/** What a storage node is given. */
+record Services(
+    Loop loop,
+    StorageConfig config,
+    CoordinatorClient coordinator,
+    SharedLog log,
+    ObjectStore objects,
+    Engine engine) {}

@@ -1,0 +1,121 @@
+package io.tallow.storage;
+
+import io.tallow.disk.ObjectStore;
+import io.tallow.disk.SharedLog;
+import io.tallow.engine.Engine;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest.AcquireLease;
+import io.tallow.wire.CoordinatorRequest.Lease;
+import io.tallow.wire.Presence;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a lease, taking a new one whenever it is lost, and hands requests to its regions. */
+public final class StorageNode {
+  private static final Logger logger = LoggerFactory.getLogger(StorageNode.class);
+  private static final Duration ACQUIRE_LIMIT = Duration.ofSeconds(2);
+  private static final Duration ACQUIRE_PAUSE = Duration.ofMillis(100);
+
+  private final Network network;
+  private final Services services;
+  private final Presence presence;
+  private @Nullable Tenure tenure;
+  private long attempt;
+
+  public StorageNode(
+      Environment environment,
+      StorageConfig config,
+      CoordinatorClient coordinator,
+      SharedLog log,
+      ObjectStore objects,
+      Engine engine) {
+    this.network = environment.network();
+    this.services = new Services(environment.loop(), config, coordinator, log, objects, engine);
+    this.presence = new Presence(environment.loop(), coordinator, this::state);
+  }
+
+  /** Call it on the loop. */
+  public void start() {
+    network.serve(this::handle);
+    acquireLease();
+  }
+
+  /** Returns true while the node holds a lease and can write its log. Call it on the loop. */
+  public boolean isReady() {
+    return tenure != null && tenure.reachesDisks();
+  }
+
+  private void acquireLease() {
+    services
+        .coordinator()
+        .call(new AcquireLease(services.config().identity(), attempt), ACQUIRE_LIMIT)
+        .whenComplete((lease, failure) -> {
+          if (failure == null) {
+            begin(lease);
+          } else {
+            services.loop().schedule(ACQUIRE_PAUSE, this::acquireLease);
+          }
+        });
+  }
+
+  private void begin(Lease lease) {
+    attempt++;
+    Tenure started = new Tenure(services, lease);
+    tenure = started;
+    started
+        .ended()
+        .thenRun(() -> {
+          logger.warn("Lease {} is lost: dropped its regions, and rejoining", lease.id());
+          tenure = null;
+          services.loop().schedule(ACQUIRE_PAUSE, this::acquireLease);
+        });
+  }
+
+  private Probe.Reply state() {
+    long lease = tenure == null ? 0 : tenure.lease().id();
+    boolean healthy = tenure == null || tenure.reachesDisks();
+    return new Probe.Reply(services.config().identity().bootId(), lease, healthy, List.of());
+  }
+
+  private CompletableFuture<?> handle(Request<?> request) {
+    return switch (request) {
+      case Probe probe -> answer(probe);
+      case StorageRequest<?> storage -> tenure == null ? refuse(storage) : tenure.handle(storage);
+      default -> throw new TallowException(ErrorCode.UNAVAILABLE, "this is a storage node");
+    };
+  }
+
+  private CompletableFuture<Probe.Reply> answer(Probe probe) {
+    if (tenure != null
+        && probe.index() >= tenure.lease().index()
+        && probe.lease() != tenure.lease().id()) {
+      tenure.end();
+    }
+    return presence.answer(probe);
+  }
+
+  private static CompletableFuture<?> refuse(StorageRequest<?> request) {
+    return CompletableFuture.completedFuture(
+        switch (request) {
+          case StorageRequest.Write write ->
+              new StorageRequest.Written(
+                  Collections.nCopies(write.batches().size(), Outcome.NOT_SERVING));
+          case StorageRequest.Scan _ -> new StorageRequest.Scanned(Outcome.NOT_SERVING, null);
+          case StorageRequest.Flush _ -> Outcome.NOT_SERVING;
+          default -> throw new TallowException(ErrorCode.UNAVAILABLE, "the node has no lease");
+        });
+  }
+}

@@ -1,0 +1,64 @@
+package io.tallow.storage;
+
+import io.tallow.disk.LogWriter;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest.Lease;
+import io.tallow.wire.Done;
+import io.tallow.wire.StorageRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** Everything that lives and ends with one lease. */
+final class Tenure {
+  private final Lease lease;
+  private final LogWriter log;
+  private final Regions regions;
+  private final Writes writes;
+  private final Scans scans;
+  private final Housekeeper housekeeper;
+
+  Tenure(Services services, Lease lease) {
+    this.lease = lease;
+    log = services.log().openWriter(lease.id());
+    regions = new Regions(services);
+    housekeeper = new Housekeeper(services, lease.id(), regions);
+    VersionCheck versions = new VersionCheck(services.coordinator());
+    writes = new Writes(log, regions, versions, housekeeper);
+    scans = new Scans(services, log, regions, versions);
+    log.ended()
+        .thenRun(() -> {
+          housekeeper.stop();
+          regions.closeAll();
+        });
+  }
+
+  Lease lease() {
+    return lease;
+  }
+
+  boolean reachesDisks() {
+    return log.reachesDisks();
+  }
+
+  CompletableFuture<Done> ended() {
+    return log.ended();
+  }
+
+  void end() {
+    log.close();
+  }
+
+  CompletableFuture<?> handle(StorageRequest<?> request) {
+    return switch (request) {
+      case StorageRequest.Write write -> writes.write(write);
+      case StorageRequest.Scan scan -> scans.scan(scan);
+      case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
+      case StorageRequest.ApplyRegions command -> {
+        if (command.lease() != lease.id()) {
+          throw new TallowException(ErrorCode.UNAVAILABLE, "the node holds another lease");
+        }
+        yield regions.apply(command);
+      }
+    };
+  }
+}

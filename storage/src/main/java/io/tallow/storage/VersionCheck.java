@@ -1,0 +1,101 @@
+package io.tallow.storage;
+
+import io.tallow.model.TableSchema;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest.CheckVersions;
+import io.tallow.wire.RegionSpec.Mark;
+import io.tallow.wire.StorageRequest.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Decides whether the schema version that a request was planned against is current (S5, S6). */
+final class VersionCheck {
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final CompletableFuture<Outcome> CURRENT =
+      CompletableFuture.completedFuture(Outcome.DONE);
+  private static final CompletableFuture<Outcome> STALE =
+      CompletableFuture.completedFuture(Outcome.STALE_SCHEMA);
+
+  private final CoordinatorClient coordinator;
+  private Set<Long> nextTables = new TreeSet<>();
+  private CompletableFuture<Map<Long, TableSchema>> nextAnswer = new CompletableFuture<>();
+  private boolean asking;
+
+  VersionCheck(CoordinatorClient coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  CompletableFuture<Outcome> forWrite(Region region, long version) {
+    return check(
+        region,
+        version,
+        region.spec().mark() == Mark.FULL,
+        schema -> version >= schema.additiveSince());
+  }
+
+  CompletableFuture<Outcome> forScan(Region region, long version) {
+    return check(
+        region, version, region.spec().mark() != Mark.NONE, schema -> version >= schema.version());
+  }
+
+  private CompletableFuture<Outcome> check(
+      Region region, long version, boolean marked, Predicate<TableSchema> suits) {
+    if (!suits.test(region.schema())) {
+      return STALE;
+    }
+    if (!marked && version <= region.schema().version()) {
+      return CURRENT;
+    }
+    long tableId = region.schema().id();
+    return ask(tableId)
+        .handle((schemas, failure) -> {
+          if (failure != null) {
+            return Outcome.BUSY;
+          }
+          TableSchema current = schemas.get(tableId);
+          if (current == null) {
+            return Outcome.STALE_SCHEMA;
+          }
+          region.learn(current);
+          return suits.test(current) ? Outcome.DONE : Outcome.STALE_SCHEMA;
+        });
+  }
+
+  /** Joins the next question, never one already sent, whose answer may predate the request. */
+  private CompletableFuture<Map<Long, TableSchema>> ask(long tableId) {
+    nextTables.add(tableId);
+    CompletableFuture<Map<Long, TableSchema>> answer = nextAnswer;
+    sendNext();
+    return answer;
+  }
+
+  private void sendNext() {
+    if (asking || nextTables.isEmpty()) {
+      return;
+    }
+    CheckVersions question = new CheckVersions(List.copyOf(nextTables));
+    CompletableFuture<Map<Long, TableSchema>> answer = nextAnswer;
+    nextTables = new TreeSet<>();
+    nextAnswer = new CompletableFuture<>();
+    asking = true;
+    coordinator
+        .call(question, LIMIT)
+        .whenComplete((versions, failure) -> {
+          asking = false;
+          sendNext();
+          if (failure != null) {
+            answer.completeExceptionally(failure);
+          } else {
+            answer.complete(
+                versions.schemas().stream()
+                    .collect(Collectors.toMap(TableSchema::id, schema -> schema)));
+          }
+        });
+  }
+}

@@ -138,8 +138,10 @@ final class Regions {
       return Stream.of(
           new RegionStatus(regionId, spec.epoch(), spec.index(), region.state(), logEnd));
     }
-    return Stream.ofNullable(closedAtIndex.get(regionId))
-        .map(index -> new RegionStatus(regionId, 0, index, RegionState.CLOSED, 0));
+    Long index = closedAtIndex.get(regionId);
+    return index == null
+        ? Stream.empty()
+        : Stream.of(new RegionStatus(regionId, 0, index, RegionState.CLOSED, 0));
   }
 
   private CompletableFuture<?> within(Duration limit, List<CompletableFuture<?>> futures) {

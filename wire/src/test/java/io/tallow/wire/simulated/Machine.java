@@ -82,6 +82,11 @@ public final class Machine {
     return process != null;
   }
 
+  /** Returns true if the process is running and not paused. */
+  public boolean isAwake() {
+    return process != null && !process.isPaused();
+  }
+
   boolean isPowered() {
     return powered;
   }

@@ -43,6 +43,10 @@ final class SimulatedProcess implements Loop, Network {
     }
   }
 
+  boolean isPaused() {
+    return paused;
+  }
+
   void pause() {
     paused = true;
   }

@@ -1,0 +1,141 @@
+package io.tallow.gateway.catalog;
+
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import io.tallow.wire.Route;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the coordinators' catalog through one long poll, and keeps what it has while they are
+ * away. Use it on its loop, except for {@link #current} and {@link #isLoaded}.
+ */
+public final class CatalogMirror {
+  private static final int POLL_MILLIS = 500;
+  private static final Duration POLL_LIMIT = Duration.ofSeconds(5);
+  private static final Duration CONFIRM_LIMIT = Duration.ofSeconds(3);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+
+  private final Loop loop;
+  private final CoordinatorClient coordinator;
+  private final CatalogState state = new CatalogState();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final CompletableFuture<Catalog> loaded = new CompletableFuture<>();
+  private volatile Catalog current = Catalog.EMPTY;
+  private boolean confirming;
+  private @Nullable CompletableFuture<Catalog> nextConfirmation;
+
+  public CatalogMirror(Loop loop, CoordinatorClient coordinator) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+  }
+
+  /** Starts the feed. The future completes with the first catalog. */
+  public CompletableFuture<Catalog> start() {
+    poll();
+    return loaded;
+  }
+
+  public Catalog current() {
+    return current;
+  }
+
+  public boolean isLoaded() {
+    return loaded.isDone();
+  }
+
+  /** Returns a region's latest route, or null if it was dropped, truncated or split. */
+  public @Nullable Route route(long regionId) {
+    return state.route(regionId);
+  }
+
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Returns a catalog that shows every change committed before this call (S5). Callers share
+   * rounds, but never one that had begun before they asked.
+   */
+  public CompletableFuture<Catalog> confirmed() {
+    CompletableFuture<Catalog> confirmation =
+        nextConfirmation == null ? new CompletableFuture<>() : nextConfirmation;
+    nextConfirmation = confirmation;
+    confirmNext();
+    return confirmation;
+  }
+
+  /** Returns a catalog at this index or later. */
+  public CompletableFuture<Catalog> reach(long index) {
+    return current.index() >= index
+        ? CompletableFuture.completedFuture(current)
+        : coordinator
+            .call(new FetchCatalog(current.index(), false, 0), CONFIRM_LIMIT)
+            .thenApply(this::apply)
+            .thenCompose(seen ->
+                seen.index() >= index ? CompletableFuture.completedFuture(seen) : confirmed());
+  }
+
+  private void confirmNext() {
+    CompletableFuture<Catalog> waiting = nextConfirmation;
+    if (confirming || waiting == null) {
+      return;
+    }
+    confirming = true;
+    nextConfirmation = null;
+    coordinator
+        .call(new FetchCatalog(current.index(), true, 0), CONFIRM_LIMIT)
+        .thenApply(this::apply)
+        .whenComplete((catalog, failure) -> {
+          confirming = false;
+          confirmNext();
+          if (failure == null) {
+            waiting.complete(catalog);
+          } else {
+            waiting.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void poll() {
+    coordinator
+        .call(new FetchCatalog(current.index(), false, POLL_MILLIS), POLL_LIMIT)
+        .thenApply(this::apply)
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            poll();
+          } else {
+            loop.schedule(PAUSE_AFTER_FAILURE, this::poll);
+          }
+        });
+  }
+
+  /** A delta covers all since an index that the mirror had reached, so any later one applies. */
+  private Catalog apply(CatalogDelta delta) {
+    if (delta.index() > current.index()) {
+      boolean changed = delta.complete() || !isEmpty(delta);
+      current =
+          changed
+              ? state.apply(delta)
+              : new Catalog(delta.index(), current.databases(), current.tokensByHash());
+      if (changed) {
+        listeners.forEach(Runnable::run);
+      }
+      loaded.complete(current);
+    }
+    return current;
+  }
+
+  private static boolean isEmpty(CatalogDelta delta) {
+    return delta.databases().isEmpty()
+        && delta.tables().isEmpty()
+        && delta.routes().isEmpty()
+        && delta.tokens().isEmpty()
+        && delta.removed().isEmpty();
+  }
+}

@@ -1,0 +1,118 @@
+package io.tallow.gateway.catalog;
+
+import io.tallow.model.Database;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.Route;
+import io.tallow.wire.Token;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Folds deltas into snapshots, and rebuilds only the databases and tables that they touch. */
+final class CatalogState {
+  private final Map<Long, Database> databases = new HashMap<>();
+  private final Map<Long, TableSchema> tables = new HashMap<>();
+  private final Map<Long, Route> routes = new HashMap<>();
+  private final Map<Long, Token> tokens = new HashMap<>();
+  private final Map<Long, Set<Long>> children = new HashMap<>();
+  private final Map<Long, TableView> tableViews = new HashMap<>();
+  private final Map<Long, DatabaseView> databaseViews = new HashMap<>();
+
+  @Nullable Route route(long regionId) {
+    return routes.get(regionId);
+  }
+
+  Catalog apply(CatalogDelta delta) {
+    if (delta.complete()) {
+      databases.clear();
+      tables.clear();
+      routes.clear();
+      tokens.clear();
+      children.clear();
+      tableViews.clear();
+      databaseViews.clear();
+    }
+    for (Database database : delta.databases()) {
+      databases.put(database.id(), database);
+      databaseViews.remove(database.id());
+    }
+    for (TableSchema table : delta.tables()) {
+      tables.put(table.id(), table);
+      childrenOf(table.databaseId()).add(table.id());
+      invalidateTable(table.id());
+    }
+    for (Route route : delta.routes()) {
+      routes.put(route.regionId(), route);
+      childrenOf(route.tableId()).add(route.regionId());
+      invalidateTable(route.tableId());
+    }
+    delta.tokens().forEach(token -> tokens.put(token.id(), token));
+    delta.removed().forEach(this::remove);
+    Map<String, Token> byHash = new HashMap<>();
+    tokens.values().forEach(token -> byHash.put(token.hash(), token));
+    Map<String, DatabaseView> byName = new HashMap<>();
+    databases.forEach((id, database) ->
+        byName.put(database.name(), databaseViews.computeIfAbsent(id, _ -> viewOf(database))));
+    return new Catalog(
+        delta.index(), Collections.unmodifiableMap(byName), Collections.unmodifiableMap(byHash));
+  }
+
+  private void remove(long id) {
+    Set<Long> orphans = children.remove(id);
+    if (orphans != null) {
+      orphans.forEach(this::remove);
+    }
+    invalidateTable(id);
+    databases.remove(id);
+    tokens.remove(id);
+    databaseViews.remove(id);
+    TableSchema table = tables.remove(id);
+    if (table != null) {
+      disown(table.databaseId(), id);
+    }
+    Route route = routes.remove(id);
+    if (route != null) {
+      disown(route.tableId(), id);
+      invalidateTable(route.tableId());
+    }
+  }
+
+  private void invalidateTable(long tableId) {
+    tableViews.remove(tableId);
+    TableSchema table = tables.get(tableId);
+    if (table != null) {
+      databaseViews.remove(table.databaseId());
+    }
+  }
+
+  private Set<Long> childrenOf(long parent) {
+    return children.computeIfAbsent(parent, _ -> new HashSet<>());
+  }
+
+  private void disown(long parent, long child) {
+    Set<Long> siblings = children.get(parent);
+    if (siblings != null) {
+      siblings.remove(child);
+    }
+  }
+
+  private DatabaseView viewOf(Database database) {
+    Map<String, TableView> byName = new HashMap<>();
+    for (long tableId : childrenOf(database.id())) {
+      TableView table = tableViews.computeIfAbsent(tableId, this::viewOfTable);
+      byName.put(table.schema().name(), table);
+    }
+    return new DatabaseView(database, Collections.unmodifiableMap(byName));
+  }
+
+  private TableView viewOfTable(long tableId) {
+    return new TableView(
+        Objects.requireNonNull(tables.get(tableId)),
+        childrenOf(tableId).stream().map(routes::get).map(Objects::requireNonNull).toList());
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallow.gateway.catalog;
+
+import io.tallow.model.Column;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.Route;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a table with its regions, in key order. It is immutable. */
+public final class TableView {
+  private final TableSchema schema;
+  private final Map<String, Column> columns = new HashMap<>();
+  private final List<Route> routes;
+  private final long[] lastKeys;
+
+  public TableView(TableSchema schema, Collection<Route> routes) {
+    this.schema = schema;
+    this.routes = routes.stream().sorted(Comparator.comparingLong(r -> r.range().first())).toList();
+    this.lastKeys = this.routes.stream().mapToLong(route -> route.range().last()).toArray();
+    schema.columns().forEach(column -> columns.put(column.name(), column));
+  }
+
+  public TableSchema schema() {
+    return schema;
+  }
+
+  public @Nullable Column column(String name) {
+    return columns.get(name);
+  }
+
+  public List<Route> routes() {
+    return routes;
+  }
+
+  /** Returns the position in {@link #routes} of the region that holds this series key. */
+  public int indexOf(long key) {
+    int found = Arrays.binarySearch(lastKeys, key);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /** Returns the regions that hold any key of these ranges. */
+  public List<Route> routesOf(List<KeyRange> ranges) {
+    return routes.stream().filter(r -> ranges.stream().anyMatch(r.range()::overlaps)).toList();
+  }
+}

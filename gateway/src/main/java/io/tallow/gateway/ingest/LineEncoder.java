@@ -1,0 +1,139 @@
+package io.tallow.gateway.ingest;
+
+import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.lineprotocol.Line;
+import io.tallow.gateway.lineprotocol.LineParser;
+import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.batch.RowBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns parsed lines into rows. It looks columns up only when a table's lines change shape. */
+public final class LineEncoder implements LineParser.Sink {
+  /** The columns of one table's latest line, by slot. */
+  private static final class Binding {
+    final TablePlan table;
+    Column[] columns = new Column[0];
+    int[] ids = new int[0];
+    boolean complete;
+
+    /** Every field is a float, for a float column. */
+    boolean allFloats;
+
+    Binding(TablePlan table) {
+      this.table = table;
+    }
+  }
+
+  private final WritePlan plan;
+  private final RowBuilder row = new RowBuilder();
+  private @Nullable Binding[] bindings = new Binding[16];
+
+  private LineEncoder(WritePlan plan) {
+    this.plan = plan;
+  }
+
+  public static RowSource of(Body body, Precision precision) {
+    return plan -> LineParser.parse(body, precision, plan.nowNanos(), new LineEncoder(plan));
+  }
+
+  @Override
+  public void refuse(int lineNumber, String cause) {
+    plan.refusals().add("line", lineNumber, cause);
+  }
+
+  @Override
+  public void accept(Line line) {
+    Binding binding = bindingOf(line);
+    binding.table.requireLive(line.time());
+    if (line.isReshaped()) {
+      bind(line, binding);
+    }
+    if (!binding.complete) {
+      return;
+    }
+    row.clear();
+    int[] ids = binding.ids;
+    for (int slot = 0; slot < line.tagCount(); slot++) {
+      row.tag(ids[slot], line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
+    }
+    for (int slot = line.tagCount(); slot < line.count(); slot++) {
+      if (binding.allFloats) {
+        addFloat(line, slot, ids[slot]);
+      } else {
+        addField(line, slot, binding);
+      }
+    }
+    binding.table.append(row, line.time());
+  }
+
+  private void addFloat(Line line, int slot, int columnId) {
+    // The parser's mantissas have at most seven digits, so only raw bits are declined.
+    if (!row.decimalField(columnId, line.bits(slot), line.decimals(slot))) {
+      row.doubleField(columnId, Double.longBitsToDouble(line.bits(slot)));
+    }
+  }
+
+  private void addField(Line line, int slot, Binding binding) {
+    Column column = binding.columns[slot];
+    ColumnType type = line.type(slot);
+    if (type == ColumnType.DOUBLE) {
+      addFloat(line, slot, column.id());
+    } else if (type == ColumnType.TEXT) {
+      row.textField(
+          column.id(), line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
+    } else if (type == column.type()) {
+      row.integerField(column.id(), line.bits(slot));
+    } else if (!Conversions.add(row, column, type, line.bits(slot))) {
+      throw binding.table.refuse(
+          "field '"
+              + column.name()
+              + "': the integer does not convert exactly to "
+              + TablePlan.spell(column.type()));
+    }
+  }
+
+  private Binding bindingOf(Line line) {
+    int number = line.tableNumber();
+    if (number >= bindings.length) {
+      bindings = Arrays.copyOf(bindings, 2 * number);
+    }
+    Binding binding = bindings[number];
+    if (binding == null) {
+      binding = new Binding(plan.table(line.table().text()));
+      bindings[number] = binding;
+    }
+    return binding;
+  }
+
+  private static void bind(Line line, Binding binding) {
+    if (binding.ids.length < line.count()) {
+      binding.ids = new int[line.count()];
+      binding.columns = new Column[line.count()];
+    }
+    List<ColumnDefinition> missing = new ArrayList<>();
+    binding.allFloats = true;
+    for (int slot = 0; slot < line.count(); slot++) {
+      String name = line.name(slot).text();
+      ColumnRole role = slot < line.tagCount() ? ColumnRole.TAG : ColumnRole.FIELD;
+      Column column = binding.table.find(name, role, line.type(slot));
+      if (column == null) {
+        missing.add(new ColumnDefinition(name, line.type(slot), role));
+      } else {
+        binding.columns[slot] = column;
+        binding.ids[slot] = column.id();
+        binding.allFloats &= role == ColumnRole.TAG || line.type(slot) == ColumnType.DOUBLE;
+      }
+    }
+    binding.complete = missing.isEmpty();
+    if (!binding.complete) {
+      binding.table.want(missing);
+    }
+  }
+}

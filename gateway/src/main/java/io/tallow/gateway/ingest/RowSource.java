@@ -1,0 +1,7 @@
+package io.tallow.gateway.ingest;
+
+/** A request's rows. They are encoded again, on any thread, each time the catalog has changed. */
+@FunctionalInterface
+public interface RowSource {
+  void encode(WritePlan plan);
+}

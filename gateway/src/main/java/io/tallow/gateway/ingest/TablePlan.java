@@ -1,0 +1,156 @@
+package io.tallow.gateway.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.lineprotocol.BadLine;
+import io.tallow.gateway.routing.RegionBatch;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One table's part of a write: its batches, or else the columns that it still lacks. */
+public final class TablePlan {
+  private static final String TIME_COLUMN = "time";
+  private static final int FIRST_BATCH_BYTES = 2048;
+
+  private final String name;
+  private final @Nullable TableView table;
+  private final @Nullable String whyFixed;
+  private final long oldestLiveTime;
+  private final int firstTagId;
+  private final @Nullable RowBatchWriter[] writers;
+  private final Map<String, ColumnDefinition> wanted = new LinkedHashMap<>();
+  private boolean incomplete;
+  private boolean hasRows;
+  private boolean refusedBySchema;
+  private boolean refusedUnknownName;
+
+  TablePlan(String name, @Nullable TableView table, long nowNanos, @Nullable String whyFixed) {
+    this.name = name;
+    this.table = table;
+    this.whyFixed = whyFixed;
+    oldestLiveTime = table == null ? Long.MIN_VALUE : table.schema().oldestLiveTime(nowNanos);
+    firstTagId = table == null ? TableSchema.NO_TAG : table.schema().firstTagId();
+    writers = new RowBatchWriter[table == null ? 0 : table.routes().size()];
+  }
+
+  /** Finds the column for a value, or gives null if there is none yet. */
+  public @Nullable Column find(String column, ColumnRole role, ColumnType type) {
+    Column found = table == null ? null : table.column(column);
+    if (found != null) {
+      requireFit(column, role, type, found.role(), found.type());
+    } else if (table == null && column.equals(TIME_COLUMN)) {
+      requireFit(column, role, type, ColumnRole.TIME, ColumnType.TIMESTAMP);
+    }
+    return found;
+  }
+
+  /** Asks for the columns that an otherwise good row lacks. */
+  public void want(List<ColumnDefinition> columns) {
+    if (whyFixed != null) {
+      refusedUnknownName = true;
+      String what = table == null ? "" : "column '" + columns.getFirst().name() + "' of ";
+      throw new BadLine(what + "table '" + name + "' does not exist: " + whyFixed);
+    }
+    Map<String, ColumnDefinition> added = new LinkedHashMap<>();
+    for (ColumnDefinition column : columns) {
+      ColumnDefinition earlier = wanted.get(column.name());
+      earlier = earlier != null ? earlier : added.putIfAbsent(column.name(), column);
+      if (earlier != null) {
+        requireFit(column.name(), column.role(), column.type(), earlier.role(), earlier.type());
+      }
+    }
+    wanted.putAll(added);
+    incomplete = true;
+  }
+
+  public void requireLive(long time) {
+    if (time < oldestLiveTime) {
+      throw refuse("the time " + Instant.EPOCH.plusNanos(time) + " is past the table's TTL");
+    }
+  }
+
+  /** Adds a row, all of whose columns were found, to the batch of its region. */
+  public void append(RowBuilder row, long time) {
+    int region = writers.length == 1 ? 0 : requireNonNull(table).indexOf(row.key(firstTagId));
+    RowBatchWriter writer = writers[region];
+    if (writer == null) {
+      writer = new RowBatchWriter(firstTagId, FIRST_BATCH_BYTES);
+      writers[region] = writer;
+    }
+    writer.append(row, time);
+  }
+
+  /** Makes the error for a row that this version of the schema rules out. */
+  public BadLine refuse(String cause) {
+    refusedBySchema = true;
+    return new BadLine(cause);
+  }
+
+  /** The version that rows are encoded against, if the table exists. */
+  public @Nullable TableSchema schema() {
+    return table == null ? null : table.schema();
+  }
+
+  private void requireFit(
+      String column, ColumnRole role, ColumnType type, ColumnRole heldRole, ColumnType heldType) {
+    if (heldRole == ColumnRole.TIME) {
+      throw refuse("'" + column + "' is the time column of table '" + name + "'; use another name");
+    }
+    if (role != heldRole) {
+      throw refuse(describe(column) + " is a " + spell(heldRole) + ", not a " + spell(role));
+    }
+    if (!Conversions.accepts(heldType, type)) {
+      throw refuse(describe(column) + " holds " + spell(heldType) + ", not " + spell(type));
+    }
+  }
+
+  private String describe(String column) {
+    return "column '" + column + "' of table '" + name + "'";
+  }
+
+  static String spell(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Closes the batches, and gives their number of samples. */
+  long drainTo(List<RegionBatch> batches) {
+    long samples = 0;
+    for (int region = 0; region < writers.length; region++) {
+      RowBatchWriter writer = writers[region];
+      if (writer != null && table != null) {
+        TableSchema schema = table.schema();
+        long regionId = table.routes().get(region).regionId();
+        batches.add(new RegionBatch(regionId, schema.id(), schema.version(), writer.toBytes()));
+        samples += writer.sampleCount();
+        writers[region] = null;
+        hasRows = true;
+      }
+    }
+    return samples;
+  }
+
+  boolean isIncomplete() {
+    return incomplete;
+  }
+
+  List<ColumnDefinition> wanted() {
+    return List.copyOf(wanted.values());
+  }
+
+  /** A region takes a write from before added columns, so it cannot vouch for a missing name. */
+  boolean needsConfirmation() {
+    return refusedUnknownName || (refusedBySchema && !hasRows);
+  }
+}

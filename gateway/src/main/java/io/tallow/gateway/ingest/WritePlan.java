@@ -1,0 +1,84 @@
+package io.tallow.gateway.ingest;
+
+import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.routing.RegionBatch;
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange.EnsureTable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to encode a request against one state of the catalog (S5). */
+public final class WritePlan {
+  private final DatabaseView database;
+  private final long nowNanos;
+  private final Map<String, String> unalterable;
+  private final Map<String, TablePlan> tables = new LinkedHashMap<>();
+  private final Refusals refusals = new Refusals();
+  private final List<RegionBatch> batches = new ArrayList<>();
+  private long samples;
+
+  /** {@code unalterable} says, by table, why the coordinator would not make or extend it. */
+  public WritePlan(DatabaseView database, long nowNanos, Map<String, String> unalterable) {
+    this.database = database;
+    this.nowNanos = nowNanos;
+    this.unalterable = unalterable;
+  }
+
+  /** The wall clock when the request arrived. It is the same in every attempt. */
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  public TablePlan table(String name) {
+    return tables.computeIfAbsent(
+        name, _ -> new TablePlan(name, database.tables().get(name), nowNanos, whyFixed(name)));
+  }
+
+  private @Nullable String whyFixed(String table) {
+    return database.database().options().autoCreate()
+        ? unalterable.get(table)
+        : "auto_create is off";
+  }
+
+  public Refusals refusals() {
+    return refusals;
+  }
+
+  /** Encodes the rows and closes their batches. */
+  public WritePlan fill(RowSource source) {
+    source.encode(this);
+    tables.values().forEach(table -> samples += table.drainTo(batches));
+    return this;
+  }
+
+  public List<RegionBatch> batches() {
+    return batches;
+  }
+
+  Database database() {
+    return database.database();
+  }
+
+  long samples() {
+    return samples;
+  }
+
+  /** What must exist before all good rows can be encoded. */
+  public List<EnsureTable> missing() {
+    List<EnsureTable> missing = new ArrayList<>();
+    tables.forEach((name, table) -> {
+      if (table.isIncomplete()) {
+        missing.add(new EnsureTable(database().name(), name, table.wanted()));
+      }
+    });
+    return missing;
+  }
+
+  /** Whether some refusal rests on a schema version that no region will confirm (S5). */
+  boolean needsConfirmation() {
+    return tables.values().stream().anyMatch(TablePlan::needsConfirmation);
+  }
+}

@@ -1,0 +1,181 @@
+package io.tallow.gateway.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange.EnsureTable;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Stores requests' rows, planning each again until it fits the catalog. Use it on its loop. */
+public final class Writer {
+  /** A request that brings many new tables makes them in rounds, and leaves room for others. */
+  private static final int CHANGES_PER_ROUND = 64;
+
+  private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(5);
+
+  private final Router router;
+  private final Loop loop;
+  private final IngestRates rates;
+  private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
+
+  public Writer(Router router) {
+    this.router = router;
+    this.loop = router.loop();
+    this.rates = new IngestRates(loop);
+  }
+
+  /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */
+  public CompletableFuture<WriteOutcome> write(String database, RowSource rows, Executor encoder) {
+    Write write = new Write(database, rows, encoder);
+    Loop.Timer expiry = loop.schedule(Router.PATIENCE, write::expire);
+    write.result.whenComplete((_, _) -> expiry.cancel());
+    write.then(completedFuture(router.mirror().current()), _ -> write.plan());
+    return write.result;
+  }
+
+  /** Collectors that bring the same new columns at once share one schema change. */
+  private CompletableFuture<Catalog> ensure(EnsureTable change) {
+    CompletableFuture<Catalog> running = ensuring.get(change);
+    if (running == null) {
+      running =
+          router
+              .changeSchema(change, router.randomKey(), Router.PATIENCE)
+              .whenComplete((_, _) -> ensuring.remove(change));
+      ensuring.put(change, running);
+    }
+    return running;
+  }
+
+  /** One request. Each of its steps starts the next through {@link #then}. */
+  private final class Write {
+    final String database;
+    final RowSource rows;
+    final Executor encoder;
+    final Deadline deadline = Deadline.after(loop, Router.PATIENCE);
+    final long nowNanos = loop.wallNanos();
+    final CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
+    final Map<String, String> unalterable = new HashMap<>();
+    boolean confirmed;
+    boolean charged;
+    @Nullable String waitingFor;
+
+    Write(String database, RowSource rows, Executor encoder) {
+      this.database = database;
+      this.rows = rows;
+      this.encoder = encoder;
+    }
+
+    void plan() {
+      Catalog catalog = router.mirror().current();
+      if (!confirmed && !catalog.databases().containsKey(database)) {
+        confirmThenPlan();
+        return;
+      }
+      WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
+      waitingFor = "a free thread; the gateway is overloaded";
+      then(
+          loop.adopt(CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder)),
+          this::act);
+    }
+
+    WritePlan fillUnlessLate(WritePlan plan) {
+      return result.isDone() ? plan : plan.fill(rows);
+    }
+
+    void act(WritePlan plan) {
+      List<EnsureTable> missing = plan.missing();
+      if (!missing.isEmpty()) {
+        waitingFor = "new tables or columns";
+        var made = missing.stream().limit(CHANGES_PER_ROUND).map(this::make);
+        then(CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)), _ -> plan());
+      } else if (plan.needsConfirmation() && !confirmed) {
+        confirmThenPlan();
+      } else {
+        deliver(plan);
+      }
+    }
+
+    /**
+     * A final refusal, such as of too many columns, costs only the lines that needed the change.
+     */
+    CompletableFuture<Catalog> make(EnsureTable change) {
+      return ensure(change)
+          .exceptionallyCompose(failure -> {
+            TallowException error = TallowException.of(failure);
+            ErrorCode code = error.code();
+            if (code == ErrorCode.CANCELLED) {
+              throw new TallowException(ErrorCode.UNAVAILABLE, "a schema change was cancelled");
+            } else if (code.httpStatus() >= 500) {
+              throw error;
+            } else if (code.httpStatus() == 400) {
+              unalterable.put(change.table(), error.getMessage());
+            }
+            return router.mirror().confirmed();
+          });
+    }
+
+    void deliver(WritePlan plan) {
+      if (!charged) {
+        rates.charge(plan.database(), plan.samples());
+        charged = true;
+      }
+      waitingFor = null;
+      then(
+          router.write(plan.batches(), deadline),
+          delivered -> {
+            if (delivered.stale()) {
+              waitingFor = "a schema change";
+              then(loop.sleep(PAUSE_WHEN_STALE), _ -> confirmThenPlan());
+            } else {
+              result.complete(
+                  new WriteOutcome(delivered.stored(), plan.samples(), plan.refusals()));
+            }
+          });
+    }
+
+    void confirmThenPlan() {
+      waitingFor = "a coordinator";
+      then(
+          router.mirror().confirmed(),
+          _ -> {
+            confirmed = true;
+            plan();
+          });
+    }
+
+    <T extends @Nullable Object> void then(CompletableFuture<T> step, Consumer<T> next) {
+      step.thenAccept(
+              value -> {
+                if (!result.isDone()) {
+                  next.accept(value);
+                }
+              })
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              result.completeExceptionally(failure);
+            }
+          });
+    }
+
+    /** A delivery ends by itself at the same deadline, and names the region that held it up. */
+    void expire() {
+      if (waitingFor != null) {
+        result.completeExceptionally(
+            new TallowException(
+                ErrorCode.UNAVAILABLE, "the write timed out waiting for " + waitingFor));
+      }
+    }
+  }
+}

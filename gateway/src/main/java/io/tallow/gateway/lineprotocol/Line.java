@@ -1,0 +1,153 @@
+package io.tallow.gateway.lineprotocol;
+
+import io.tallow.model.ColumnType;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest line of one table. The parser fills the same object again for that table's next line,
+ * and expects the same names in the same order: its tags, then its fields.
+ */
+public final class Line {
+  /** What {@link #decimals} gives for a float that is held as raw bits. */
+  public static final int RAW_BITS = -1;
+
+  private static final int INITIAL_SLOTS = 4;
+
+  private final Name table;
+  private final int tableNumber;
+  private final byte[] body;
+  private final Unescaped unescaped;
+
+  Name[] names = new Name[0];
+  ColumnType[] types = new ColumnType[0];
+  long[] values = new long[0];
+  int[] decimals = new int[0];
+
+  /** The table whose line followed this table's last time. */
+  @Nullable Line successor;
+
+  private int tagCount;
+  private int count;
+  private long time;
+  private boolean reshaped = true;
+
+  Line(Name table, int tableNumber, Body body, Unescaped unescaped) {
+    this.table = table;
+    this.tableNumber = tableNumber;
+    this.body = body.bytes();
+    this.unescaped = unescaped;
+    grow();
+  }
+
+  public Name table() {
+    return table;
+  }
+
+  /** Numbers the request's tables from 0, in the order of their first lines. */
+  public int tableNumber() {
+    return tableNumber;
+  }
+
+  /** False if the names and types are those of this table's last accepted line. */
+  public boolean isReshaped() {
+    return reshaped;
+  }
+
+  /** The slots below this hold tags. */
+  public int tagCount() {
+    return tagCount;
+  }
+
+  /** The number of tags and fields. */
+  public int count() {
+    return count;
+  }
+
+  public long time() {
+    return time;
+  }
+
+  public Name name(int slot) {
+    return names[slot];
+  }
+
+  public ColumnType type(int slot) {
+    return types[slot];
+  }
+
+  /** The power of ten by which to divide a float's mantissa, or {@link #RAW_BITS}. */
+  public int decimals(int slot) {
+    return decimals[slot];
+  }
+
+  /** An integer, a boolean as 0 or 1, or a float's mantissa or raw bits. */
+  public long bits(int slot) {
+    return values[slot];
+  }
+
+  public byte[] textBytes(int slot) {
+    return values[slot] < 0 ? unescaped.bytes() : body;
+  }
+
+  public int textOffset(int slot) {
+    return (int) (values[slot] >>> Integer.SIZE) & Integer.MAX_VALUE;
+  }
+
+  public int textLength(int slot) {
+    return (int) values[slot];
+  }
+
+  /** Packs the place of a text, which is in the body unless it had escapes. */
+  static long text(boolean isUnescaped, int offset, int length) {
+    return (isUnescaped ? Long.MIN_VALUE : 0) | ((long) offset << Integer.SIZE) | length;
+  }
+
+  void grow() {
+    int old = names.length;
+    int slots = Math.max(INITIAL_SLOTS, 2 * old);
+    names = Arrays.copyOf(names, slots);
+    types = Arrays.copyOf(types, slots);
+    values = Arrays.copyOf(values, slots);
+    decimals = Arrays.copyOf(decimals, slots);
+    Arrays.fill(names, old, slots, Name.UNSEEN);
+    Arrays.fill(types, old, slots, ColumnType.DOUBLE);
+  }
+
+  void rename(int slot, Name name) {
+    names[slot] = name;
+    reshaped = true;
+  }
+
+  void setType(int slot, ColumnType type) {
+    if (types[slot] != type) {
+      types[slot] = type;
+      reshaped = true;
+    }
+  }
+
+  void finish(int newTagCount, int newCount, long newTime) {
+    reshaped |= newTagCount != tagCount || newCount != count;
+    tagCount = newTagCount;
+    count = newCount;
+    time = newTime;
+    if (reshaped && tagCount > 1) {
+      requireDistinctTags();
+    }
+  }
+
+  void accepted() {
+    reshaped = false;
+  }
+
+  private void requireDistinctTags() {
+    Set<Name> seen = new HashSet<>();
+    for (int slot = 0; slot < tagCount; slot++) {
+      if (!seen.add(names[slot])) {
+        throw new BadLine("tag '" + names[slot].text() + "' appears twice");
+      }
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package io.tallow.gateway.lineprotocol;
+
+import io.tallow.model.ColumnType;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses one request in a single pass, and allocates nothing for a line that resembles the last one
+ * of its table. Names are predicted rather than looked up. It knows nothing of schemas.
+ */
+public final class LineParser {
+  public static final int MAX_LINE_BYTES = 1 << 20;
+  public static final int MAX_STRING_BYTES = 1 << 16;
+  public static final int MAX_TAG_VALUE_BYTES = 4096;
+  public static final int MAX_TABLES = 10_000;
+
+  /** Takes what the parser finds. */
+  public interface Sink {
+    /** Takes a well-formed line, valid only during the call. It may throw {@link BadLine}. */
+    void accept(Line line);
+
+    /** Lines are numbered from 1. */
+    void refuse(int lineNumber, String cause);
+  }
+
+  private final Body body;
+  private final byte[] bytes;
+  private final Precision precision;
+  private final long defaultTime;
+  private final Sink sink;
+  private final TextScanner text;
+  private final NumberScanner numbers;
+  private final Names names;
+  private final Unescaped unescaped = new Unescaped();
+  private final Map<Name, Line> lines = new HashMap<>();
+
+  private @Nullable Line previous;
+  private int position;
+  private int numberedUpTo;
+  private int lineNumber = 1;
+
+  private LineParser(Body body, Precision precision, long nowNanos, Sink sink) {
+    this.body = body;
+    this.bytes = body.bytes();
+    this.precision = precision;
+    this.defaultTime = precision.truncate(nowNanos);
+    this.sink = sink;
+    text = new TextScanner(body);
+    numbers = new NumberScanner(body, text);
+    names = new Names(body, text);
+  }
+
+  /** Hands each line to the sink. Lines without a timestamp get {@code nowNanos}. */
+  public static void parse(Body body, Precision precision, long nowNanos, Sink sink) {
+    LineParser parser = new LineParser(body, precision, nowNanos, sink);
+    while (parser.position < body.length()) {
+      parser.readOrRefuseLine();
+    }
+  }
+
+  private void readOrRefuseLine() {
+    int start = skipSpaces(position);
+    if (bytes[start] == '#') {
+      position = text.endOfComment(start) + 1;
+    } else if (isEndOfLine(start)) {
+      position = start + 1;
+    } else {
+      try {
+        readLine(start);
+      } catch (BadLine bad) {
+        sink.refuse(lineNumberOf(start), String.valueOf(bad.getMessage()));
+        position = text.endOfBadLine(start) + 1;
+      }
+    }
+  }
+
+  private void readLine(int start) {
+    unescaped.clear();
+    Line line = readTable(start);
+    int tagCount = readTags(line);
+    int count = readFields(line, tagCount);
+    long time = readTime();
+    if (position - start > MAX_LINE_BYTES) {
+      throw new BadLine("the line is longer than " + MAX_LINE_BYTES + " bytes");
+    }
+    line.finish(tagCount, count, time);
+    sink.accept(line);
+    line.accepted();
+    position++;
+  }
+
+  private Line readTable(int start) {
+    Line last = previous;
+    Line line = last == null ? null : last.successor;
+    if (line == null || !isTableAt(line.table(), start)) {
+      line = lines.computeIfAbsent(names.table(start), this::firstLine);
+      if (last != null) {
+        last.successor = line;
+      }
+    }
+    if (line != last) {
+      previous = line;
+    }
+    position = start + line.table().writtenLength();
+    return line;
+  }
+
+  private boolean isTableAt(Name table, int start) {
+    int end = start + table.writtenLength();
+    return table.isAt(bytes, start)
+        && (bytes[end] == ',' || bytes[end] == ' ')
+        && bytes[end - 1] != '\\';
+  }
+
+  private Line firstLine(Name table) {
+    if (lines.size() >= MAX_TABLES) {
+      throw new BadLine("the request writes to more than " + MAX_TABLES + " tables");
+    }
+    return new Line(table, lines.size(), body, unescaped);
+  }
+
+  private int readTags(Line line) {
+    int slot = 0;
+    int next = position;
+    for (; bytes[next] == ','; slot++) {
+      int start = readKey(line, slot, next + 1, "tag");
+      next = text.endOfPlainRun(start);
+      int length = next - start;
+      if (length > 0
+          && length <= MAX_TAG_VALUE_BYTES
+          && (bytes[next] == ',' || bytes[next] == ' ')) {
+        line.values[slot] = Line.text(false, start, length);
+      } else {
+        next = readUnusualTagValue(line, slot, start);
+      }
+      line.setType(slot, ColumnType.TEXT);
+    }
+    position = next;
+    return slot;
+  }
+
+  private int readUnusualTagValue(Line line, int slot, int start) {
+    int end = text.endOfToken(start, true);
+    if (bytes[end] == '=') {
+      throw badValue("tag", line, slot, "an equals sign in the value needs a backslash");
+    }
+    if (end == start) {
+      throw badValue("tag", line, slot, "the value is missing");
+    }
+    text.requireUtf8(start, end);
+    line.values[slot] = unescaped.add(text, start, end, ", =");
+    if (line.textLength(slot) > MAX_TAG_VALUE_BYTES) {
+      throw badValue("tag", line, slot, "the value is over " + MAX_TAG_VALUE_BYTES + " bytes");
+    }
+    return end;
+  }
+
+  private int readFields(Line line, int firstSlot) {
+    int next = skipSpaces(position);
+    if (isEndOfLine(next)) {
+      throw new BadLine("the line has no fields");
+    }
+    for (int slot = firstSlot; ; next++) {
+      int start = readKey(line, slot, next, "field");
+      next = numbers.readShortFloat(start);
+      if (next >= 0) {
+        line.values[slot] = numbers.bits();
+        line.decimals[slot] = numbers.decimals();
+        line.setType(slot, ColumnType.DOUBLE);
+      } else {
+        next = readOtherValue(line, slot, start);
+      }
+      slot++;
+      if (bytes[next] != ',') {
+        position = next;
+        return slot;
+      }
+    }
+  }
+
+  /** Reads a key with its equals sign, and gives the position of the value. */
+  private int readKey(Line line, int slot, int start, String kind) {
+    if (slot == line.names.length) {
+      if (slot > MAX_LINE_BYTES / "a=1,".length()) {
+        throw new BadLine("the line is longer than " + MAX_LINE_BYTES + " bytes");
+      }
+      line.grow();
+    }
+    Name name = line.names[slot];
+    if (!name.isAt(bytes, start)) {
+      name = names.key(start, kind);
+      line.rename(slot, name);
+    }
+    return start + name.writtenLength();
+  }
+
+  private int readOtherValue(Line line, int slot, int start) {
+    try {
+      if (bytes[start] == '"') {
+        return readString(line, slot, start + 1);
+      }
+      int end = numbers.readValue(start);
+      line.values[slot] = numbers.bits();
+      line.decimals[slot] = Line.RAW_BITS;
+      line.setType(slot, numbers.type());
+      return end;
+    } catch (BadLine bad) {
+      throw badValue("field", line, slot, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  private int readString(Line line, int slot, int start) {
+    int end = text.closingQuote(start);
+    if (end < 0) {
+      throw new BadLine("the string is not closed, or has a quote without a backslash");
+    }
+    text.requireUtf8(start, end);
+    line.values[slot] = unescaped.add(text, start, end, "\"\\");
+    if (line.textLength(slot) > MAX_STRING_BYTES) {
+      throw new BadLine("the string is longer than " + MAX_STRING_BYTES + " bytes");
+    }
+    line.setType(slot, ColumnType.TEXT);
+    return end + 1;
+  }
+
+  /** Reads the rest of the line, and stops on its line ending. */
+  private long readTime() {
+    int start = skipSpaces(position);
+    if (isEndOfLine(start)) {
+      position = start;
+      return defaultTime;
+    }
+    position = skipSpaces(numbers.readTimestamp(start));
+    if (!isEndOfLine(position)) {
+      throw new BadLine("there is more after the timestamp");
+    }
+    if (!precision.canScale(numbers.bits())) {
+      throw new BadLine(
+          "the timestamp "
+              + numbers.bits()
+              + " is outside the years 1677 to 2262; check precision");
+    }
+    return precision.toNanos(numbers.bits());
+  }
+
+  private static BadLine badValue(String kind, Line line, int slot, String cause) {
+    return new BadLine(kind + " '" + line.name(slot).text() + "': " + cause);
+  }
+
+  private int skipSpaces(int start) {
+    int next = start;
+    while (bytes[next] == ' ') {
+      next++;
+    }
+    return next;
+  }
+
+  private boolean isEndOfLine(int at) {
+    return bytes[at] == '\n' || (bytes[at] == '\r' && bytes[at + 1] == '\n');
+  }
+
+  /** Counts newlines only when a line is refused, so good requests do not pay for it. */
+  private int lineNumberOf(int start) {
+    for (; numberedUpTo < start; numberedUpTo++) {
+      lineNumber += bytes[numberedUpTo] == '\n' ? 1 : 0;
+    }
+    return lineNumber;
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallow.gateway.lineprotocol;
+
+import java.util.Arrays;
+
+/** A table, tag or field name, prepared so that recognising it again takes two comparisons. */
+public final class Name {
+  private static final int HEAD_BYTES = 2 * Long.BYTES;
+
+  /** Matches nothing. */
+  static final Name UNSEEN = new Name("", new byte[0]);
+
+  private final String text;
+  private final byte[] written;
+  private final int length;
+  private final long firstWord;
+  private final long firstMask;
+  private final long secondWord;
+  private final long secondMask;
+
+  /** {@code written} is the name with its escapes, and for a key with its equals sign. */
+  Name(String text, byte[] written) {
+    this.text = text;
+    this.written = written;
+    this.length = written.length;
+    byte[] head = Arrays.copyOf(written, HEAD_BYTES);
+    firstWord = length == 0 ? -1 : Body.word(head, 0);
+    secondWord = Body.word(head, Long.BYTES);
+    firstMask = maskOf(length);
+    secondMask = maskOf(length - Long.BYTES);
+  }
+
+  private static long maskOf(int bytes) {
+    return bytes >= Long.BYTES ? -1L : (1L << (Byte.SIZE * Math.max(bytes, 0))) - 1;
+  }
+
+  public String text() {
+    return text;
+  }
+
+  int writtenLength() {
+    return length;
+  }
+
+  boolean isAt(byte[] bytes, int position) {
+    long difference =
+        ((Body.word(bytes, position) & firstMask) ^ firstWord)
+            | ((Body.word(bytes, position + Long.BYTES) & secondMask) ^ secondWord);
+    return difference == 0 && (length <= HEAD_BYTES || tailIsAt(bytes, position));
+  }
+
+  private boolean tailIsAt(byte[] bytes, int position) {
+    int end = position + length;
+    return end <= bytes.length
+        && Arrays.equals(bytes, position + HEAD_BYTES, end, written, HEAD_BYTES, length);
+  }
+}

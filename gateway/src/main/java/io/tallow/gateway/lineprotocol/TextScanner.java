@@ -1,0 +1,121 @@
+package io.tallow.gateway.lineprotocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+
+/** Knows where names, tag values and strings end, and how they are escaped. */
+final class TextScanner {
+  private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+  private static final int MAX_QUOTED_BYTES = 40;
+
+  private final byte[] bytes;
+  private final int length;
+  private final ByteBuf buffer;
+
+  TextScanner(Body body) {
+    bytes = body.bytes();
+    length = body.length();
+    buffer = Unpooled.wrappedBuffer(bytes);
+  }
+
+  /**
+   * Skips, eight at a time, the ASCII bytes that can be neither a delimiter nor an escape. Most tag
+   * values end right there.
+   */
+  int endOfPlainRun(int start) {
+    for (int position = start; ; position += Long.BYTES) {
+      long word = Body.word(bytes, position);
+      // A byte that borrows in these subtractions can only mark later bytes, so the first is exact.
+      long stops =
+          (word
+                  | (word - '-' * ONES)
+                  | ((word ^ '=' * ONES) - ONES)
+                  | ((word ^ '\\' * ONES) - ONES))
+              & HIGH_BITS;
+      if (stops != 0) {
+        return position + (Long.numberOfTrailingZeros(stops) >>> 3);
+      }
+    }
+  }
+
+  /** Finds the first unescaped comma, space, newline or, if asked, equals sign. */
+  int endOfToken(int start, boolean stopAtEquals) {
+    for (int position = endOfPlainRun(start); ; position = endOfPlainRun(position + 1)) {
+      byte next = bytes[position];
+      boolean delimiter = next == ',' || next == ' ' || (next == '=' && stopAtEquals);
+      if (next == '\n' || (delimiter && (position == start || bytes[position - 1] != '\\'))) {
+        return position;
+      }
+    }
+  }
+
+  /** Finds the quote that closes a string whose content begins at {@code start}, or gives -1. */
+  int closingQuote(int start) {
+    for (int position = start; position < length; position++) {
+      if (bytes[position] == '"') {
+        return endsValue(bytes[position + 1]) ? position : -1;
+      }
+      if (bytes[position] == '\\') {
+        position++;
+      }
+    }
+    return -1;
+  }
+
+  static boolean endsValue(byte next) {
+    return next == ',' || next == ' ' || next == '\n' || next == '\r';
+  }
+
+  /**
+   * Finds the end of a bad line. Newlines inside a well-formed string are passed over, or its text
+   * could be taken for further lines. An unclosed quote hides nothing.
+   */
+  int endOfBadLine(int start) {
+    boolean inFields = false;
+    int position = start;
+    for (; bytes[position] != '\n'; position++) {
+      if (position > start && bytes[position - 1] == '\\') {
+        continue;
+      }
+      inFields |= bytes[position] == ' ';
+      if (inFields && bytes[position] == '=' && bytes[position + 1] == '"') {
+        position = Math.max(position, closingQuote(position + 2));
+      }
+    }
+    return position;
+  }
+
+  int endOfComment(int start) {
+    return buffer.indexOf(start, length + 1, (byte) '\n');
+  }
+
+  /** Copies text without the backslashes that precede {@code escapable}, and gives its length. */
+  int unescape(int start, int end, String escapable, byte[] target, int offset) {
+    int written = offset;
+    for (int position = start; position < end; position++) {
+      if (bytes[position] == '\\'
+          && position + 1 < end
+          && escapable.indexOf(bytes[position + 1]) >= 0) {
+        position++;
+      }
+      target[written++] = bytes[position];
+    }
+    return written - offset;
+  }
+
+  void requireUtf8(int start, int end) {
+    if (!ByteBufUtil.isText(buffer, start, end - start, UTF_8)) {
+      throw new BadLine(quote(start, end) + " is not valid UTF-8");
+    }
+  }
+
+  /** Shows the start of some input in an error message. */
+  String quote(int start, int end) {
+    int shown = Math.min(end - start, MAX_QUOTED_BYTES);
+    return "'" + new String(bytes, start, shown, UTF_8) + (shown < end - start ? "...'" : "'");
+  }
+}

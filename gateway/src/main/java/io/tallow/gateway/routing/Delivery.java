@@ -1,0 +1,169 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one request to the owners of its regions, with one call per node, until each region has
+ * answered or the time is up.
+ *
+ * <p>A part is sent again after a definite refusal, or as soon as its region has a higher epoch,
+ * even while the first call hangs on a stalled node. That is all that S9 allows a write.
+ */
+abstract class Delivery<T> {
+  private static final long FIRST_PAUSE_MILLIS = 2;
+  private static final long LONGEST_PAUSE_MILLIS = 64;
+
+  /** One region's share of the request. */
+  static final class Part {
+    final int position;
+    Target target;
+    boolean settled;
+
+    /** The call that may still act on this part. A reply to any other call is ignored. */
+    @Nullable Call call;
+
+    Part(int position, long regionId, long tableId, long version) {
+      this.position = position;
+      this.target = new Target(regionId, 0, tableId, version);
+    }
+  }
+
+  /** One try at one node. */
+  static final class Call {
+    final NodeIdentity node;
+    final List<Part> parts = new ArrayList<>();
+
+    Call(NodeIdentity node) {
+      this.node = node;
+    }
+
+    List<Target> targets() {
+      return parts.stream().map(part -> part.target).toList();
+    }
+  }
+
+  final CompletableFuture<T> result = new CompletableFuture<>();
+  final List<Part> parts;
+  final Deadline deadline;
+  boolean stale;
+
+  private final CatalogMirror mirror;
+  private long pauseMillis = FIRST_PAUSE_MILLIS;
+  private boolean pausing;
+  private String obstacle = "it has no answer from its owner";
+
+  Delivery(CatalogMirror mirror, List<Part> parts, Deadline deadline) {
+    this.mirror = mirror;
+    this.parts = parts;
+    this.deadline = deadline;
+  }
+
+  /** Makes the call, and later reports through {@link #settle} or {@link #retry}. */
+  abstract void send(Call call);
+
+  abstract T outcome();
+
+  /** Stops waiting for a call, because one of its regions has gone or has a higher epoch. */
+  abstract void abandon(Call call, Part moved);
+
+  void start() {
+    Loop.Timer expiry = deadline.loop().schedule(deadline.remaining(), this::giveUp);
+    result.whenComplete((_, _) -> expiry.cancel());
+    advance();
+  }
+
+  /** Does whatever the current routes allow. It runs again on each change to the catalog. */
+  void advance() {
+    if (result.isDone() || deadline.hasPassed()) {
+      return;
+    }
+    for (Part part : parts) {
+      if (!part.settled && part.call != null && hasMoved(part)) {
+        abandon(part.call, part);
+      }
+    }
+    Map<NodeIdentity, Call> calls = new LinkedHashMap<>();
+    for (Part part : parts) {
+      if (!part.settled && part.call == null) {
+        assign(part, calls);
+      }
+    }
+    calls.values().forEach(this::send);
+    finishIfSettled();
+  }
+
+  private boolean hasMoved(Part part) {
+    Route route = mirror.route(part.target.regionId());
+    return route == null || route.epoch() > part.target.epoch();
+  }
+
+  private void assign(Part part, Map<NodeIdentity, Call> calls) {
+    Target planned = part.target;
+    Route route = mirror.route(planned.regionId());
+    if (route == null) {
+      settleAsStale(part);
+    } else if (route.owner() == null) {
+      obstacle = "it is failing over";
+    } else {
+      part.target =
+          new Target(route.regionId(), route.epoch(), planned.tableId(), planned.version());
+      part.call = calls.computeIfAbsent(route.owner(), Call::new);
+      part.call.parts.add(part);
+    }
+  }
+
+  void settle(Part part) {
+    part.settled = true;
+  }
+
+  void settleAsStale(Part part) {
+    stale = true;
+    part.settled = true;
+  }
+
+  /** Sends a part again after a pause, or sooner if the catalog changes. */
+  void retry(Part part, String reason) {
+    part.call = null;
+    obstacle = reason;
+    if (!pausing) {
+      pausing = true;
+      deadline.loop().schedule(Duration.ofMillis(pauseMillis), this::endPause);
+      pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+    }
+  }
+
+  private void endPause() {
+    pausing = false;
+    advance();
+  }
+
+  void finishIfSettled() {
+    if (parts.stream().allMatch(part -> part.settled)) {
+      result.complete(outcome());
+    }
+  }
+
+  void giveUp() {
+    for (Part part : parts) {
+      if (!part.settled) {
+        String message = "region " + part.target.regionId() + " is unavailable: " + obstacle;
+        result.completeExceptionally(new TallowException(ErrorCode.UNAVAILABLE, message));
+        return;
+      }
+    }
+    finishIfSettled();
+  }
+}

@@ -1,0 +1,159 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.routing.Delivery.Part;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.wire.Address;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Presence;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.Scanned;
+import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A gateway's link to the rest of the cluster. Use it on its loop. */
+public final class Router {
+  /** How long a request waits for a region or a coordinator. Collectors time out after 5 s. */
+  public static final Duration PATIENCE = Duration.ofMillis(3500);
+
+  private final Loop loop;
+  private final Network network;
+  private final NodeIdentity self;
+  private final CoordinatorClient coordinator;
+  private final CatalogMirror mirror;
+  private final StorageNodes nodes;
+  private final Presence presence;
+  private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
+
+  public Router(Loop loop, Network network, NodeIdentity self, List<Address> coordinators) {
+    this.loop = loop;
+    this.network = network;
+    this.self = self;
+    coordinator = new CoordinatorClient(loop, network, coordinators);
+    mirror = new CatalogMirror(loop, coordinator);
+    nodes = new StorageNodes(loop, network);
+    presence =
+        new Presence(
+            loop,
+            coordinator,
+            () -> new Probe.Reply(self.bootId(), 0, true, nodes.unreachableNames()));
+  }
+
+  /** Joins the cluster. The future completes with the first catalog. */
+  public CompletableFuture<Catalog> start() {
+    network.serve(this::handle);
+    presence.register(self);
+    mirror.onChange(() -> List.copyOf(deliveries).forEach(Delivery::advance));
+    return mirror.start();
+  }
+
+  private CompletableFuture<?> handle(Request<?> request) {
+    return request instanceof Probe probe
+        ? presence.answer(probe)
+        : CompletableFuture.failedFuture(
+            new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a gateway"));
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public CatalogMirror mirror() {
+    return mirror;
+  }
+
+  /** Stores batches. It fails with UNAVAILABLE at the deadline, when any may yet be stored. */
+  public CompletableFuture<Delivered> write(List<RegionBatch> batches, Deadline deadline) {
+    return run(new WriteDelivery(mirror, nodes, batches, deadline));
+  }
+
+  /**
+   * Scans regions of one table, and gives one result for each node that took part. It gives none at
+   * all if the table has changed: then refresh the catalog and plan again (S5).
+   *
+   * @param limit for a slow scan; one that cannot reach its regions ends after {@link #PATIENCE}
+   */
+  public CompletableFuture<Optional<List<ScanResult>>> scan(
+      TableSchema table, List<Route> regions, ScanPlan plan, Duration limit) {
+    return read(
+            table,
+            regions,
+            targets -> new StorageRequest.Scan(targets, plan),
+            Scanned::outcome,
+            limit)
+        .thenApply(found -> found.map(Router::resultsOf));
+  }
+
+  private static List<ScanResult> resultsOf(List<Scanned> replies) {
+    return replies.stream().map(reply -> Objects.requireNonNull(reply.result())).toList();
+  }
+
+  /** Flushes regions, and compacts them if asked. Gives false if the table has changed. */
+  public CompletableFuture<Boolean> flush(
+      TableSchema table, List<Route> regions, boolean compact, Duration limit) {
+    return read(
+            table, regions, targets -> new StorageRequest.Flush(targets, compact), o -> o, limit)
+        .thenApply(Optional::isPresent);
+  }
+
+  /** Runs a schema change, and gives a catalog that shows it. */
+  public CompletableFuture<Catalog> changeSchema(SchemaChange change, String key, Duration limit) {
+    return ask(new CoordinatorRequest.ChangeSchema(change, key), limit)
+        .thenCompose(changed -> mirror.reach(changed.index()));
+  }
+
+  /** Makes an idempotency key for a change whose client sent none. */
+  public String randomKey() {
+    return new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
+  }
+
+  public <R> CompletableFuture<R> ask(CoordinatorRequest<R> request, Duration limit) {
+    return coordinator.call(request, limit);
+  }
+
+  private <R> CompletableFuture<Optional<List<R>>> read(
+      TableSchema table,
+      List<Route> regions,
+      Function<List<Target>, StorageRequest<R>> request,
+      Function<R, Outcome> outcomeOf,
+      Duration limit) {
+    List<Part> parts = new ArrayList<>(regions.size());
+    for (Route region : regions) {
+      parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
+    }
+    var delivery =
+        new ReadDelivery<>(mirror, nodes, parts, request, outcomeOf, Deadline.after(loop, limit));
+    delivery.giveUpIfBlockedAfter(PATIENCE);
+    return run(delivery);
+  }
+
+  private <T> CompletableFuture<T> run(Delivery<T> delivery) {
+    deliveries.add(delivery);
+    delivery.result.whenComplete((_, _) -> deliveries.remove(delivery));
+    delivery.start();
+    return delivery.result;
+  }
+}

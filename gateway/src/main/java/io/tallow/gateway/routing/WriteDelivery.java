@@ -1,0 +1,86 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.TallowException;
+import io.tallow.wire.StorageRequest.Batch;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.StorageRequest.Write;
+import io.tallow.wire.StorageRequest.Written;
+import io.tallow.wire.runtime.CallFailure;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers row batches. One whose fate is unknown waits for a higher epoch (S9). */
+final class WriteDelivery extends Delivery<Delivered> {
+  private final StorageNodes nodes;
+  private final List<RegionBatch> batches;
+  private final List<Target> stored = new ArrayList<>();
+
+  WriteDelivery(
+      CatalogMirror mirror, StorageNodes nodes, List<RegionBatch> batches, Deadline deadline) {
+    super(mirror, partsOf(batches), deadline);
+    this.nodes = nodes;
+    this.batches = batches;
+  }
+
+  private static List<Part> partsOf(List<RegionBatch> batches) {
+    List<Part> parts = new ArrayList<>(batches.size());
+    for (RegionBatch batch : batches) {
+      parts.add(new Part(parts.size(), batch.regionId(), batch.tableId(), batch.version()));
+    }
+    return parts;
+  }
+
+  @Override
+  void send(Call call) {
+    List<Batch> content = new ArrayList<>(call.parts.size());
+    call.parts.forEach(
+        part -> content.add(new Batch(part.target, batches.get(part.position).rows())));
+    nodes
+        .call(call.node, new Write(content), deadline.remaining())
+        .whenComplete((written, failure) -> answered(call, written, failure));
+  }
+
+  private void answered(Call call, @Nullable Written written, @Nullable Throwable failure) {
+    Throwable cause = failure == null ? null : TallowException.unwrap(failure);
+    if (cause instanceof TallowException error && !error.code().isTemporary()) {
+      result.completeExceptionally(error);
+      return;
+    }
+    boolean undelivered = cause instanceof CallFailure lost && !lost.mayBeDelivered();
+    Outcome withoutReply = undelivered ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
+    for (int i = 0; i < call.parts.size(); i++) {
+      Part part = call.parts.get(i);
+      // A late DONE must not end the write while its second try could still land (S9).
+      if (call.equals(part.call)) {
+        take(part, written == null ? withoutReply : written.outcomes().get(i));
+      }
+    }
+    finishIfSettled();
+  }
+
+  private void take(Part part, Outcome outcome) {
+    switch (outcome) {
+      case DONE -> {
+        stored.add(part.target);
+        settle(part);
+      }
+      case STALE_SCHEMA -> settleAsStale(part);
+      case NOT_SERVING -> retry(part, "its owner is not serving it");
+      case BUSY -> retry(part, "its owner is overloaded, or waits for a coordinator");
+      case UNKNOWN -> {} // It stays bound to this call until the epoch rises.
+    }
+  }
+
+  @Override
+  void abandon(Call call, Part moved) {
+    moved.call = null;
+  }
+
+  @Override
+  Delivered outcome() {
+    return new Delivered(stale, stored);
+  }
+}

@@ -1,0 +1,63 @@
+package io.tallow.wire.netty;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Mutual TLS between nodes: each side must show a certificate from the cluster's own authority. */
+public final class Credentials {
+  public static final String AUTHORITY = "ca.crt";
+  public static final String CERTIFICATE = "node.crt";
+  public static final String KEY = "node.key";
+
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private final SslContext inbound;
+  private final SslContext outbound;
+
+  /** Reads the three PEM files from a folder. */
+  public Credentials(Path folder) throws IOException {
+    File authority = readable(folder, AUTHORITY);
+    File certificate = readable(folder, CERTIFICATE);
+    File key = readable(folder, KEY);
+    try {
+      inbound =
+          SslContextBuilder.forServer(certificate, key)
+              .trustManager(authority)
+              .clientAuth(ClientAuth.REQUIRE)
+              .protocols(PROTOCOL)
+              .build();
+      // The authority signs only this cluster's nodes, and all are equally trusted. So host names
+      // are not compared, and a host can be added without a new certificate.
+      outbound =
+          SslContextBuilder.forClient()
+              .keyManager(certificate, key)
+              .trustManager(authority)
+              .endpointIdentificationAlgorithm(null)
+              .protocols(PROTOCOL)
+              .build();
+    } catch (IllegalArgumentException invalid) {
+      throw new IOException("bad credentials: " + invalid.getMessage(), invalid);
+    }
+  }
+
+  void secureInbound(Channel channel) {
+    channel.pipeline().addLast(inbound.newHandler(channel.alloc()));
+  }
+
+  void secureOutbound(Channel channel) {
+    channel.pipeline().addLast(outbound.newHandler(channel.alloc()));
+  }
+
+  private static File readable(Path folder, String name) throws IOException {
+    File file = folder.resolve(name).toFile();
+    if (!file.canRead()) {
+      throw new IOException("cannot read " + file + "; `tallow credentials` makes it");
+    }
+    return file;
+  }
+}

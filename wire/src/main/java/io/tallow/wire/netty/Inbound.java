@@ -1,0 +1,108 @@
+package io.tallow.wire.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Request;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the calls that arrive on one connection from another node. */
+final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+  private final Transport transport;
+  private final NettyNetwork network;
+  private State state = State.NEW;
+
+  private enum State {
+    NEW,
+    ACCEPTED,
+    REFUSED
+  }
+
+  Inbound(Transport transport, NettyNetwork network) {
+    this.transport = transport;
+    this.network = network;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    switch (state) {
+      case NEW -> greet(context, Hello.read(frame));
+      case ACCEPTED -> answer(context, frame);
+      case REFUSED -> {}
+    }
+  }
+
+  /** A peer that does not read its replies gets no more requests read. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    transport.connectionFailed(peer(context), failure);
+    context.close();
+  }
+
+  private void greet(ChannelHandlerContext context, Hello theirs) {
+    boolean accepted = transport.accepts(peer(context), theirs) && network.isServing();
+    state = accepted ? State.ACCEPTED : State.REFUSED;
+    var sent = context.writeAndFlush(transport.hello(accepted).toFrame(context.alloc()));
+    if (!accepted) {
+      sent.addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  private void answer(ChannelHandlerContext context, ByteBuf frame) {
+    long callId = Frames.readCallId(frame);
+    Request<?> request;
+    try {
+      request = Frames.readRequest(frame);
+    } catch (RuntimeException unknown) {
+      fail(context, callId, unknown);
+      return;
+    }
+    network
+        .handle(request)
+        .whenComplete((value, failure) -> reply(context, callId, value, failure));
+  }
+
+  private static void reply(
+      ChannelHandlerContext context,
+      long callId,
+      @Nullable Object value,
+      @Nullable Throwable failure) {
+    if (value == null) {
+      fail(context, callId, failure);
+      return;
+    }
+    try {
+      send(context, Frames.message(context.alloc(), callId, value));
+    } catch (RuntimeException unencodable) {
+      fail(context, callId, unencodable);
+    }
+  }
+
+  private static void fail(
+      ChannelHandlerContext context, long callId, @Nullable Throwable failure) {
+    TallowException coded = NettyNetwork.forCaller(failure);
+    send(context, Frames.failure(context.alloc(), callId, coded));
+  }
+
+  private static void send(ChannelHandlerContext context, ByteBuf frame) {
+    if (context.channel().isActive()) {
+      context.writeAndFlush(frame, context.voidPromise());
+    } else {
+      frame.release();
+    }
+  }
+
+  static String peer(ChannelHandlerContext context) {
+    return context.channel().remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "a closed connection";
+  }
+}

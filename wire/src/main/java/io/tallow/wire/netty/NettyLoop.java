@@ -1,0 +1,108 @@
+package io.tallow.wire.netty;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A loop on the thread that also runs the node's sockets, so a message crosses no thread. */
+public final class NettyLoop implements Loop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
+
+  private final EventLoop eventLoop;
+  private final RandomGenerator random = new SplittableRandom();
+
+  public NettyLoop(String name) {
+    var threads = new DefaultThreadFactory(name, true);
+    eventLoop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandlers()).next();
+  }
+
+  /** Returns the event loop, on which a gateway also runs its clients' sockets. */
+  public EventLoop eventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException closed) {
+      LOG.debug("dropped a task of a closed loop", closed);
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    Future<?> scheduled =
+        eventLoop.schedule(() -> runLogged(task), NANOSECONDS.convert(delay), NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallNanos() {
+    return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Executor workers() {
+    return Pools.WORKERS;
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> offload(Callable<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Pools.BLOCKING.execute(() -> {
+      try {
+        T value = work.call();
+        execute(() -> result.complete(value));
+      } catch (Exception | Error failure) {
+        execute(() -> result.completeExceptionally(failure));
+      }
+    });
+    return result;
+  }
+
+  /** Stops the thread and closes its sockets. */
+  @Override
+  public void close() {
+    var stopped = eventLoop.parent().shutdownGracefully(0, 1, SECONDS);
+    if (!eventLoop.inEventLoop()) {
+      stopped.awaitUninterruptibly();
+    }
+  }
+
+  /** Netty would keep the failure of a scheduled task in a future that nobody reads. */
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      LOG.error("a timer failed", failure);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.tallow.wire.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.Request;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.CallFailure.Kind;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One loop's calls: over TCP to other processes, and as plain objects within this one. */
+public final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+  private final Transport transport;
+  private final NettyLoop loop;
+  private final Address address;
+  private final Map<Lane, Outbound> connections = new HashMap<>();
+  private volatile @Nullable Handler handler;
+
+  private record Lane(Address to, boolean bulk) {}
+
+  NettyNetwork(Transport transport, NettyLoop loop, Address address) {
+    this.transport = transport;
+    this.loop = loop;
+    this.address = address;
+  }
+
+  /** Opens this node's port on an interface, and blocks until it is open. Not for the loop. */
+  public void listen(String interfaceName) throws IOException {
+    ChannelFuture bound =
+        Sockets.server(loop)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    transport.credentials().ifPresent(tls -> tls.secureInbound(channel));
+                    channel.pipeline().addLast(new Doorway(transport, NettyNetwork.this));
+                  }
+                })
+            .bind(interfaceName, address.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String cause = Objects.toString(bound.cause().getMessage(), "unknown host");
+      throw new IOException(
+          "cannot listen on " + interfaceName + ":" + address.port() + ": " + cause, bound.cause());
+    }
+  }
+
+  @Override
+  public void serve(Handler handler) {
+    this.handler = handler;
+    transport.register(address, this);
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+    NettyNetwork neighbour = transport.neighbour(to);
+    if (neighbour != null) {
+      return handOver(neighbour, request, timeout);
+    }
+    if (to.host().equals(Transport.IN_PROCESS)) {
+      CompletableFuture<R> reply = new CompletableFuture<>();
+      loop.execute(() -> reply.completeExceptionally(new CallFailure(Kind.UNSENT, to)));
+      return reply;
+    }
+    Lane lane = new Lane(to, request.bulk());
+    Outbound connection = connections.get(lane);
+    if (connection == null) {
+      connection = new Outbound(transport, loop, to, () -> connections.remove(lane));
+      connections.put(lane, connection);
+      connection.open();
+    }
+    return connection.call(request, timeout);
+  }
+
+  /** Asks a node of any cluster for its cluster's id, which is empty until it has learned it. */
+  public CompletableFuture<String> askClusterId(Address of) {
+    var connection = new Outbound(transport, loop, of, () -> {});
+    return connection
+        .open()
+        .whenComplete((_, _) -> connection.disconnect())
+        .thenApply(Hello::clusterId);
+  }
+
+  NettyLoop loop() {
+    return loop;
+  }
+
+  boolean isServing() {
+    return handler != null;
+  }
+
+  CompletableFuture<?> handle(Request<?> request) {
+    try {
+      return Objects.requireNonNull(handler).handle(request);
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
+  /** Turns a handler's failure into what its caller sees. A bug's stack is logged where it is. */
+  static TallowException forCaller(@Nullable Throwable failure) {
+    Throwable cause =
+        failure == null
+            ? new IllegalStateException("a handler replied with null")
+            : TallowException.unwrap(failure);
+    if (!(cause instanceof TallowException || cause instanceof CallFailure)) {
+      LOG.error("a request failed unexpectedly", cause);
+    }
+    return TallowException.of(cause);
+  }
+
+  private <R> CompletableFuture<R> handOver(NettyNetwork to, Request<R> request, Duration timeout) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    Loop.Timer timer =
+        loop.schedule(
+            timeout,
+            () -> reply.completeExceptionally(new CallFailure(Kind.TIMED_OUT, to.address)));
+    to.loop.execute(() ->
+        to.handle(request)
+            .whenComplete(
+                (value, failure) -> loop.execute(() -> finish(reply, timer, value, failure))));
+    return reply;
+  }
+
+  @SuppressWarnings("unchecked") // A handler answers a Request<R> with an R.
+  private static <R> void finish(
+      CompletableFuture<R> reply,
+      Loop.Timer timer,
+      @Nullable Object value,
+      @Nullable Throwable failure) {
+    timer.cancel();
+    if (value == null) {
+      reply.completeExceptionally(forCaller(failure));
+    } else {
+      reply.complete((R) value);
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.tallow.wire.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.Request;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.CallFailure.Kind;
+import io.tallow.wire.runtime.Loop;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to another node, and the calls in flight on it. Once closed it stays closed. */
+final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
+
+  private final Transport transport;
+  private final NettyLoop loop;
+  private final Address peer;
+  private final Runnable onClose;
+  private final CompletableFuture<Hello> greeting = new CompletableFuture<>();
+  private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
+
+  /** Frames by call id, held back until the peer is known to belong to this cluster. */
+  private final Map<Long, ByteBuf> unsent = new LinkedHashMap<>();
+
+  private long unsentBytes;
+  private long nextCallId;
+  private @Nullable Channel greeted;
+  private boolean closed;
+
+  private record Call<R>(Class<?> requestType, CompletableFuture<R> reply, Loop.Timer timeout) {
+    void answer(ByteBuf frame) {
+      timeout.cancel();
+      try {
+        reply.complete(Frames.readReply(frame, requestType));
+      } catch (RuntimeException failure) {
+        reply.completeExceptionally(TallowException.of(failure));
+      }
+    }
+  }
+
+  Outbound(Transport transport, NettyLoop loop, Address peer, Runnable onClose) {
+    this.transport = transport;
+    this.loop = loop;
+    this.peer = peer;
+    this.onClose = onClose;
+  }
+
+  /** Connects, and returns what the peer says about itself. */
+  CompletableFuture<Hello> open() {
+    loop.offload(() -> InetAddress.getByName(peer.host()))
+        .thenAccept(this::connect)
+        .exceptionally(failure -> {
+          transport.complain(peer.toString(), TallowException.unwrap(failure).toString());
+          close(Kind.UNSENT);
+          return null;
+        });
+    return greeting;
+  }
+
+  <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
+    if (greeted == null ? unsentBytes > Sockets.MAX_QUEUED_BYTES : !greeted.isWritable()) {
+      return failLater(new CallFailure(Kind.UNSENT, peer));
+    }
+    long id = nextCallId++;
+    ByteBuf frame;
+    try {
+      frame = Frames.message(ByteBufAllocator.DEFAULT, id, request);
+    } catch (RuntimeException unencodable) {
+      return failLater(TallowException.of(unencodable));
+    }
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    calls.put(id, new Call<>(request.getClass(), reply, loop.schedule(timeout, () -> expire(id))));
+    if (greeted == null) {
+      unsent.put(id, frame);
+      unsentBytes += frame.readableBytes();
+    } else {
+      greeted.writeAndFlush(frame, greeted.voidPromise());
+    }
+    return reply;
+  }
+
+  void disconnect() {
+    if (greeted != null) {
+      greeted.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(transport.hello(true).toFrame(context.alloc()));
+    Loop.Timer limit = loop.schedule(GREETING_LIMIT, context::close);
+    greeting.whenComplete((_, _) -> limit.cancel());
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (!greeting.isDone()) {
+      greet(context.channel(), Hello.read(frame));
+      return;
+    }
+    Call<?> call = calls.remove(Frames.readCallId(frame));
+    if (call != null) {
+      call.answer(frame);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close(greeted == null ? Kind.UNSENT : Kind.LOST);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    transport.connectionFailed(peer.toString(), failure);
+    context.close();
+  }
+
+  private void connect(InetAddress host) {
+    ChannelFuture connecting =
+        Sockets.client(loop)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    transport.credentials().ifPresent(tls -> tls.secureOutbound(channel));
+                    Frames.install(channel.pipeline(), Outbound.this);
+                  }
+                })
+            .connect(host, peer.port());
+    connecting.addListener(result -> {
+      if (!result.isSuccess()) {
+        close(isRefusal(result.cause()) ? Kind.REFUSED : Kind.UNSENT);
+      }
+    });
+  }
+
+  /** Time-outs and unreachable networks are ConnectExceptions too, and prove nothing. */
+  private static boolean isRefusal(Throwable failure) {
+    return failure instanceof ConnectException
+        && String.valueOf(failure.getMessage()).contains("Connection refused");
+  }
+
+  private void greet(Channel channel, Hello theirs) {
+    if (transport.accepts(peer.toString(), theirs) && theirs.serving()) {
+      greeted = channel;
+      unsent.values().forEach(frame -> channel.write(frame, channel.voidPromise()));
+      unsent.clear();
+      channel.flush();
+    } else {
+      channel.close();
+    }
+    greeting.complete(theirs);
+  }
+
+  private void expire(long id) {
+    Call<?> call = calls.remove(id);
+    ByteBuf frame = unsent.remove(id);
+    if (frame != null) {
+      unsentBytes -= frame.readableBytes();
+      frame.release();
+    }
+    if (call != null) {
+      Kind kind = frame == null ? Kind.TIMED_OUT : Kind.UNSENT;
+      call.reply().completeExceptionally(new CallFailure(kind, peer));
+    }
+  }
+
+  private void close(Kind kind) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    onClose.run();
+    unsent.values().forEach(ByteBuf::release);
+    unsent.clear();
+    List<Call<?>> failed = List.copyOf(calls.values());
+    calls.clear();
+    var failure = new CallFailure(kind, peer);
+    greeting.completeExceptionally(failure);
+    for (Call<?> call : failed) {
+      call.timeout().cancel();
+      call.reply().completeExceptionally(failure);
+    }
+  }
+
+  private <R> CompletableFuture<R> failLater(RuntimeException failure) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    loop.execute(() -> reply.completeExceptionally(failure));
+    return reply;
+  }
+}

@@ -1,0 +1,179 @@
+package io.tallow.wire.netty;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.RaftRequest;
+import io.tallow.wire.RaftRequest.Deliver;
+import io.tallow.wire.RaftRequest.Delivered;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.CallFailure.Kind;
+import io.tallow.wire.runtime.Network.Handler;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyNetworkTest {
+  private static final Duration LONG = Duration.ofSeconds(30);
+  private static final Handler ECHO =
+      request -> completedFuture(new Delivered(((Deliver) request).message()));
+
+  private final List<NettyLoop> loops = new ArrayList<>();
+  private final Node caller = new Node(transport("one"));
+
+  private final class Node {
+    final NettyLoop loop = new NettyLoop("test");
+    final Address address = FreePorts.next();
+    final NettyNetwork network;
+
+    Node(Transport transport) {
+      loops.add(loop);
+      network = transport.network(loop, address);
+    }
+
+    Node serving(Handler handler) throws IOException {
+      network.listen(address.host());
+      network.serve(handler);
+      return this;
+    }
+
+    CompletableFuture<Delivered> send(Address to, byte[] bytes, Duration timeout) {
+      var request = new Deliver(RaftRequest.Kind.APPEND, bytes, true);
+      return completedFuture(0).thenComposeAsync(_ -> network.call(to, request, timeout), loop);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    loops.forEach(NettyLoop::close);
+  }
+
+  @Test
+  void repliesOfAnySizeMatchTheirRequests() throws IOException {
+    Node server = new Node(transport("one")).serving(ECHO);
+    var random = new Random(1);
+    List<byte[]> sent = IntStream.range(0, 24).mapToObj(bits -> new byte[1 << bits >> 1]).toList();
+    sent.forEach(random::nextBytes);
+
+    var replies = sent.stream().map(bytes -> caller.send(server.address, bytes, LONG)).toList();
+
+    assertThat(replies.stream().map(reply -> reply.join().reply()).toList())
+        .containsExactlyElementsOf(sent);
+  }
+
+  @Test
+  void nodesOfOneProcessPassTheSameObjects() {
+    Transport shared = transport("one");
+    Node server = new Node(shared);
+    server.network.serve(ECHO);
+    byte[] bytes = {1};
+
+    assertThat(new Node(shared).send(server.address, bytes, LONG).join().reply()).isSameAs(bytes);
+  }
+
+  @Test
+  void aHandlersErrorKeepsItsCodeAndMessage() throws IOException {
+    Node server =
+        new Node(transport("one"))
+            .serving(_ -> {
+              throw new TallowException(ErrorCode.UNKNOWN_TABLE, "no such table");
+            });
+
+    TallowException error = (TallowException) failure(caller.send(server.address, bytes(), LONG));
+
+    assertThat(error.code()).isEqualTo(ErrorCode.UNKNOWN_TABLE);
+    assertThat(error).hasMessage("no such table");
+  }
+
+  @Test
+  void aDyingNodeLosesItsCallsAndThenRefuses() throws Exception {
+    var arrived = new CountDownLatch(1);
+    Node server =
+        new Node(transport("one"))
+            .serving(_ -> {
+              arrived.countDown();
+              return new CompletableFuture<>();
+            });
+    var held = caller.send(server.address, bytes(), LONG);
+    arrived.await();
+
+    server.loop.close();
+
+    assertThat(kind(held)).isEqualTo(Kind.LOST);
+    assertThat(kind(caller.send(server.address, bytes(), LONG))).isEqualTo(Kind.REFUSED);
+  }
+
+  @Test
+  void aStalledNodeTimesOutCallsUntilTheQueueIsFull() throws IOException {
+    Node server = new Node(transport("one")).serving(ECHO);
+    caller.send(server.address, bytes(), LONG).join();
+    var woken = new CompletableFuture<Void>();
+    server.loop.execute(woken::join);
+
+    var calls =
+        IntStream.range(0, 16)
+            .mapToObj(_ -> caller.send(server.address, new byte[4 << 20], Duration.ofMillis(1)))
+            .toList();
+    List<Kind> kinds = calls.stream().map(NettyNetworkTest::kind).toList();
+    woken.complete(null);
+
+    assertThat(kinds).startsWith(Kind.TIMED_OUT).contains(Kind.UNSENT);
+  }
+
+  @Test
+  void aNodeOfAnotherClusterGetsNoRequest() throws IOException {
+    Node server = new Node(transport("two")).serving(ECHO);
+
+    assertThat(kind(caller.send(server.address, bytes(), LONG))).isEqualTo(Kind.UNSENT);
+    assertThat(
+            completedFuture(server.address)
+                .thenComposeAsync(caller.network::askClusterId, caller.loop)
+                .join())
+        .isEqualTo("two");
+  }
+
+  @Test
+  void theSamePortServesStatusPages() throws IOException {
+    Transport transport = transport("one");
+    transport.publish("/ready", () -> new StatusPage(200, "ready\n"));
+    Node server = new Node(transport).serving(ECHO);
+
+    try (var page = URI.create("http://" + server.address + "/ready").toURL().openStream()) {
+      assertThat(page).asString(StandardCharsets.UTF_8).isEqualTo("ready\n");
+    }
+  }
+
+  private static Transport transport(String clusterId) {
+    var transport = new Transport(Optional.empty());
+    transport.join(clusterId);
+    return transport;
+  }
+
+  private static byte[] bytes() {
+    return new byte[] {1, 2, 3};
+  }
+
+  private static Throwable failure(CompletableFuture<?> call) {
+    return TallowException.unwrap(catchThrowable(call::join));
+  }
+
+  private static Kind kind(CompletableFuture<?> call) {
+    return ((CallFailure) failure(call)).kind();
+  }
+}

@@ -1,0 +1,120 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.wire.RaftRequest.Standing;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+
+/** The running Ratis server of this process. The methods that throw IOException may block. */
+final class LocalMember {
+  private static final long HAND_OVER_MILLIS = 1_000;
+
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ReplicaFeed feed;
+  private final ClientId client = ClientId.randomId();
+
+  LocalMember(RaftServer server, ReplicaFeed feed) throws IOException {
+    this.server = server;
+    this.division = server.getDivision(RatisSettings.GROUP);
+    this.feed = feed;
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  DivisionInfo info() {
+    return division.getInfo();
+  }
+
+  Optional<String> leader() {
+    return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  boolean isAdmitted() {
+    return feed.isAdmitted();
+  }
+
+  Standing standing() {
+    TermIndex last = lastEntry();
+    return new Standing(
+        feed.bootId(),
+        // Ratis does not sync the rename of its term file, so power loss can leave the log ahead.
+        Math.max(info().getCurrentTerm(), last.getTerm()),
+        last.getTerm(),
+        last.getIndex(),
+        feed.getLastAppliedTermIndex().getIndex(),
+        isAdmitted(),
+        info().isLeader());
+  }
+
+  /** Returns the first entry that waits to be synced here, if any does. */
+  Optional<Long> firstUnsynced() {
+    RaftLog log = division.getRaftLog();
+    long first = log.getFlushIndex() + 1;
+    return first < log.getNextIndex() ? Optional.of(first) : Optional.empty();
+  }
+
+  CompletableFuture<RaftClientReply> submit(ByteString entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(RatisSettings.GROUP)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(entry))
+            .setType(RaftClientRequest.writeRequestType())
+            .build());
+  }
+
+  CompletableFuture<RaftClientReply> handOver(String member) throws IOException {
+    return server.transferLeadershipAsync(
+        new TransferLeadershipRequest(
+            client,
+            server.getId(),
+            RatisSettings.GROUP,
+            CallId.getAndIncrement(),
+            RaftPeerId.valueOf(member),
+            HAND_OVER_MILLIS));
+  }
+
+  /** Stands for election at once, as if the leader had asked for that. */
+  boolean succeed(String leader) throws IOException {
+    var header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+            .setReplyId(server.getId().toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP));
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderLastEntry(lastEntry().toProto());
+    return server.startLeaderElection(request.build()).getServerReply().getSuccess();
+  }
+
+  private TermIndex lastEntry() {
+    TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
+    if (logged != null) {
+      return logged;
+    }
+    SnapshotInfo snapshot = feed.getLatestSnapshot();
+    return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+  }
+}

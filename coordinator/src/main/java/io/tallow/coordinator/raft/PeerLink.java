@@ -1,0 +1,118 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.coordinator.consensus.Consensus.Member;
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.wire.Address;
+import io.tallow.wire.RaftRequest.Deliver;
+import io.tallow.wire.RaftRequest.Delivered;
+import io.tallow.wire.RaftRequest.Kind;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This member's end of the traffic between coordinators. It runs on a loop of its own, so that a
+ * busy state machine delays no heartbeat. Its methods may be called on any thread.
+ */
+final class PeerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SYNC_LIMIT = Duration.ofSeconds(2);
+
+  private final RaftConfig config;
+  private final Loop loop;
+  private final Network network;
+  private final Map<String, Address> addresses;
+  private final OldDiskGuard guard;
+  private volatile @Nullable PeerWatch peers;
+  private volatile boolean closed;
+  private @Nullable LocalMember self;
+  private boolean diskStalled;
+
+  PeerLink(RaftConfig config, Loop loop, Network network) {
+    this.config = config;
+    this.loop = loop;
+    this.network = network;
+    this.addresses = config.others().stream().collect(Collectors.toMap(Peer::name, Peer::address));
+    this.guard = new OldDiskGuard(addresses.size());
+  }
+
+  void open(LocalMember member) {
+    var watch = new PeerWatch(config, loop, network, guard, member);
+    peers = watch;
+    loop.execute(() -> {
+      self = member;
+      network.serve(new RatisReceiver(loop, guard, watch, member));
+      watch.start();
+      watchDisk(member, Optional.empty());
+    });
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  boolean isPresent(String peer) {
+    PeerWatch watch = peers;
+    return watch != null && watch.isPresent(peer);
+  }
+
+  List<Member> members() {
+    PeerWatch watch = peers;
+    return watch != null
+        ? watch.members()
+        : config.members().stream().map(member -> new Member(member.name(), false)).toList();
+  }
+
+  CompletableFuture<Delivered> askForVote(String peer, RequestVoteRequestProto request) {
+    BooleanSupplier allowed =
+        () -> guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote());
+    return sendIf(allowed, peer, Kind.VOTE, request.toByteArray());
+  }
+
+  CompletableFuture<Delivered> send(String peer, Kind kind, MessageLite message) {
+    return sendIf(() -> true, peer, kind, message.toByteArray());
+  }
+
+  private CompletableFuture<Delivered> sendIf(
+      BooleanSupplier allowed, String peer, Kind kind, byte[] message) {
+    return CompletableFuture.completedFuture(peer)
+        .thenComposeAsync(
+            _ -> {
+              if (self == null || diskStalled || !allowed.getAsBoolean()) {
+                return CompletableFuture.failedFuture(new IOException("this member holds back"));
+              }
+              var delivery = new Deliver(kind, message, self.isAdmitted());
+              return network.call(Objects.requireNonNull(addresses.get(peer)), delivery, TIMEOUT);
+            },
+            loop);
+  }
+
+  /** A leader whose disk hangs commits nothing. It falls silent, so the others elect a new one. */
+  private void watchDisk(LocalMember member, Optional<Long> unsyncedBefore) {
+    Optional<Long> unsynced = member.firstUnsynced();
+    boolean stalled = unsynced.isPresent() && unsynced.equals(unsyncedBefore);
+    if (stalled && !diskStalled) {
+      LOG.warn("the disk has synced nothing for {} s; not leading", SYNC_LIMIT.toSeconds());
+    }
+    diskStalled = stalled;
+    loop.schedule(SYNC_LIMIT, () -> watchDisk(member, unsynced));
+  }
+}

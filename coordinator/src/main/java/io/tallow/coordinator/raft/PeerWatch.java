@@ -1,0 +1,162 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.coordinator.consensus.Consensus.Member;
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.model.TallowException;
+import io.tallow.wire.RaftRequest.AskStanding;
+import io.tallow.wire.RaftRequest.Standing;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps asking the other members where they stand. The answers feed the guard, tell the leader whom
+ * to admit, and tell a follower that the leader's process is gone.
+ */
+final class PeerWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerWatch.class);
+  private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+  private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
+  private static final long CAUGHT_UP_ENTRIES = 256;
+
+  private final RaftConfig config;
+  private final Loop loop;
+  private final Network network;
+  private final OldDiskGuard guard;
+  private final LocalMember self;
+
+  /** The peers that answered the last time that they were asked. Read on any thread. */
+  private final Map<String, Standing> present = new ConcurrentHashMap<>();
+
+  private boolean admitting;
+  private long lastSuccessionTerm;
+
+  PeerWatch(RaftConfig config, Loop loop, Network network, OldDiskGuard guard, LocalMember self) {
+    this.config = config;
+    this.loop = loop;
+    this.network = network;
+    this.guard = guard;
+    this.self = self;
+  }
+
+  void start() {
+    config.others().forEach(this::poll);
+    loop.schedule(REMINDER_PERIOD, this::explainWait);
+  }
+
+  boolean isPresent(String peer) {
+    return present.containsKey(peer);
+  }
+
+  List<Member> members() {
+    Standing own = self.standing();
+    List<Member> members = new ArrayList<>();
+    for (Peer member : config.members()) {
+      Standing standing = member.name().equals(config.name()) ? own : present.get(member.name());
+      boolean caughtUp =
+          standing != null
+              && standing.admitted()
+              && standing.appliedIndex() + CAUGHT_UP_ENTRIES >= own.appliedIndex();
+      members.add(new Member(member.name(), caughtUp));
+    }
+    return members;
+  }
+
+  /** Asks every peer afresh, and returns the answers that came in time. */
+  CompletableFuture<List<Standing>> askAll() {
+    List<Standing> answers = new ArrayList<>();
+    // A forced start has to be decided within one election time-out, despite a silent member.
+    return CompletableFuture.allOf(
+            config.others().stream()
+                .map(peer -> ask(peer, isPresent(peer.name()) ? PATIENCE : PERIOD))
+                .map(answer -> answer.thenAccept(answers::add))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> answers);
+  }
+
+  private CompletableFuture<Standing> ask(Peer peer, Duration patience) {
+    return network.call(peer.address(), new AskStanding(), patience);
+  }
+
+  private void poll(Peer peer) {
+    ask(peer, PATIENCE)
+        .whenComplete((standing, failure) -> {
+          loop.schedule(PERIOD, () -> poll(peer));
+          if (failure == null) {
+            present.put(peer.name(), standing);
+            guard.reported(peer.name(), standing.term(), self.standing().term());
+            admitNewcomers();
+          } else {
+            present.remove(peer.name());
+            if (TallowException.unwrap(failure) instanceof CallFailure call
+                && call.kind() == CallFailure.Kind.REFUSED) {
+              considerSucceeding(peer.name());
+            }
+          }
+        });
+  }
+
+  /** An entry that holds a member's boot id was certainly proposed after that member started. */
+  private void admitNewcomers() {
+    if (admitting || !self.info().isLeaderReady()) {
+      return;
+    }
+    List<Standing> everyone = new ArrayList<>(present.values());
+    everyone.add(self.standing());
+    List<Long> newcomers =
+        everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
+    if (!newcomers.isEmpty()) {
+      admitting = true;
+      loop.offload(() -> self.submit(Entries.admission(newcomers)))
+          .thenCompose(loop::adopt)
+          .whenComplete((_, _) -> loop.schedule(PERIOD, () -> admitting = false));
+    }
+  }
+
+  /** The survivor with the better log stands at once, instead of after an election time-out. */
+  private void considerSucceeding(String gone) {
+    long term = self.info().getCurrentTerm();
+    if (!self.leader().equals(Optional.of(gone)) || term == lastSuccessionTerm) {
+      return;
+    }
+    lastSuccessionTerm = term;
+    Comparator<Standing> rank =
+        Comparator.comparing(OldDiskGuard::lastEntry, OldDiskGuard.LOG_ORDER)
+            .thenComparingLong(Standing::bootId);
+    askAll()
+        .thenAccept(rivals -> {
+          Standing own = self.standing();
+          if (!rivals.isEmpty()
+              && rivals.stream()
+                  .allMatch(rival -> rival.term() == term && rank.compare(own, rival) > 0)) {
+            loop.offload(() -> self.succeed(gone));
+          }
+        });
+  }
+
+  private void explainWait() {
+    if (self.isAdmitted()) {
+      return;
+    }
+    List<String> absent =
+        config.others().stream().map(Peer::name).filter(name -> !isPresent(name)).toList();
+    if (!absent.isEmpty()) {
+      LOG.warn(
+          "waiting for {} before taking part, since this coordinator's disk may be out of date;"
+              + " see `tallow coordinators --help` if it will not return",
+          String.join(" and ", absent));
+    }
+    loop.schedule(REMINDER_PERIOD, this::explainWait);
+  }
+}

@@ -1,0 +1,166 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.consensus.Replica;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.util.JavaUtils;
+import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Consensus among one or three coordinators, on Apache Ratis. */
+public final class RatisConsensus implements Consensus {
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
+
+  private final RaftConfig config;
+  private final Loop loop;
+  private final PeerLink link;
+  private final Consumer<Throwable> onFailure;
+
+  /** Ratis's entry points block. One thread keeps them off the loop, and in order. */
+  private final ExecutorService caller =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("raft-caller").daemon().factory());
+
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private @Nullable Session session;
+
+  private record Session(
+      ReplicaFeed feed, Leadership leadership, CompletableFuture<LocalMember> member) {}
+
+  /**
+   * Prepares a member.
+   *
+   * @param loop the replica's loop
+   * @param peerLoop another loop, for the traffic between members
+   * @param peerNetwork its network, at this member's address in {@code config}
+   * @param onFailure called on any thread when the disk or the replica fails; it must stop the node
+   */
+  public RatisConsensus(
+      RaftConfig config,
+      Loop loop,
+      Loop peerLoop,
+      Network peerNetwork,
+      Consumer<Throwable> onFailure) {
+    this.config = config;
+    this.loop = loop;
+    this.link = new PeerLink(config, peerLoop, peerNetwork);
+    this.onFailure = onFailure;
+  }
+
+  @Override
+  public void start(Replica replica) {
+    var leadership = new Leadership(config.name(), replica);
+    var feed = new ReplicaFeed(config, loop, replica, leadership, onFailure);
+    CompletableFuture<LocalMember> member =
+        CompletableFuture.supplyAsync(() -> JavaUtils.callAsUnchecked(() -> launch(feed)), caller);
+    session = new Session(feed, leadership, member);
+    loop.adopt(member)
+        .whenComplete((started, failure) -> {
+          if (failure != null) {
+            onFailure.accept(TallowException.unwrap(failure));
+          } else {
+            supervise(started, leadership);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(long term, byte[] entry) {
+    return ask(member -> member.submit(Entries.forReplica(entry)));
+  }
+
+  @Override
+  public void handOver(String member) {
+    ask(self -> self.handOver(member));
+  }
+
+  @Override
+  public List<Member> members() {
+    return link.members();
+  }
+
+  @Override
+  public void close() {
+    Session closing = session;
+    if (link.isClosed() || closing == null) {
+      return;
+    }
+    link.close();
+    closing.feed().stop();
+    closing.leadership().watch(null);
+    closing
+        .member()
+        .thenAcceptAsync(member -> JavaUtils.runAsUnchecked(member.server()::close), caller)
+        .whenComplete((_, _) -> {
+          caller.shutdown();
+          stopped.complete(null);
+        });
+  }
+
+  /** Completes, on any thread, once a closed member has let go of its folder. */
+  public CompletableFuture<Void> stopped() {
+    return stopped;
+  }
+
+  private LocalMember launch(ReplicaFeed feed) throws IOException {
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.name()))
+            .setGroup(RatisSettings.group(config))
+            .setProperties(RatisSettings.properties(config))
+            .setParameters(RatisRpcType.parameters(new RatisSender(link)))
+            .setStateMachine(feed)
+            .setOption(StartupOption.RECOVER)
+            .build();
+    server.start();
+    var member = new LocalMember(server, feed);
+    link.open(member);
+    return member;
+  }
+
+  /** Ratis closes itself on some errors, and does not announce every loss of a leader. */
+  private void supervise(LocalMember member, Leadership leadership) {
+    if (link.isClosed()) {
+      return;
+    }
+    if (!member.info().isAlive()) {
+      onFailure.accept(new IOException("the Raft server stopped; the lines above say why"));
+      return;
+    }
+    loop.schedule(CHECK_PERIOD, () -> supervise(member, leadership));
+    leadership.watch(member);
+  }
+
+  private CompletableFuture<Void> ask(
+      CheckedFunction<LocalMember, CompletableFuture<RaftClientReply>, IOException> request) {
+    if (session == null || link.isClosed()) {
+      return CompletableFuture.failedFuture(notLeader());
+    }
+    return session
+        .member()
+        .thenComposeAsync(member -> JavaUtils.callAsUnchecked(() -> request.apply(member)), caller)
+        .handleAsync((reply, failure) -> failure == null && reply.isSuccess(), loop)
+        .thenAccept(succeeded -> {
+          if (!succeeded) {
+            throw notLeader();
+          }
+        });
+  }
+
+  private static TallowException notLeader() {
+    return new TallowException(ErrorCode.NOT_LEADER, "this coordinator could not commit an entry");
+  }
+}

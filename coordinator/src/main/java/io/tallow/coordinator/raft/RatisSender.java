@@ -1,0 +1,148 @@
+package io.tallow.coordinator.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tallow.wire.RaftRequest.Delivered;
+import io.tallow.wire.RaftRequest.Kind;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** The transport that Ratis calls, on its own threads, to reach the other members. */
+final class RatisSender implements RaftServerRpc, ServerFactory {
+  private static final long KEEP_ALIVE_MILLIS = 100;
+
+  private final PeerLink link;
+  private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+
+  RatisSender(PeerLink link) {
+    this.link = link;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    String peer = recipient(request.getServerRequest());
+    return RequestVoteReplyProto.parseFrom(await(peer, link.askForVote(peer, request)));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    String peer = recipient(request.getServerRequest());
+    FollowerInfo follower = followers.get(peer);
+    var reply = AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, request));
+    if (follower != null
+        && reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower has lost entries that it acknowledged. Ratis would never send them again, and
+      // this is the one call that lowers its match index.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    String peer = recipient(request.getServerRequest());
+    return InstallSnapshotReplyProto.parseFrom(send(peer, Kind.SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    String peer = recipient(request.getServerRequest());
+    return StartLeaderElectionReplyProto.parseFrom(send(peer, Kind.CAMPAIGN, request));
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    followers.put(follower.getId().toString(), follower);
+    return ServerFactory.super.newLogAppender(server, leader, follower);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RatisRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  // The node's network opens, repairs and closes its own connections.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  private byte[] send(String peer, Kind kind, MessageLite message) throws IOException {
+    return await(peer, link.send(peer, kind, message));
+  }
+
+  private byte[] await(String peer, CompletableFuture<Delivered> reply) throws IOException {
+    while (!link.isClosed()) {
+      try {
+        return reply.get(KEEP_ALIVE_MILLIS, MILLISECONDS).reply();
+      } catch (TimeoutException _) {
+        // No heartbeat goes out behind an append, and a slow sync must not depose the leader.
+        FollowerInfo follower = followers.get(peer);
+        if (follower != null && link.isPresent(peer)) {
+          follower.updateLastRpcResponseTime();
+        }
+      } catch (ExecutionException failure) {
+        throw new IOException(peer + " did not take the message", failure.getCause());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+    }
+    throw new InterruptedIOException("stopped waiting for " + peer);
+  }
+
+  private static String recipient(RaftRpcRequestProto header) {
+    return header.getReplyId().toStringUtf8();
+  }
+}

@@ -1,0 +1,87 @@
+package io.tallow.coordinator.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.RetryCache;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Every setting in which Tallow departs from Ratis's defaults. */
+final class RatisSettings {
+  /** The same in every cluster: connections check the cluster's id. */
+  static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
+
+  private static final Duration NEVER = Duration.ofDays(3650);
+
+  private RatisSettings() {}
+
+  static RaftGroup group(RaftConfig config) {
+    return RaftGroup.valueOf(
+        GROUP,
+        config.members().stream()
+            .map(member -> RaftPeer.newBuilder().setId(member.name()).build())
+            .toList());
+  }
+
+  static RaftProperties properties(RaftConfig config) {
+    var properties = new RaftProperties();
+    properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpcType.class.getName());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(config.folder().toFile()));
+    // Entries are safe to repeat, so replies need not be remembered.
+    RetryCache.setExpiryTime(properties, millis(2_000));
+    setElections(properties, config.isAlone());
+    setLog(properties, config);
+    // Ratis asks after every entry, and Snapshots decides.
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, 1);
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    return properties;
+  }
+
+  private static void setElections(RaftProperties properties, boolean alone) {
+    Rpc.setTimeoutMin(properties, millis(400));
+    Rpc.setTimeoutMax(properties, millis(700));
+    Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 1 : 100));
+    Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 2 : 300));
+    Rpc.setSleepTime(properties, millis(50));
+    // This is both the pause that makes a leader step down and its wait before it stands again.
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(alone ? NEVER.toMillis() : 1_000));
+    RaftServerConfigKeys.setCloseThreshold(properties, millis(NEVER.toMillis()));
+  }
+
+  private static void setLog(RaftProperties properties, RaftConfig config) {
+    // These entries double the syncs, and serve an empty-disk check that OldDiskGuard replaces.
+    Log.setLogMetadataEnabled(properties, false);
+    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("16MB"));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf("17MB"));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setPurgeGap(properties, 1);
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, config.snapshotEntries() / 8);
+    if (!config.isAlone()) {
+      // A log cut short at a torn write is an old disk, which S15 covers when there are peers.
+      Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    }
+  }
+
+  private static TimeDuration millis(long count) {
+    return TimeDuration.valueOf(count, MILLISECONDS);
+  }
+}

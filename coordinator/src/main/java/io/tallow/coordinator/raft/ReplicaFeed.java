@@ -1,0 +1,221 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.coordinator.consensus.Replica;
+import io.tallow.wire.runtime.Loop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle.State;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine that Ratis sees. It passes entries and snapshots to the replica's loop. */
+final class ReplicaFeed extends BaseStateMachine {
+  private static final long SNAPSHOT_BYTES = 32 << 20;
+  private static final int MAX_QUEUED = 256;
+
+  private final RaftConfig config;
+  private final Loop loop;
+  private final Replica replica;
+  private final Leadership leadership;
+  private final Consumer<Throwable> onFailure;
+  private final Snapshots snapshots = new Snapshots();
+  private final Semaphore room = new Semaphore(MAX_QUEUED);
+  private final long bootId = new SecureRandom().nextLong();
+  private volatile boolean admitted;
+  private volatile boolean stopped;
+
+  // These belong to Ratis's applying thread.
+  private long entriesSinceSnapshot;
+  private long bytesSinceSnapshot;
+  private @Nullable CompletableFuture<Snapshots.Draft> draft;
+
+  ReplicaFeed(
+      RaftConfig config,
+      Loop loop,
+      Replica replica,
+      Leadership leadership,
+      Consumer<Throwable> onFailure) {
+    this.config = config;
+    this.loop = loop;
+    this.replica = replica;
+    this.leadership = leadership;
+    this.onFailure = onFailure;
+    this.admitted = config.isAlone();
+  }
+
+  long bootId() {
+    return bootId;
+  }
+
+  /** Whether this member has applied an entry that was proposed after it started (S15). */
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  /** Makes sure that the replica hears nothing more. */
+  void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    restore();
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    ByteString entry = logged.getStateMachineLogEntry().getLogData();
+    if (Entries.isForReplica(entry)) {
+      byte[] body = Entries.body(entry);
+      enqueue(() -> replica.apply(body));
+    } else if (Entries.admits(entry, bootId)) {
+      admitted = true;
+    }
+    entriesSinceSnapshot++;
+    bytesSinceSnapshot += entry.size();
+    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** Ratis calls this for its own entries, one of which begins every term. */
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    enqueue(() -> leadership.reached(term));
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+    loop.execute(leadership::refresh);
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> unanswered) {
+    loop.execute(leadership::refresh);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    fail(cause);
+  }
+
+  /** Writes snapshots in the background, and reports each on the first call after it is done. */
+  @Override
+  public long takeSnapshot() throws IOException {
+    CompletableFuture<Snapshots.Draft> written = draft;
+    if (written == null) {
+      if (entriesSinceSnapshot >= config.snapshotEntries()
+          || bytesSinceSnapshot >= SNAPSHOT_BYTES) {
+        beginSnapshot();
+      }
+    } else if (written.isDone()) {
+      draft = null;
+      if (snapshots.publish(written.join())) {
+        return written.join().last().getIndex();
+      }
+    }
+    return RaftLog.INVALID_LOG_INDEX;
+  }
+
+  /** Ratis calls this when it has received a whole snapshot. */
+  @Override
+  public void pause() {
+    getLifeCycle().transition(State.PAUSING);
+    getLifeCycle().transition(State.PAUSED);
+    try {
+      snapshots.syncReceived();
+    } catch (IOException failure) {
+      fail(failure);
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    snapshots.syncFolders();
+    restore();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  private void restore() throws IOException {
+    getLifeCycle().transition(State.STARTING);
+    SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+    if (latest != null) {
+      byte[] state = snapshots.read(latest);
+      enqueue(() -> replica.restore(state));
+      setLastAppliedTermIndex(latest.getTermIndex());
+    }
+    getLifeCycle().transition(State.RUNNING);
+  }
+
+  private void beginSnapshot() {
+    entriesSinceSnapshot = 0;
+    bytesSinceSnapshot = 0;
+    TermIndex last = getLastAppliedTermIndex();
+    var captured = new CompletableFuture<Supplier<byte[]>>();
+    draft = captured.thenCompose(state -> loop.offload(() -> snapshots.write(last, state.get())));
+    draft.whenComplete((_, failure) -> fail(failure));
+    enqueue(() -> captured.complete(replica.snapshot()));
+  }
+
+  /** Runs a task on the loop after all earlier ones, and waits while too many are queued. */
+  private void enqueue(Runnable task) {
+    try {
+      while (!room.tryAcquire(100, TimeUnit.MILLISECONDS)) {
+        if (stopped) {
+          return;
+        }
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      fail(interrupted);
+      return;
+    }
+    loop.execute(() -> {
+      room.release();
+      try {
+        if (!stopped) {
+          task.run();
+        }
+      } catch (RuntimeException | Error failure) {
+        fail(failure);
+      }
+    });
+  }
+
+  /** A member that has skipped an entry or lost a write must not go on. */
+  private void fail(@Nullable Throwable failure) {
+    if (failure != null && !stopped) {
+      stopped = true;
+      onFailure.accept(failure);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.tallow.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.RaftRequest.Standing;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+class OldDiskGuardTest {
+  private final OldDiskGuard guard = new OldDiskGuard(2);
+
+  @Test
+  void takesNoPartUntilBothPeersHaveReported() {
+    guard.reported("a", 4, 1);
+    guard.reported("a", 4, 1);
+
+    assertThat(guard.mayFollow(9)).isFalse();
+    assertThat(guard.mayVoteIn(9, true)).isFalse();
+  }
+
+  @Test
+  void refusesADeposedLeaderAndASecondVote() {
+    guard.reported("deposed", 4, 1);
+    guard.reported("leader", 5, 1);
+
+    assertThat(guard.mayFollow(4)).isFalse();
+    assertThat(guard.mayFollow(5)).isTrue();
+    assertThat(guard.mayVoteIn(5, false)).isFalse();
+    assertThat(guard.mayVoteIn(6, false)).isTrue();
+  }
+
+  @Test
+  void votesOnlyForTheBestOfAllThreeLogs() {
+    TermIndex candidate = TermIndex.valueOf(3, 10);
+
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10)))).isFalse();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(3, 11)))).isFalse();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(4, 9)))).isFalse();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(2, 99)))).isTrue();
+  }
+
+  private static Standing log(long lastTerm, long lastIndex) {
+    return new Standing(0, lastTerm, lastTerm, lastIndex, 0, true, false);
+  }
+}

@@ -1,0 +1,203 @@
+package io.tallow.coordinator.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.consensus.Replica;
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.wire.RaftRequest;
+import io.tallow.wire.netty.FileVolume;
+import io.tallow.wire.netty.FreePorts;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.NettyNetwork;
+import io.tallow.wire.netty.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real Ratis members with real files and sockets, whose state is a list of words. */
+final class RaftGroupFixture implements AutoCloseable {
+  final List<Node> nodes = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
+    List<Peer> peers =
+        IntStream.range(0, size).mapToObj(i -> new Peer("c" + i, FreePorts.next())).toList();
+    for (Peer peer : peers) {
+      var config = new RaftConfig(peer.name(), peers, folder.resolve(peer.name()), snapshotEntries);
+      nodes.add(new Node(config, peer));
+      nodes.getLast().start();
+    }
+  }
+
+  static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  Optional<Node> leaderNow() {
+    return nodes.stream().filter(node -> node.leading).findFirst();
+  }
+
+  /** Waits until every running member is admitted, and returns the leader. */
+  Node settle() throws InterruptedException {
+    while (true) {
+      assertThat(failures).isEmpty();
+      Optional<Node> leader = leaderNow().filter(Node::seesAllCaughtUp);
+      if (leader.isPresent()) {
+        return leader.get();
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  List<Node> followersOf(Node leader) {
+    return nodes.stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  /** Commits words one at a time, through whichever member leads, and returns them. */
+  List<String> commit(String prefix, int count) throws InterruptedException {
+    List<String> words = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+    for (String word : words) {
+      await(() -> leaderNow().map(leader -> leader.tryCommit(word)).orElse(false));
+    }
+    return words;
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(Node::stop);
+    assertThat(failures).isEmpty();
+  }
+
+  final class Node implements Replica {
+    final List<String> words = new CopyOnWriteArrayList<>();
+    volatile boolean leading;
+    volatile boolean restored;
+    private final RaftConfig config;
+    private final Peer peer;
+    private NettyLoop loop;
+    private NettyLoop peerLoop;
+    private NettyNetwork network;
+    private RatisConsensus consensus;
+
+    Node(RaftConfig config, Peer peer) {
+      this.config = config;
+      this.peer = peer;
+    }
+
+    void start() throws IOException {
+      var transport = new Transport(Optional.empty());
+      transport.join("test");
+      loop = new NettyLoop(peer.name());
+      peerLoop = new NettyLoop(peer.name() + "-peers");
+      network = transport.network(peerLoop, peer.address());
+      network.listen(peer.address().host());
+      consensus = new RatisConsensus(config, loop, peerLoop, network, failures::add);
+      loop.execute(() -> consensus.start(this));
+    }
+
+    void stop() {
+      if (consensus != null) {
+        peerLoop.close();
+        loop.execute(consensus::close);
+        consensus.stopped().join();
+        loop.close();
+        consensus = null;
+        leading = false;
+        words.clear();
+      }
+    }
+
+    /** Copies the stopped member's disk. */
+    Path backUp() throws IOException {
+      Path backup = config.folder().resolveSibling(peer.name() + "-backup");
+      try (Stream<Path> walk = Files.walk(config.folder())) {
+        for (Path path : walk.toList()) {
+          Files.copy(path, backup.resolve(config.folder().relativize(path)));
+        }
+      }
+      return backup;
+    }
+
+    void wipe() throws IOException {
+      new FileVolume(config.folder().getParent()).delete(peer.name());
+    }
+
+    void rollBackTo(Path backup) throws IOException {
+      wipe();
+      Files.move(backup, config.folder());
+    }
+
+    void forceStart() throws InterruptedException {
+      var order = new RaftRequest.ForceStart();
+      await(() ->
+          succeeds(peerLoop, () -> network.call(peer.address(), order, Duration.ofSeconds(5))));
+    }
+
+    void handOverTo(Node other) {
+      loop.execute(() -> consensus.handOver(other.peer.name()));
+    }
+
+    boolean tryCommit(String word) {
+      return succeeds(loop, () -> consensus.propose(0, word.getBytes(UTF_8)));
+    }
+
+    private static <T> boolean succeeds(NettyLoop on, Supplier<CompletableFuture<T>> call) {
+      return CompletableFuture.supplyAsync(call, on)
+          .thenCompose(reply -> reply)
+          .handle((_, failure) -> failure == null)
+          .join();
+    }
+
+    private boolean seesAllCaughtUp() {
+      List<Consensus.Member> members =
+          CompletableFuture.supplyAsync(consensus::members, loop).join();
+      return IntStream.range(0, nodes.size())
+          .allMatch(i -> nodes.get(i).consensus == null || members.get(i).caughtUp());
+    }
+
+    @Override
+    public void apply(byte[] entry) {
+      String word = new String(entry, UTF_8);
+      if (!words.contains(word)) {
+        words.add(word);
+      }
+    }
+
+    @Override
+    public void lead(long term) {
+      leading = true;
+    }
+
+    @Override
+    public void follow(String leader) {
+      leading = false;
+    }
+
+    @Override
+    public Supplier<byte[]> snapshot() {
+      String text = String.join("\n", words);
+      return () -> text.getBytes(UTF_8);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+      restored = true;
+      words.clear();
+      words.addAll(new String(snapshot, UTF_8).lines().toList());
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.tallow.coordinator.raft;
+
+import static io.tallow.coordinator.raft.RaftGroupFixture.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.raft.RaftGroupFixture.Node;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(90)
+class RatisConsensusTest {
+  private static final int NO_SNAPSHOTS = 1_000_000;
+
+  /** Long enough for several rounds of elections. */
+  private static final long ELECTIONS_MILLIS = 2_500;
+
+  @TempDir Path folder;
+
+  @Test
+  void aSingleMemberRestartsFromItsSnapshotAndLog() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 1, 20)) {
+      List<String> words = group.commit("word", 110);
+      Node only = group.nodes.getFirst();
+
+      only.stop();
+      only.start();
+
+      assertThat(group.settle().words).isEqualTo(words);
+      assertThat(only.restored).isTrue();
+    }
+  }
+
+  @Test
+  void aNewLeaderHasAppliedEverything() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 50);
+      Node first = group.settle();
+      Node second = group.followersOf(first).getFirst();
+
+      await(() -> {
+        first.handOverTo(second);
+        return second.leading;
+      });
+      assertThat(second.words).isEqualTo(words);
+
+      second.stop();
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  @ParameterizedTest(name = "empty disk: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMemberThatForgotEntriesCannotHelpALaggardWin(boolean empty) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node b = group.followersOf(group.settle()).getFirst();
+      b.stop();
+      Path old = b.backUp();
+      b.start();
+      group.settle();
+      Node a = group.followersOf(b).getFirst();
+      Node c = group.followersOf(b).getLast();
+      c.stop();
+      List<String> words = group.commit("word", 100);
+      a.stop();
+      b.stop();
+      if (empty) {
+        b.wipe();
+      } else {
+        b.rollBackTo(old);
+      }
+
+      b.start();
+      c.start();
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.leaderNow()).isEmpty();
+
+      a.start();
+      assertThat(group.settle().words).isEqualTo(words);
+      await(() -> b.words.equals(words) && c.words.equals(words));
+    }
+  }
+
+  @Test
+  void anEmptyMemberCatchesUpThroughASnapshotAndThenVotes() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, 8)) {
+      // Large enough to fill a log segment, which can then be purged.
+      group.commit("x".repeat(200_000), 40);
+      List<String> words = List.copyOf(group.settle().words);
+      Node wiped = group.followersOf(group.settle()).getFirst();
+      wiped.stop();
+      wiped.wipe();
+
+      wiped.start();
+      await(() -> wiped.words.equals(words));
+      assertThat(wiped.restored).isTrue();
+
+      group.settle();
+      group.followersOf(wiped).getFirst().stop();
+      group.commit("after", 1);
+      await(() -> wiped.words.contains("after0"));
+    }
+  }
+
+  @Test
+  void twoEmptyMembersElectTheOneThatHasEverything() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 20);
+      Node survivor = group.settle();
+      group.nodes.forEach(Node::stop);
+      for (Node lost : group.followersOf(survivor)) {
+        lost.wipe();
+        lost.start();
+      }
+
+      survivor.start();
+
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  @Test
+  void twoMembersStartWithoutTheThirdWhenForced() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 20);
+      Node absent = group.followersOf(group.settle()).getFirst();
+      group.nodes.forEach(Node::stop);
+
+      for (Node present : group.followersOf(absent)) {
+        present.start();
+        present.forceStart();
+      }
+
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+}

@@ -25,7 +25,13 @@ public final class EntryFormat {
   record Slot(long regionId, long epoch, int offset, int length, int checksum) {}
 
   /** An entry's verified directory. */
-  record Directory(long lease, long entry, List<Slot> slots, int entryBytes) {}
+  record Directory(long lease, long entry, List<Slot> slots, int entryBytes) {
+    void requireIdentity(long expectedLease, long expectedEntry) throws DamageException {
+      if (lease != expectedLease || entry != expectedEntry) {
+        throw new DamageException("another log entry lies in this one's place");
+      }
+    }
+  }
 
   private EntryFormat() {}
 

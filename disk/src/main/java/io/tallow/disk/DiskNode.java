@@ -1,0 +1,151 @@
+package io.tallow.disk;
+
+import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.log.LogStore;
+import io.tallow.disk.log.WriterGate;
+import io.tallow.disk.object.ObjectFolders;
+import io.tallow.disk.upkeep.Membership;
+import io.tallow.disk.upkeep.Upkeep;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.DiskHealth;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.DiskRequest.AppendEntries;
+import io.tallow.wire.DiskRequest.CompareFolders;
+import io.tallow.wire.DiskRequest.ConfirmOpen;
+import io.tallow.wire.DiskRequest.CopyLog;
+import io.tallow.wire.DiskRequest.CopyObjects;
+import io.tallow.wire.DiskRequest.FenceLog;
+import io.tallow.wire.DiskRequest.GetObject;
+import io.tallow.wire.DiskRequest.LinkObjects;
+import io.tallow.wire.DiskRequest.PutObject;
+import io.tallow.wire.DiskRequest.ReadEntries;
+import io.tallow.wire.DiskRequest.ReadRecords;
+import io.tallow.wire.DiskRequest.RestoreRegions;
+import io.tallow.wire.DiskRequest.RetainObjects;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Presence;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Volume;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A disk node: one replica of some logs and of some regions' objects. */
+public final class DiskNode {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final NodeIdentity self;
+  private final CoordinatorClient coordinator;
+  private final DiskSettings settings;
+  private final DiskCondition condition;
+  private final Membership membership;
+
+  public DiskNode(
+      Environment environment,
+      NodeIdentity self,
+      CoordinatorClient coordinator,
+      DiskSettings settings) {
+    this.environment = environment;
+    this.self = self;
+    this.coordinator = coordinator;
+    this.settings = settings;
+    this.condition =
+        new DiskCondition(environment.loop(), environment.volume(), settings.reserveBytes());
+    this.membership = new Membership(environment, coordinator, self.name());
+  }
+
+  /** Completes once the node serves, which it does only after a coordinator has answered. */
+  public CompletableFuture<Done> start() {
+    Loop loop = environment.loop();
+    Volume volume = environment.volume();
+    condition.measureFreeSpace();
+    return LogStore.open(loop, volume, condition, settings.journalFileBytes())
+        .thenCombine(ObjectFolders.open(loop, volume, condition), Service::new)
+        .thenCompose(service -> membership.join().thenApply(_ -> service.start()));
+  }
+
+  private final class Service {
+    final LogStore logs;
+    final ObjectFolders objects;
+    final WriterGate gate;
+    final Upkeep upkeep;
+    final Presence presence;
+
+    Service(LogStore logs, ObjectFolders objects) {
+      this.logs = logs;
+      this.objects = objects;
+      this.gate = new WriterGate(logs, self.bootId());
+      this.upkeep = new Upkeep(environment, self, membership, settings, logs, gate, objects);
+      this.presence = new Presence(environment.loop(), coordinator, this::state);
+    }
+
+    Done start() {
+      environment.network().serve(this::handle);
+      presence.register(self);
+      upkeep.start();
+      tick();
+      return Done.DONE;
+    }
+
+    void tick() {
+      condition.measureFreeSpace();
+      logs.tick();
+      environment.loop().schedule(TICK, this::tick);
+    }
+
+    Probe.Reply state() {
+      DiskHealth health =
+          new DiskHealth(
+              condition.isSlow(),
+              upkeep.isCaughtUp(),
+              upkeep.missingCopies(),
+              objects.regionCount(),
+              condition.freeBytes());
+      return new Probe.Reply(self.bootId(), 0, condition.isHealthy(), List.of(), health);
+    }
+
+    CompletableFuture<?> handle(Request<?> request) {
+      try {
+        return switch (request) {
+          case DiskRequest<?> own -> serve(own);
+          case Probe probe -> presence.answer(probe);
+          default ->
+              throw new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a disk node");
+        };
+      } catch (TallowException refusal) {
+        return CompletableFuture.failedFuture(refusal);
+      }
+    }
+
+    CompletableFuture<?> serve(DiskRequest<?> request) {
+      return switch (request) {
+        case AppendEntries append -> gate.append(append);
+        case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
+        case FenceLog fence -> gate.fence(fence);
+        case ReadRecords read -> logs.read(read);
+        case ReadEntries read -> logs.read(read);
+        case CopyLog copy -> upkeep.logRepair().copy(copy);
+        case PutObject put -> objects.put(put.regionId(), put.name(), put.bytes());
+        case GetObject get -> objects.get(get);
+        case RetainObjects retain -> objects.retain(retain.regionId(), retain.retention());
+        case CopyObjects copy ->
+            upkeep.objectRepair().copy(copy.regionId(), copy.names(), copy.sources());
+        case LinkObjects link ->
+            upkeep
+                .objectRepair()
+                .copy(link.parentId(), link.names(), link.sources())
+                .thenCompose(_ -> objects.link(link.parentId(), link.childId(), link.names()));
+        case CompareFolders compare ->
+            CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
+        case RestoreRegions restore -> upkeep.objectRepair().restoreFully(restore.regions());
+      };
+    }
+  }
+}

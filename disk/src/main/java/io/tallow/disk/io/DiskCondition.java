@@ -1,0 +1,120 @@
+package io.tallow.disk.io;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Volume;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Knows whether the disk is failing, full or slow. All writes go through it. */
+public final class DiskCondition {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCondition.class);
+  private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
+  private static final Duration SLOW_MEMORY = Duration.ofSeconds(5);
+
+  private final Loop loop;
+  private final Volume volume;
+  private final long reserveBytes;
+  private long freeBytes = Long.MAX_VALUE;
+  private boolean measuring;
+  private boolean failing;
+  private boolean syncing;
+  private long syncStartedAt;
+  private long slowUntil;
+
+  public DiskCondition(Loop loop, Volume volume, long reserveBytes) {
+    this.loop = loop;
+    this.volume = volume;
+    this.reserveBytes = reserveBytes;
+    this.slowUntil = loop.nanoTime();
+  }
+
+  /** Runs a write. If it fails, the disk is out of use until a write to the journal succeeds. */
+  public <T> CompletableFuture<T> write(Callable<T> work) {
+    return loop.offload(work)
+        .exceptionally(failure -> {
+          Throwable cause = TallowException.unwrap(failure);
+          if (!failing) {
+            LOG.error("the disk is out of use until a write succeeds: {}", cause.toString());
+          }
+          failing = true;
+          throw new TallowException(ErrorCode.UNAVAILABLE, "a disk write failed: " + cause);
+        });
+  }
+
+  /** Runs the journal's one outstanding write, by which the disk's speed is judged. */
+  public <T> CompletableFuture<T> writeJournal(Callable<T> work) {
+    syncing = true;
+    syncStartedAt = loop.nanoTime();
+    return write(work)
+        .whenComplete((_, failure) -> {
+          if (syncIsLate()) {
+            slowUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
+          }
+          syncing = false;
+          if (failing && failure == null) {
+            LOG.info("the disk takes writes again");
+            failing = false;
+          }
+        });
+  }
+
+  public void measureFreeSpace() {
+    if (!measuring) {
+      measuring = true;
+      loop.offload(volume::freeBytes)
+          .whenComplete((free, failure) -> {
+            measuring = false;
+            boolean wasFull = isFull();
+            freeBytes = failure == null ? free : 0;
+            if (isFull() && !wasFull) {
+              LOG.error("the disk is full: {} bytes are free", freeBytes);
+            }
+          });
+    }
+  }
+
+  public void requireRoomForLog() {
+    requireFree(reserveBytes);
+  }
+
+  /** Objects may use most of the reserve, because a flush is what lets the log be trimmed. */
+  public void requireRoomForObjects() {
+    requireFree(reserveBytes / 4);
+  }
+
+  private void requireFree(long bytes) {
+    if (failing || freeBytes < bytes) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE, failing ? "the disk has failed" : "the disk is full");
+    }
+  }
+
+  public boolean isFailing() {
+    return failing;
+  }
+
+  public boolean isHealthy() {
+    return !failing && !isFull();
+  }
+
+  public boolean isSlow() {
+    return syncIsLate() || loop.nanoTime() - slowUntil < 0;
+  }
+
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  private boolean isFull() {
+    return freeBytes < reserveBytes;
+  }
+
+  private boolean syncIsLate() {
+    return syncing && loop.nanoTime() - syncStartedAt > SLOW_SYNC.toNanos();
+  }
+}

@@ -1,0 +1,125 @@
+package io.tallow.disk.log;
+
+import io.tallow.disk.io.Checksums;
+import io.tallow.disk.io.FileBytes;
+import io.tallow.disk.io.FileHeader;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the journal: a header, then a frame before each entry.
+ *
+ * <pre>
+ * int marker, int length, int syncedBefore, long lease, long entry, int checksum
+ * </pre>
+ *
+ * The marker and checksum depend on a random salt in the file's name, and the checksum also on the
+ * frame's position. Neither users' bytes nor stale ones can therefore pass for a frame.
+ */
+final class JournalFile {
+  static final String FOLDER = "log";
+  static final FileHeader HEADER = new FileHeader("TLOG", 1);
+  static final int FRAME_BYTES = 32;
+  private static final Pattern NAME = Pattern.compile("(\\d{12})-([0-9a-f]{16})\\.journal");
+
+  /**
+   * Announces an entry. One of length 0 only carries {@code syncedBefore}.
+   *
+   * @param syncedBefore how much of the file was synced when this was written
+   */
+  record Frame(int position, int length, int syncedBefore, long lease, long entry) {
+    int entryPosition() {
+      return position + FRAME_BYTES;
+    }
+
+    int end() {
+      return entryPosition() + length;
+    }
+  }
+
+  private final long number;
+  private final long salt;
+  private volatile Volume.@Nullable File handle;
+
+  /** The entries here that the index points to. Only the loop touches it. */
+  int liveEntries;
+
+  JournalFile(long number, long salt) {
+    this.number = number;
+    this.salt = salt;
+  }
+
+  static Optional<JournalFile> named(String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.matches()
+        ? Optional.of(
+            new JournalFile(
+                Long.parseLong(parts.group(1)), Long.parseUnsignedLong(parts.group(2), 16)))
+        : Optional.empty();
+  }
+
+  long number() {
+    return number;
+  }
+
+  String path() {
+    return String.format(Locale.ROOT, "%s/%012d-%016x.journal", FOLDER, number, salt);
+  }
+
+  void create(Volume volume) throws IOException {
+    handle = volume.create(path());
+    FileBytes.write(handle(), 0, HEADER.encode());
+    volume.syncFolder(FOLDER);
+  }
+
+  void open(Volume volume) throws IOException {
+    handle = volume.open(path());
+  }
+
+  void delete(Volume volume) throws IOException {
+    if (handle != null) {
+      handle().close();
+    }
+    volume.delete(path());
+  }
+
+  Volume.File handle() {
+    return Objects.requireNonNull(handle);
+  }
+
+  byte[] read(int position, int length) throws IOException {
+    return FileBytes.read(handle(), position, length);
+  }
+
+  /** Never zero, so that a search passes quickly over unwritten space. */
+  int marker() {
+    return (int) salt | 1;
+  }
+
+  byte[] encode(Frame frame) {
+    ByteBuffer out = ByteBuffer.allocate(FRAME_BYTES);
+    out.putInt(marker()).putInt(frame.length()).putInt(frame.syncedBefore());
+    out.putLong(frame.lease()).putLong(frame.entry());
+    return out.putInt(checksum(out.array(), frame.position())).array();
+  }
+
+  @Nullable Frame decode(byte[] bytes, int position) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    if (bytes.length < FRAME_BYTES || in.getInt() != marker()) {
+      return null;
+    }
+    Frame frame = new Frame(position, in.getInt(), in.getInt(), in.getLong(), in.getLong());
+    return in.getInt() == checksum(bytes, position) ? frame : null;
+  }
+
+  private int checksum(byte[] frame, int position) {
+    return Checksums.of(frame, 0, FRAME_BYTES - Integer.BYTES) ^ (int) (salt >>> 32) ^ position;
+  }
+}

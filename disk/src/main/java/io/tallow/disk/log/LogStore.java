@@ -1,0 +1,228 @@
+package io.tallow.disk.log;
+
+import io.tallow.disk.io.DamageException;
+import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.WorkLimit;
+import io.tallow.disk.log.EntryFormat.Directory;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.DiskRequest.Page;
+import io.tallow.wire.DiskRequest.ReadEntries;
+import io.tallow.wire.DiskRequest.ReadRecords;
+import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PrimitiveIterator;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copies of logs: it stores, finds and trims entries, whoever sent them. */
+public final class LogStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final int PAGE_ENTRIES = 4096;
+  private static final int MOST_READS = 8;
+  private static final int MOST_WAITING_READS = 20_000;
+
+  /** Reads what a page wants of one entry. It blocks. */
+  private interface Extractor {
+    List<byte[]> extract(long entry, Location location) throws IOException;
+  }
+
+  private record Wanted(long entry, Location location) {}
+
+  private record Reading(Page page, @Nullable Wanted damaged) {}
+
+  private final Loop loop;
+  private final DiskCondition condition;
+  private final Journal journal;
+  private final NavigableMap<Long, LogCopy> copies;
+  private final WorkLimit reads;
+
+  private LogStore(
+      Loop loop, DiskCondition condition, Journal journal, NavigableMap<Long, LogCopy> copies) {
+    this.loop = loop;
+    this.condition = condition;
+    this.journal = journal;
+    this.copies = copies;
+    this.reads = new WorkLimit(loop, MOST_READS, MOST_WAITING_READS);
+  }
+
+  public static CompletableFuture<LogStore> open(
+      Loop loop, Volume volume, DiskCondition condition, int journalFileBytes) {
+    NavigableMap<Long, LogCopy> copies = new TreeMap<>();
+    JournalScan.Findings findings =
+        new JournalScan.Findings() {
+          @Override
+          public void intact(Directory directory, Location location) {
+            copyIn(copies, directory.lease()).add(directory, location);
+          }
+
+          @Override
+          public void unreadable(long lease, long entry) {
+            copyIn(copies, lease).noteExistence(entry);
+          }
+        };
+    return loop.offload(() -> Journal.recover(volume, findings))
+        .thenApply(files -> new Journal(loop, volume, condition, journalFileBytes, files))
+        .thenApply(journal -> new LogStore(loop, condition, journal, copies));
+  }
+
+  private static LogCopy copyIn(Map<Long, LogCopy> copies, long lease) {
+    return copies.computeIfAbsent(lease, _ -> new LogCopy());
+  }
+
+  private LogCopy copy(long lease) {
+    return copyIn(copies, lease);
+  }
+
+  /** Verifies consecutive entries, and completes once they are synced and can be read. */
+  public CompletableFuture<Done> store(long lease, long firstEntry, List<byte[]> entries) {
+    condition.requireRoomForLog();
+    List<Journal.Entry> verified = new ArrayList<>(entries.size());
+    for (byte[] bytes : entries) {
+      try {
+        Directory directory = EntryFormat.verify(bytes);
+        directory.requireIdentity(lease, firstEntry + verified.size());
+        verified.add(new Journal.Entry(directory, bytes));
+      } catch (DamageException damage) {
+        throw new TallowException(ErrorCode.CORRUPT, "an entry arrived damaged: " + damage);
+      }
+    }
+    return journal
+        .append(verified)
+        .thenApply(locations -> {
+          LogCopy copy = copy(lease);
+          for (int i = 0; i < locations.size(); i++) {
+            copy.add(verified.get(i).directory(), locations.get(i));
+          }
+          return Done.DONE;
+        });
+  }
+
+  public CompletableFuture<Page> read(ReadRecords request) {
+    long lease = request.lease();
+    return reads.run(() -> {
+      long end = servableEnd(lease, request.firstEntry(), request.endEntry());
+      return readPage(
+          lease,
+          copy(lease).entriesOf(request.regionId(), request.firstEntry(), end).iterator(),
+          request.firstEntry(),
+          end,
+          (entry, location) ->
+              EntryReader.payloads(lease, entry, location, request.regionId(), request.epoch()));
+    });
+  }
+
+  public CompletableFuture<Page> read(ReadEntries request) {
+    long lease = request.lease();
+    return reads.run(() -> {
+      long end = servableEnd(lease, request.firstEntry(), request.endEntry());
+      return readPage(
+          lease,
+          LongStream.range(request.firstEntry(), end).iterator(),
+          request.firstEntry(),
+          end,
+          (entry, location) -> List.of(EntryReader.entry(lease, entry, location)));
+    });
+  }
+
+  /** A page must not pass over an absent entry, which may hold a record that the reader needs. */
+  private long servableEnd(long lease, long firstEntry, long endEntry) {
+    long end = Math.min(endEntry, copy(lease).nextAbsent(firstEntry));
+    if (end <= firstEntry) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE, "this disk lacks entry " + firstEntry + " of lease " + lease);
+    }
+    return end;
+  }
+
+  private CompletableFuture<Page> readPage(
+      long lease, PrimitiveIterator.OfLong entries, long first, long end, Extractor extractor) {
+    LogCopy copy = copy(lease);
+    List<Wanted> wanted = new ArrayList<>();
+    while (entries.hasNext() && wanted.size() < PAGE_ENTRIES) {
+      long entry = entries.nextLong();
+      wanted.add(new Wanted(entry, copy.location(entry)));
+    }
+    if (wanted.isEmpty()) {
+      return CompletableFuture.completedFuture(new Page(List.of(), end));
+    }
+    long pageEnd = entries.hasNext() ? entries.nextLong() : end;
+    return loop.offload(() -> extractAll(wanted, pageEnd, extractor))
+        .thenApply(reading -> {
+          Wanted damaged = reading.damaged();
+          if (damaged != null && copy.markDamaged(damaged.entry(), damaged.location())) {
+            LOG.error("entry {} of lease {} is damaged on this disk", damaged.entry(), lease);
+          }
+          if (reading.page().endEntry() == first) {
+            throw new TallowException(
+                ErrorCode.CORRUPT, "entry " + first + " of lease " + lease + " is damaged");
+          }
+          return reading.page();
+        });
+  }
+
+  private static Reading extractAll(List<Wanted> wanted, long end, Extractor extractor) {
+    List<byte[]> items = new ArrayList<>();
+    long bytes = 0;
+    for (Wanted next : wanted) {
+      if (bytes >= PAGE_BYTES) {
+        return new Reading(new Page(items, next.entry()), null);
+      }
+      try {
+        for (byte[] item : extractor.extract(next.entry(), next.location())) {
+          items.add(item);
+          bytes += item.length;
+        }
+      } catch (IOException _) {
+        return new Reading(new Page(items, next.entry()), next);
+      }
+    }
+    return new Reading(new Page(items, end), null);
+  }
+
+  public List<Long> leases() {
+    return List.copyOf(copies.keySet());
+  }
+
+  /** Returns the first entry from one on that is absent or damaged, and not trimmed. */
+  public long intactEnd(long lease, long from) {
+    LogCopy copy = copy(lease);
+    return copy.intactEnd(Math.max(from, copy.trimmedBefore()));
+  }
+
+  /** Returns the first entry held from one on, or {@code Long.MAX_VALUE}. */
+  public long nextHeld(long lease, long from) {
+    return copy(lease).nextPresent(from);
+  }
+
+  /** Returns one past the last entry that this disk is known to have synced. */
+  public long endEntry(long lease) {
+    return copy(lease).endEntry();
+  }
+
+  public void trim(long lease, long beforeEntry) {
+    copy(lease).trim(beforeEntry);
+  }
+
+  public void forget(long lease) {
+    trim(lease, Long.MAX_VALUE);
+    copies.remove(lease);
+  }
+
+  /** Does the journal's housekeeping. Call it about once a second. */
+  public void tick() {
+    journal.deleteUnusedFiles();
+    journal.tick();
+  }
+}

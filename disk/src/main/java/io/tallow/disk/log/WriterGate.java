@@ -1,0 +1,102 @@
+package io.tallow.disk.log;
+
+import io.tallow.wire.DiskRequest.AppendEntries;
+import io.tallow.wire.DiskRequest.ConfirmOpen;
+import io.tallow.wire.DiskRequest.FenceLog;
+import io.tallow.wire.DiskRequest.Tail;
+import io.tallow.wire.DiskRequest.Verdict;
+import io.tallow.wire.Done;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides which writers this node still serves (S10, S12, S13).
+ *
+ * <p>None of this is stored. A restart changes the boot id, which shuts out every earlier segment,
+ * and a revoked lease can open no later one.
+ */
+public final class WriterGate {
+  /** How far a lease's writer has got, in this boot. */
+  private static final class Progress {
+    long acceptedEnd;
+    long syncedEnd;
+    CompletableFuture<Done> lastWrite = CompletableFuture.completedFuture(Done.DONE);
+  }
+
+  private final LogStore store;
+  private final long bootId;
+  private final Set<Long> fenced = new HashSet<>();
+  private final Map<Long, Progress> writers = new HashMap<>();
+  private Verdict acceptance = Verdict.ACCEPTED;
+
+  public WriterGate(LogStore store, long bootId) {
+    this.store = store;
+    this.bootId = bootId;
+  }
+
+  public Verdict confirm(ConfirmOpen request) {
+    return judge(request.lease(), request.bootId());
+  }
+
+  public CompletableFuture<Verdict> append(AppendEntries request) {
+    Verdict verdict = judge(request.lease(), request.bootId());
+    if (verdict != acceptance) {
+      return CompletableFuture.completedFuture(verdict);
+    }
+    Progress writer = writers.computeIfAbsent(request.lease(), _ -> new Progress());
+    long first = request.firstEntry();
+    if (first > writer.acceptedEnd && first != request.runStart()) {
+      return CompletableFuture.completedFuture(Verdict.GAP);
+    }
+    List<byte[]> entries = request.entries();
+    long end = first + entries.size();
+    if (end > writer.acceptedEnd) {
+      long firstNew = Math.max(first, writer.acceptedEnd);
+      List<byte[]> unseen = entries.subList((int) (firstNew - first), entries.size());
+      CompletableFuture<Done> write = store.store(request.lease(), firstNew, unseen);
+      writer.acceptedEnd = end;
+      writer.lastWrite =
+          write.whenComplete((_, failure) -> {
+            if (failure == null) {
+              writer.syncedEnd = end;
+            } else {
+              writer.acceptedEnd = writer.syncedEnd;
+            }
+          });
+    }
+    return end <= writer.syncedEnd
+        ? CompletableFuture.completedFuture(verdict)
+        : writer.lastWrite.thenApply(_ -> verdict);
+  }
+
+  /** Appends that were accepted earlier will be acknowledged, so the tail waits for them. */
+  public CompletableFuture<Tail> fence(FenceLog request) {
+    long lease = request.lease();
+    fenced.add(lease);
+    Progress writer = writers.computeIfAbsent(lease, _ -> new Progress());
+    return writer.lastWrite.handle((_, _) ->
+        new Tail(bootId, store.intactEnd(lease, request.firstEntry()), store.endEntry(lease)));
+  }
+
+  public void setLeaving(boolean leaving) {
+    acceptance = leaving ? Verdict.ACCEPTED_LEAVING : Verdict.ACCEPTED;
+  }
+
+  /** Drops a log that nobody needs. Its fence stays, since its writer may yet wake. */
+  public void forget(long lease) {
+    fenced.add(lease);
+    writers.remove(lease);
+    store.forget(lease);
+  }
+
+  private Verdict judge(long lease, long expectedBootId) {
+    if (fenced.contains(lease)) {
+      return Verdict.FENCED;
+    }
+    return expectedBootId == bootId ? acceptance : Verdict.RESTARTED;
+  }
+}

@@ -1,0 +1,64 @@
+package io.tallow.disk.object;
+
+import io.tallow.model.ObjectName;
+import io.tallow.wire.DiskRequest.Retention;
+import io.tallow.wire.Done;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows of one region's objects. */
+final class Folder {
+  final NavigableSet<ObjectName> intact = new TreeSet<>();
+
+  /**
+   * These stay on disk until replaced: in a cluster of one copy, their other chunks still serve.
+   */
+  final NavigableSet<ObjectName> damaged = new TreeSet<>();
+
+  /** When somebody last relied on this folder, by the store's count. */
+  long lastUse;
+
+  /** Changes to the files run one after another, so that the names above stay true. */
+  CompletableFuture<?> lastChange = CompletableFuture.completedFuture(Done.DONE);
+
+  private @Nullable Retention retention;
+
+  @Nullable Retention retention() {
+    return retention;
+  }
+
+  /** Every retention stays true for good, so keeping only the latest loses nothing but tidiness. */
+  void learn(Retention told) {
+    if (retention == null || told.bound().compareTo(retention.bound()) >= 0) {
+      retention = new Retention(told.live().stream().sorted().toList(), told.bound());
+    }
+  }
+
+  boolean isGarbage(ObjectName name) {
+    return retention != null
+        && name.compareTo(retention.bound()) < 0
+        && Collections.binarySearch(retention.live(), name) < 0;
+  }
+
+  List<ObjectName> garbage() {
+    return Stream.concat(intact.stream(), damaged.stream()).filter(this::isGarbage).toList();
+  }
+
+  boolean holds(ObjectName name) {
+    return intact.contains(name) || damaged.contains(name);
+  }
+
+  long digest() {
+    long digest = 0;
+    for (ObjectName name : intact) {
+      digest += HashCommon.murmurHash3(HashCommon.murmurHash3(~name.epoch()) + name.sequence());
+    }
+    return digest;
+  }
+}

@@ -1,0 +1,94 @@
+package io.tallow.disk.object;
+
+import io.tallow.model.ObjectName;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The folders and files of objects. Every method blocks. */
+final class ObjectFiles {
+  private static final String ROOT = "objects";
+  private static final String INCOMING = "incoming";
+  private static final Pattern REGION = Pattern.compile("\\d{1,18}");
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+
+  private final Volume volume;
+
+  ObjectFiles(Volume volume) {
+    this.volume = volume;
+  }
+
+  /** Deletes half-written objects, and returns the names of all others by region. */
+  Map<Long, List<ObjectName>> recover() throws IOException {
+    volume.delete(INCOMING);
+    Map<Long, List<ObjectName>> regions = new TreeMap<>();
+    for (String region : volume.list(ROOT)) {
+      if (REGION.matcher(region).matches()) {
+        regions.put(
+            Long.parseLong(region),
+            volume.list(ROOT + "/" + region).stream()
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name ->
+                    new ObjectName(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                .toList());
+      }
+    }
+    return regions;
+  }
+
+  /** An object gets its name only once it is whole and synced. One region writes one at a time. */
+  void write(long regionId, ObjectName name, byte[] bytes) throws IOException {
+    String temporary = INCOMING + "/" + regionId;
+    try {
+      try (Volume.File file = volume.create(temporary)) {
+        ObjectFile.write(file, name, bytes);
+        file.sync();
+      }
+      volume.rename(temporary, path(regionId, name));
+    } catch (IOException failure) {
+      volume.delete(temporary);
+      throw failure;
+    }
+    syncNames(regionId);
+  }
+
+  void syncNames(long regionId) throws IOException {
+    volume.syncFolder(folder(regionId));
+  }
+
+  byte[] read(long regionId, ObjectName name, int offset, int length) throws IOException {
+    try (Volume.File file = volume.open(path(regionId, name))) {
+      return ObjectFile.read(file, name, offset, length);
+    }
+  }
+
+  void link(long parentId, long childId, List<ObjectName> names) throws IOException {
+    for (ObjectName name : names) {
+      volume.link(path(parentId, name), path(childId, name));
+    }
+    syncNames(childId);
+  }
+
+  void delete(long regionId, List<ObjectName> names) throws IOException {
+    for (ObjectName name : names) {
+      volume.delete(path(regionId, name));
+    }
+  }
+
+  void deleteRegion(long regionId) throws IOException {
+    volume.delete(folder(regionId));
+  }
+
+  private static String folder(long regionId) {
+    return ROOT + "/" + regionId;
+  }
+
+  private static String path(long regionId, ObjectName name) {
+    return folder(regionId) + "/" + name.epoch() + "-" + name.sequence();
+  }
+}

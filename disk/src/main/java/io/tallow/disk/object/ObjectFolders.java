@@ -1,0 +1,266 @@
+package io.tallow.disk.object;
+
+import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.WorkLimit;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.wire.DiskRequest.FolderDigest;
+import io.tallow.wire.DiskRequest.GetObject;
+import io.tallow.wire.DiskRequest.Listing;
+import io.tallow.wire.DiskRequest.Retention;
+import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's objects. It keeps their names in memory, and serves only verified bytes. */
+public final class ObjectFolders {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectFolders.class);
+  private static final long MOST_QUEUED_BYTES = 128 << 20;
+  private static final int MOST_READS = 8;
+  private static final int MOST_CHANGES = 6;
+  private static final int MOST_WAITING = 50_000;
+
+  private interface FileWork {
+    void run() throws IOException;
+  }
+
+  private final Loop loop;
+  private final DiskCondition condition;
+  private final ObjectFiles files;
+  private final NavigableMap<Long, Folder> folders = new TreeMap<>();
+  private final WorkLimit reads;
+  private final WorkLimit changes;
+  private long queuedBytes;
+  private long uses;
+  private int damagedObjects;
+
+  private ObjectFolders(Loop loop, DiskCondition condition, ObjectFiles files) {
+    this.loop = loop;
+    this.condition = condition;
+    this.files = files;
+    this.reads = new WorkLimit(loop, MOST_READS, MOST_WAITING);
+    this.changes = new WorkLimit(loop, MOST_CHANGES, MOST_WAITING);
+  }
+
+  public static CompletableFuture<ObjectFolders> open(
+      Loop loop, Volume volume, DiskCondition condition) {
+    ObjectFiles files = new ObjectFiles(volume);
+    ObjectFolders store = new ObjectFolders(loop, condition, files);
+    return loop.offload(files::recover)
+        .thenApply(regions -> {
+          regions.forEach((regionId, names) -> store.use(regionId).intact.addAll(names));
+          return store;
+        });
+  }
+
+  public CompletableFuture<Done> put(long regionId, ObjectName name, byte[] bytes) {
+    condition.requireRoomForObjects();
+    if (queuedBytes > MOST_QUEUED_BYTES) {
+      throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
+    }
+    queuedBytes += bytes.length;
+    Folder folder = use(regionId);
+    return inTurn(
+            folder,
+            () ->
+                folder.intact.contains(name)
+                    // A killed process may have left the name unsynced.
+                    ? change(() -> files.syncNames(regionId), () -> {})
+                    : change(() -> files.write(regionId, name, bytes), () -> add(folder, name)))
+        .whenComplete((_, _) -> queuedBytes -= bytes.length);
+  }
+
+  public CompletableFuture<byte[]> get(GetObject request) {
+    long regionId = request.regionId();
+    ObjectName name = request.name();
+    Folder folder = folders.get(regionId);
+    if (folder == null || !folder.holds(name)) {
+      return CompletableFuture.failedFuture(absence(regionId, name));
+    }
+    return reads
+        .run(() ->
+            loop.offload(() -> files.read(regionId, name, request.offset(), request.length())))
+        .exceptionally(failure -> {
+          throw TallowException.unwrap(failure) instanceof IOException cause
+              ? noteDamage(regionId, folder, name, cause)
+              : TallowException.of(failure);
+        });
+  }
+
+  /** Gives the child the parent's objects, which this node must hold. */
+  public CompletableFuture<Done> link(long parentId, long childId, List<ObjectName> names) {
+    if (names.isEmpty()) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    Folder child = use(childId);
+    return inTurn(
+        child,
+        () -> {
+          Folder parent = use(parentId);
+          List<ObjectName> added = names.stream().filter(name -> !child.holds(name)).toList();
+          for (ObjectName name : added) {
+            if (!parent.intact.contains(name)) {
+              throw absence(parentId, name);
+            }
+          }
+          return change(
+              () -> files.link(parentId, childId, added), () -> child.intact.addAll(added));
+        });
+  }
+
+  public CompletableFuture<Done> retain(long regionId, Retention retention) {
+    Folder folder = folders.get(regionId);
+    if (folder == null) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    folder.learn(retention);
+    return inTurn(
+        folder,
+        () -> {
+          List<ObjectName> garbage = folder.garbage();
+          garbage.forEach(name -> remove(folder, name));
+          return garbage.isEmpty()
+              ? CompletableFuture.completedFuture(Done.DONE)
+              : change(() -> files.delete(regionId, garbage), () -> {});
+        });
+  }
+
+  /** Returns a moment, for {@link #deleteIfUnusedSince}. */
+  public long now() {
+    return uses;
+  }
+
+  /**
+   * Deletes a region's folder. A decision to do so rests on what the coordinator said at some
+   * moment; if anybody has relied on the folder since, the region may have been placed here again.
+   */
+  public CompletableFuture<Done> deleteIfUnusedSince(long regionId, long moment) {
+    Folder folder = folders.get(regionId);
+    if (folder == null || folder.lastUse > moment) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    long lastUse = folder.lastUse;
+    // Those who come later must not count on the names, even before the files are gone.
+    Runnable forgetNames =
+        () ->
+            Stream.concat(folder.intact.stream(), folder.damaged.stream())
+                .toList()
+                .forEach(name -> remove(folder, name));
+    forgetNames.run();
+    return inTurn(
+        folder,
+        () -> {
+          forgetNames.run();
+          return change(
+              () -> files.deleteRegion(regionId),
+              () -> {
+                if (folder.lastUse == lastUse) {
+                  folders.remove(regionId);
+                }
+              });
+        });
+  }
+
+  /** Returns those of the names that this node should have and does not, or holds damaged. */
+  public List<ObjectName> lacking(long regionId, Collection<ObjectName> names) {
+    Folder folder = use(regionId);
+    return names.stream()
+        .filter(name -> !folder.intact.contains(name) && !folder.isGarbage(name))
+        .toList();
+  }
+
+  public FolderDigest digest(long regionId) {
+    Folder folder = folders.get(regionId);
+    return new FolderDigest(regionId, folder == null ? 0 : folder.digest());
+  }
+
+  public Listing list(long regionId) {
+    Folder folder = folders.get(regionId);
+    return folder == null
+        ? new Listing(regionId, List.of(), null)
+        : new Listing(regionId, List.copyOf(folder.intact), folder.retention());
+  }
+
+  public List<Long> regionIds() {
+    return List.copyOf(folders.keySet());
+  }
+
+  public int regionCount() {
+    return folders.size();
+  }
+
+  public int damagedObjects() {
+    return damagedObjects;
+  }
+
+  private Folder use(long regionId) {
+    Folder folder = folders.computeIfAbsent(regionId, _ -> new Folder());
+    folder.lastUse = ++uses;
+    return folder;
+  }
+
+  private static CompletableFuture<Done> inTurn(
+      Folder folder, Supplier<CompletableFuture<Done>> change) {
+    CompletableFuture<Done> changed =
+        folder.lastChange.handle((_, _) -> Done.DONE).thenCompose(_ -> change.get());
+    folder.lastChange = changed;
+    return changed;
+  }
+
+  private CompletableFuture<Done> change(FileWork work, Runnable afterwards) {
+    Callable<Done> write =
+        () -> {
+          work.run();
+          return Done.DONE;
+        };
+    return changes
+        .run(() -> condition.write(write))
+        .thenApply(done -> {
+          afterwards.run();
+          return done;
+        });
+  }
+
+  private void add(Folder folder, ObjectName name) {
+    remove(folder, name);
+    folder.intact.add(name);
+  }
+
+  private void remove(Folder folder, ObjectName name) {
+    folder.intact.remove(name);
+    if (folder.damaged.remove(name)) {
+      damagedObjects--;
+    }
+  }
+
+  private TallowException noteDamage(
+      long regionId, Folder folder, ObjectName name, IOException cause) {
+    if (!folder.holds(name)) {
+      return absence(regionId, name);
+    }
+    String message = "%s of region %d is damaged: %s".formatted(name, regionId, cause);
+    if (folder.intact.remove(name)) {
+      folder.damaged.add(name);
+      damagedObjects++;
+      LOG.error("{}", message);
+    }
+    return new TallowException(ErrorCode.CORRUPT, message);
+  }
+
+  private static TallowException absence(long regionId, ObjectName name) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "this disk lacks " + name + " of region " + regionId);
+  }
+}

@@ -1,0 +1,213 @@
+package io.tallow.disk.upkeep;
+
+import io.tallow.disk.client.HedgedReads;
+import io.tallow.disk.client.Replicas;
+import io.tallow.disk.io.WorkLimit;
+import io.tallow.disk.object.ObjectFolders;
+import io.tallow.model.ObjectName;
+import io.tallow.wire.Address;
+import io.tallow.wire.DiskDuties.RegionDuty;
+import io.tallow.wire.DiskRequest.CompareFolders;
+import io.tallow.wire.DiskRequest.CopyObjects;
+import io.tallow.wire.DiskRequest.GetObject;
+import io.tallow.wire.DiskRequest.Listing;
+import io.tallow.wire.DiskRequest.Listings;
+import io.tallow.wire.DiskRequest.Retention;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+/**
+ * Makes this node hold every object that any other disk of a region holds. It reads no manifest:
+ * what the owner calls garbage is left out, and whatever else exists is copied.
+ */
+public final class ObjectRepair {
+  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
+  private static final int REGIONS_PER_COMPARISON = 128;
+  private static final int MOST_FETCHES = 4;
+  private static final int MOST_WAITING_FETCHES = 100_000;
+
+  /** What one comparison could not settle. */
+  static final class Shortfall {
+    int missingObjects;
+    final Set<Address> silentPeers = new HashSet<>();
+  }
+
+  private record Key(long regionId, ObjectName name) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final NodeIdentity self;
+  private final ObjectFolders folders;
+  private final HedgedReads reads;
+  private final Throttle throttle;
+  private final WorkLimit fetches;
+  private final Map<Key, CompletableFuture<Done>> fetching = new HashMap<>();
+
+  ObjectRepair(
+      Environment environment,
+      NodeIdentity self,
+      ObjectFolders folders,
+      HedgedReads reads,
+      Throttle throttle) {
+    this.loop = environment.loop();
+    this.network = environment.network();
+    this.self = self;
+    this.folders = folders;
+    this.reads = reads;
+    this.throttle = throttle;
+    this.fetches = new WorkLimit(loop, MOST_FETCHES, MOST_WAITING_FETCHES);
+  }
+
+  public CompletableFuture<Done> copy(
+      long regionId, List<ObjectName> names, List<Address> sources) {
+    return Tasks.requireNone(fetchLacking(regionId, names, sources), "copies of objects");
+  }
+
+  /** Succeeds only if every peer answered and nothing is missing. */
+  public CompletableFuture<Done> restoreFully(List<RegionDuty> regions) {
+    return Tasks.requireNone(
+        restore(regions).thenApply(left -> left.missingObjects + left.silentPeers.size()),
+        "copies or listings");
+  }
+
+  public Listings compare(CompareFolders request) {
+    return new Listings(
+        request.digests().stream()
+            .filter(theirs -> !theirs.equals(folders.digest(theirs.regionId())))
+            .map(theirs -> folders.list(theirs.regionId()))
+            .toList());
+  }
+
+  /** Returns the objects that are known to be missing and are being fetched. */
+  int backlog() {
+    return fetching.size();
+  }
+
+  CompletableFuture<Shortfall> restore(List<RegionDuty> regions) {
+    Shortfall shortfall = new Shortfall();
+    return Tasks.inSequence(
+            loop,
+            regions.stream().gather(Gatherers.windowFixed(REGIONS_PER_COMPARISON)).toList(),
+            batch -> restoreBatch(batch, shortfall))
+        .thenApply(missing -> {
+          shortfall.missingObjects = missing;
+          return shortfall;
+        });
+  }
+
+  /**
+   * Makes sure that a region's present disks have all that this former one has. It may hold the
+   * only copy left, if it was replaced while cut off and another disk was then rolled back.
+   */
+  CompletableFuture<Done> handOver(RegionDuty region) {
+    List<ObjectName> names = folders.list(region.regionId()).names();
+    List<Address> sources = new ArrayList<>(Replicas.addresses(region.placement().disks()));
+    sources.addFirst(self.address());
+    CopyObjects request = new CopyObjects(region.regionId(), names, sources);
+    return Tasks.requireNone(
+        Tasks.sum(
+            region.placement().disks().stream()
+                .map(
+                    disk -> Tasks.countFailure(network.call(disk.address(), request, COPY_TIMEOUT)))
+                .toList()),
+        "handovers");
+  }
+
+  private CompletableFuture<Integer> restoreBatch(List<RegionDuty> regions, Shortfall shortfall) {
+    Map<Address, List<Long>> regionsByPeer = new LinkedHashMap<>();
+    Map<Long, List<Address>> sources = new HashMap<>();
+    for (RegionDuty region : regions) {
+      List<Address> peers =
+          Replicas.addresses(Replicas.without(region.placement().disks(), self.name()));
+      sources.put(region.regionId(), peers);
+      peers.stream()
+          .filter(peer -> !shortfall.silentPeers.contains(peer))
+          .forEach(peer ->
+              regionsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(region.regionId()));
+    }
+    Map<Long, Set<ObjectName>> elsewhere = new TreeMap<>();
+    List<CompletableFuture<Integer>> comparisons = new ArrayList<>();
+    regionsByPeer.forEach((peer, regionIds) ->
+        comparisons.add(
+            network
+                .call(
+                    peer,
+                    new CompareFolders(regionIds.stream().map(folders::digest).toList()),
+                    LIST_TIMEOUT)
+                .handle((reply, failure) -> {
+                  if (failure == null) {
+                    reply.listings().forEach(listing -> learn(listing, elsewhere));
+                  } else {
+                    shortfall.silentPeers.add(peer);
+                  }
+                  return 0;
+                })));
+    return Tasks.sum(comparisons)
+        .thenCompose(_ ->
+            Tasks.sum(
+                elsewhere.entrySet().stream()
+                    .map(region ->
+                        fetchLacking(
+                            region.getKey(),
+                            region.getValue(),
+                            sources.getOrDefault(region.getKey(), List.of())))
+                    .toList()));
+  }
+
+  private void learn(Listing listing, Map<Long, Set<ObjectName>> elsewhere) {
+    elsewhere.computeIfAbsent(listing.regionId(), _ -> new TreeSet<>()).addAll(listing.names());
+    Retention retention = listing.retention();
+    if (retention != null) {
+      folders.retain(listing.regionId(), retention);
+    }
+  }
+
+  private CompletableFuture<Integer> fetchLacking(
+      long regionId, Collection<ObjectName> names, List<Address> sources) {
+    List<Address> others =
+        sources.stream().filter(source -> !source.equals(self.address())).toList();
+    return Tasks.sum(
+        folders.lacking(regionId, names).stream()
+            .map(name -> Tasks.countFailure(fetchOnce(new Key(regionId, name), others)))
+            .toList());
+  }
+
+  private CompletableFuture<Done> fetchOnce(Key key, List<Address> sources) {
+    CompletableFuture<Done> fetch = fetching.get(key);
+    if (fetch == null) {
+      fetch = fetches.run(() -> fetch(key, sources));
+      fetching.put(key, fetch);
+      fetch.whenComplete((_, _) -> fetching.remove(key));
+    }
+    return fetch;
+  }
+
+  private CompletableFuture<Done> fetch(Key key, List<Address> sources) {
+    if (folders.lacking(key.regionId(), List.of(key.name())).isEmpty()) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    return reads
+        .read(sources, new GetObject(key.regionId(), key.name(), 0, -1), COPY_TIMEOUT)
+        .thenCompose(bytes ->
+            folders
+                .put(key.regionId(), key.name(), bytes)
+                .thenCompose(_ -> throttle.pay(bytes.length)));
+  }
+}

@@ -1,0 +1,185 @@
+package io.tallow.disk.upkeep;
+
+import io.tallow.disk.DiskSettings;
+import io.tallow.disk.client.HedgedReads;
+import io.tallow.disk.client.Replicas;
+import io.tallow.disk.log.LogStore;
+import io.tallow.disk.log.WriterGate;
+import io.tallow.disk.object.ObjectFolders;
+import io.tallow.wire.DiskDuties;
+import io.tallow.wire.DiskDuties.LogDuty;
+import io.tallow.wire.DiskDuties.RegionDuty;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the disk into line with its duties, again and again. It works from what should be, never
+ * from what changed, so one path serves a disk that was away, emptied, rolled back or damaged.
+ */
+public final class Upkeep {
+  private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+  private static final int MOST_RETRY_DOUBLINGS = 4;
+
+  private final Loop loop;
+  private final NodeIdentity self;
+  private final Membership membership;
+  private final DiskSettings settings;
+  private final LogStore logs;
+  private final WriterGate gate;
+  private final ObjectFolders folders;
+  private final LogRepair logRepair;
+  private final ObjectRepair objectRepair;
+
+  private boolean logsChecked;
+  private boolean restoringLogs;
+  private int missingSegments;
+  private boolean objectsChecked;
+  private int missingObjects;
+  private boolean comparing;
+  private int unsettledComparisons;
+  private Loop.@Nullable Timer nextComparison;
+
+  public Upkeep(
+      Environment environment,
+      NodeIdentity self,
+      Membership membership,
+      DiskSettings settings,
+      LogStore logs,
+      WriterGate gate,
+      ObjectFolders folders) {
+    this.loop = environment.loop();
+    this.self = self;
+    this.membership = membership;
+    this.settings = settings;
+    this.logs = logs;
+    this.gate = gate;
+    this.folders = folders;
+    HedgedReads reads = new HedgedReads(loop, environment.network());
+    Throttle throttle = new Throttle(loop, settings.repairBytesPerSecond());
+    this.logRepair = new LogRepair(loop, self, logs, reads, throttle);
+    this.objectRepair = new ObjectRepair(environment, self, folders, reads, throttle);
+  }
+
+  public void start() {
+    tendLogs();
+    tendObjects();
+    new Scrubber(loop, logs, folders, settings).start();
+  }
+
+  public LogRepair logRepair() {
+    return logRepair;
+  }
+
+  public ObjectRepair objectRepair() {
+    return objectRepair;
+  }
+
+  public boolean isCaughtUp() {
+    return logsChecked && objectsChecked && missingCopies() == 0;
+  }
+
+  public int missingCopies() {
+    int objects = Math.max(missingObjects, folders.damagedObjects());
+    return missingSegments + (objectsChecked ? objects : Math.max(objects, objectRepair.backlog()));
+  }
+
+  private void tendLogs() {
+    List<Long> held = logs.leases();
+    membership
+        .fetchDuties(held, null)
+        .thenAccept(duties -> applyLogDuties(held, duties))
+        .whenComplete(
+            (_, _) -> loop.schedule(logsChecked ? LOG_PERIOD : RETRY_PAUSE, this::tendLogs));
+  }
+
+  /** Logs are trimmed on committed state only (S14). */
+  private void applyLogDuties(List<Long> held, DiskDuties duties) {
+    Set<Long> gone = new TreeSet<>(held);
+    for (LogDuty log : duties.logs()) {
+      gone.remove(log.lease());
+      logs.trim(log.lease(), log.trimmedBefore());
+    }
+    gone.forEach(gate::forget);
+    gate.setLeaving(duties.draining());
+    if (duties.draining() || folders.damagedObjects() > missingObjects) {
+      tendObjects();
+    }
+    if (!restoringLogs) {
+      restoringLogs = true;
+      logRepair
+          .restore(duties.logs())
+          .whenComplete((missing, failure) -> {
+            restoringLogs = false;
+            missingSegments = failure == null ? missing : missingSegments;
+            logsChecked |= failure == null && missing == 0;
+          });
+    }
+  }
+
+  private void tendObjects() {
+    if (comparing) {
+      return;
+    }
+    comparing = true;
+    if (nextComparison != null) {
+      nextComparison.cancel();
+    }
+    List<Long> held = folders.regionIds();
+    long moment = folders.now();
+    membership
+        .fetchDuties(List.of(), held)
+        .thenCompose(duties -> applyRegionDuties(held, moment, duties.regions()))
+        .whenComplete((settled, failure) -> {
+          comparing = false;
+          unsettledComparisons = failure == null && settled ? 0 : unsettledComparisons + 1;
+          nextComparison = loop.schedule(comparisonPause(), this::tendObjects);
+        });
+  }
+
+  private Duration comparisonPause() {
+    return unsettledComparisons == 0
+        ? settings.comparisonPeriod()
+        : RETRY_PAUSE.multipliedBy(1L << Math.min(unsettledComparisons - 1, MOST_RETRY_DOUBLINGS));
+  }
+
+  /** Gives true if nothing is left to fetch, and every peer answered. */
+  private CompletableFuture<Boolean> applyRegionDuties(
+      List<Long> held, long moment, List<RegionDuty> regions) {
+    Set<Long> dropped = new TreeSet<>(held);
+    List<RegionDuty> own = new ArrayList<>();
+    List<RegionDuty> former = new ArrayList<>();
+    for (RegionDuty region : regions) {
+      dropped.remove(region.regionId());
+      (Replicas.includes(region.placement().disks(), self.name()) ? own : former).add(region);
+    }
+    dropped.forEach(regionId -> folders.deleteIfUnusedSince(regionId, moment));
+    return objectRepair
+        .restore(own)
+        .thenCompose(shortfall ->
+            Tasks.inSequence(loop, former, region -> leave(region, moment))
+                .thenApply(_ -> note(shortfall)));
+  }
+
+  private CompletableFuture<Integer> leave(RegionDuty region, long moment) {
+    return Tasks.countFailure(
+        objectRepair
+            .handOver(region)
+            .thenCompose(_ -> folders.deleteIfUnusedSince(region.regionId(), moment)));
+  }
+
+  private boolean note(ObjectRepair.Shortfall shortfall) {
+    missingObjects = Math.max(shortfall.missingObjects, folders.damagedObjects());
+    boolean settled = missingObjects == 0 && shortfall.silentPeers.isEmpty();
+    objectsChecked |= settled;
+    return settled;
+  }
+}

@@ -151,7 +151,8 @@ public final class LocalCluster implements AutoCloseable {
     return List.of(names).stream().map(file()::node).toList();
   }
 
-  private void signal(String signal, String... names) throws IOException {
+  /** Sends a signal such as KILL, and does not wait for its effect. */
+  public void signal(String signal, String... names) throws IOException {
     var command = new StringBuilder("kill -" + signal);
     for (Node node : nodes(names)) {
       ProcessHandle process =

@@ -1,0 +1,13 @@
+package io.tallow.check.bench;
+
+import io.tallow.check.bench.fleet.FleetCommand;
+import io.tallow.check.bench.fleet.ReportCommand;
+import picocli.CommandLine.Command;
+
+/** The benchmarks. */
+@Command(
+    name = "bench",
+    mixinStandardHelpOptions = true,
+    description = "Benchmarks. Each checks its answers and exits non-zero on a wrong one.",
+    subcommands = {FleetCommand.class, ReportCommand.class})
+public final class BenchCommand {}

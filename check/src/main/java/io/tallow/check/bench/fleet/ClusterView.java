@@ -1,0 +1,70 @@
+package io.tallow.check.bench.fleet;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.Sql;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** What the system tables say about a cluster. */
+final class ClusterView {
+  record Region(long id, String database, String node) {}
+
+  private final Gateways gateways;
+  private final String database;
+  private final Set<String> failovers = ConcurrentHashMap.newKeySet();
+
+  ClusterView(Load load) {
+    this.gateways = load.gateways;
+    this.database = load.collectors.getFirst().farm().tenant().database();
+  }
+
+  List<Region> regions() throws IOException {
+    Rows rows = ask("SELECT region_id, database, node FROM system.regions");
+    return IntStream.range(0, rows.size())
+        .mapToObj(row ->
+            new Region(rows.integer(row, 0), rows.text(row, 1), String.valueOf(rows.cell(row, 2))))
+        .toList();
+  }
+
+  /** The regions of a tenant's own tables, without those that schema changes come and go with. */
+  List<String> regionsOf(Tenant tenant, List<Table> tables) throws IOException {
+    return column(
+        "SELECT region_id FROM system.regions WHERE database = %s AND table_name IN (%s)"
+            .formatted(
+                Sql.literal(tenant.database()),
+                tables.stream().map(table -> Sql.literal(table.name())).collect(joining(", "))));
+  }
+
+  List<String> storageNodes() throws IOException {
+    return column("SELECT node FROM system.nodes WHERE role = 'storage' AND state = 'up'");
+  }
+
+  String leader() throws IOException {
+    return column("SELECT node FROM system.nodes WHERE is_leader").getFirst();
+  }
+
+  boolean isHealthy() throws IOException {
+    return column("SELECT node FROM system.nodes WHERE state <> 'up'").isEmpty()
+        && column("SELECT region_id FROM system.regions WHERE state <> 'open'").isEmpty();
+  }
+
+  /** The node failovers seen so far. Results expire, so this must be asked every few minutes. */
+  int countFailovers() throws IOException {
+    failovers.addAll(column("SELECT id FROM system.procedures WHERE type = 'FailOverNode'"));
+    return failovers.size();
+  }
+
+  private List<String> column(String query) throws IOException {
+    return ask(query).rows().stream().map(row -> String.valueOf(row.getFirst())).toList();
+  }
+
+  private Rows ask(String query) throws IOException {
+    return gateways.execute(database, query);
+  }
+}

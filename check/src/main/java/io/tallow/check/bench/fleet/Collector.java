@@ -1,0 +1,123 @@
+package io.tallow.check.bench.fleet;
+
+import io.tallow.check.bench.data.LineBuffer;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Endpoint;
+import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.bench.load.Request;
+import io.tallow.check.client.Reply;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One farm's collector. It sends its batches in order, and several in one request when it is
+ * behind. How far it has got is all that the check of an answer needs to know.
+ */
+final class Collector {
+  /** About 1.3 MB. */
+  static final int MOST_BATCHES_A_REQUEST = 30;
+
+  // Shared, because a buffer that has held a backlog is too large to keep for every farm.
+  private static final Queue<LineBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(512);
+
+  private final Farm farm;
+  private final Batches batches;
+  private final Gateways gateways;
+  private final Set<Long> regions = ConcurrentHashMap.newKeySet();
+  private volatile long sent;
+  private volatile long acknowledged;
+
+  Collector(Farm farm, List<Table> tables, Gateways gateways, long origin, long acknowledged) {
+    this.farm = farm;
+    this.batches = new Batches(farm, tables, origin);
+    this.gateways = gateways;
+    this.sent = acknowledged;
+    this.acknowledged = acknowledged;
+  }
+
+  Farm farm() {
+    return farm;
+  }
+
+  /** No later batch has left. */
+  long sent() {
+    return sent;
+  }
+
+  /** This batch and all before it are acknowledged. */
+  long acknowledged() {
+    return acknowledged;
+  }
+
+  /** The regions that its history went to. */
+  Set<Long> regions() {
+    return regions;
+  }
+
+  /** The time at which a batch should be sent. */
+  long dueTime(long batch) {
+    return farm.timeMillis(batch) * 1000;
+  }
+
+  long newestDueBatch() {
+    return (Clock.now() - dueTime(0)) / Clock.SECOND;
+  }
+
+  /** Sends one request of history, as cheaply as it can be sent. */
+  void preloadUpTo(long batch) throws IOException {
+    sendUpTo(batch, true);
+  }
+
+  /** Sends one request as the farm's real collector would. */
+  void sendUpTo(long batch) throws IOException {
+    sendUpTo(batch, false);
+  }
+
+  private void sendUpTo(long batch, boolean history) throws IOException {
+    long last = Math.min(batch, acknowledged + MOST_BATCHES_A_REQUEST);
+    if (last <= acknowledged) {
+      return;
+    }
+    LineBuffer spare = SPARE_BUFFERS.poll();
+    LineBuffer lines = spare != null ? spare : new LineBuffer();
+    for (long next = acknowledged + 1; next <= last; next++) {
+      batches.append(lines, next);
+    }
+    sent = last;
+    Reply reply = gateways.send(farm.index(), request(lines, history)).orThrow();
+    acknowledged = last;
+    regions.addAll(tracedRegions(reply));
+    lines.clear();
+    SPARE_BUFFERS.offer(lines);
+  }
+
+  private Request request(LineBuffer lines, boolean history) throws IOException {
+    String target = "/write?db=" + farm.tenant().database();
+    Request plain = Request.post(target, lines.array(), lines.length());
+    if (history) {
+      return traced(plain);
+    }
+    return farm.usesGzip()
+        ? Request.post(target, lines.gzipped()).with("Content-Encoding", "gzip")
+        : plain;
+  }
+
+  static Request traced(Request write) {
+    return write.with("Tallow-Trace", "regions");
+  }
+
+  static Set<Long> tracedRegions(Reply reply) {
+    var regions = new HashSet<Long>();
+    for (String entry : reply.header(Endpoint.REGIONS_HEADER).orElse("").split(",", -1)) {
+      if (!entry.isBlank()) {
+        regions.add(Long.parseLong(entry.substring(0, entry.indexOf(':')).strip()));
+      }
+    }
+    return regions;
+  }
+}

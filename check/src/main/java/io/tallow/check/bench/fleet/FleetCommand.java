@@ -1,0 +1,125 @@
+package io.tallow.check.bench.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.check.bench.load.Endpoint;
+import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.GatewayOptions;
+import io.tallow.check.client.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the reference load. */
+@Command(
+    name = "fleet",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Runs the reference load, checks every answer, and measures blind time.",
+    footer = {
+      "%nExamples:",
+      "  tallow bench fleet --scale 0.05 --fault kill:storage",
+      "  tallow bench fleet --fault kill:host,stall:storage --repeat 20",
+      "  tallow bench fleet --url http://a:4000,http://b:4000 --shard 0/2 --out 0.json"
+    })
+public final class FleetCommand implements Callable<Integer> {
+  @Mixin private FleetOptions options = new FleetOptions();
+
+  @Option(names = "--out", paramLabel = "FILE", description = "Save the result as JSON.")
+  private @Nullable Path resultFile;
+
+  @Option(names = "--url", split = ",", description = "Use these gateways, and start no cluster.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Mixin private GatewayOptions.Credentials credentials = new GatewayOptions.Credentials();
+
+  @Option(names = "--cluster", paramLabel = "DIR", description = "Use this running local cluster.")
+  private @Nullable Path running;
+
+  @Option(names = "--dir", description = "Start the cluster in this folder, and keep its data.")
+  private @Nullable Path folder;
+
+  @Option(names = "--port", description = "With --dir, the first port. 0 picks free ones.")
+  private int port;
+
+  @Option(names = "--storage", description = "Storage nodes to start. By default 80 at scale 1.")
+  private @Nullable Integer storage;
+
+  @Option(names = "--disk", description = "Disk nodes to start. By default 8 at scale 1.")
+  private @Nullable Integer disks;
+
+  @Option(names = "--gateways", description = "Gateways to start. By default 4 at scale 1.")
+  private @Nullable Integer gateways;
+
+  @Option(names = "--hosts", description = "Host labels to use. By default one for each disk node.")
+  private @Nullable Integer hosts;
+
+  @Override
+  public Integer call() throws IOException {
+    options.fleet(); // Refuses bad options before anything starts.
+    if (!urls.isEmpty() && !options.faults.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--fault needs a local cluster. With --url, give --probe-every, make the faults yourself,"
+              + " and pass their times to `tallow bench report`");
+    }
+    if (!urls.isEmpty()) {
+      return run(urls, null);
+    }
+    try (LocalCluster cluster = cluster()) {
+      return run(cluster.file().http(), cluster);
+    }
+  }
+
+  private int run(List<URI> addresses, @Nullable LocalCluster cluster) throws IOException {
+    var out = new PrintWriter(System.out, true, UTF_8);
+    var endpoints = new ArrayList<Endpoint>();
+    for (URI url : addresses) {
+      endpoints.add(
+          new Endpoint(url, FleetRun.CLIENT_TIMEOUT, credentials.token(), credentials.tls()));
+    }
+    endpoints.getFirst().get("/ping"); // A wrong URL fails here, and not after many retries.
+    try (var all = new Gateways(endpoints);
+        var run = new FleetRun(options, all, cluster, out)) {
+      run.start();
+      run.measureSteadyLoad();
+      run.disturb();
+      FleetResult result = run.finish();
+      if (resultFile != null) {
+        result.write(resultFile);
+      }
+      var report = new FleetReport(List.of(result), List.of());
+      report.print(out);
+      return report.passed() ? 0 : 1;
+    }
+  }
+
+  private LocalCluster cluster() throws IOException {
+    if (running != null) {
+      return LocalCluster.attach(running);
+    }
+    int diskNodes = scaled(disks, 8, 4);
+    var shape =
+        new ClusterShape(
+            3,
+            diskNodes,
+            scaled(storage, 80, 3),
+            scaled(gateways, 4, 2),
+            Objects.requireNonNullElse(hosts, diskNodes));
+    return folder == null ? LocalCluster.start(shape) : LocalCluster.start(shape, folder, port);
+  }
+
+  private int scaled(@Nullable Integer given, int atScaleOne, int least) {
+    return given != null ? given : (int) Math.max(least, Math.round(atScaleOne * options.scale));
+  }
+}

@@ -1,0 +1,124 @@
+package io.tallow.check.bench.fleet;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The shape of a run. The defaults are the reference load. */
+public final class FleetOptions {
+  @Option(names = "--scale", description = "1 is 60,000 turbines and 2 million samples/s.")
+  public double scale = 1;
+
+  @Option(names = "--seed", description = "Decides values, queries and victims.")
+  public long seed = 1;
+
+  @Option(names = "--stored", paramLabel = "SECONDS", description = "History to load first.")
+  public int storedSeconds = Window.HOUR;
+
+  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Load before measuring.")
+  public int warmUpSeconds = 20;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "Steady load to measure.")
+  public int steadySeconds = 60;
+
+  @Option(names = "--queries", description = "Queries a second, at scale 1.")
+  public double queries = 1_000;
+
+  @Option(names = "--changes", description = "Schema changes a minute, at scale 1.")
+  public double changes = 300;
+
+  @Option(names = "--regions", description = "Regions in all. By default 6,000 at scale 1.")
+  public @Nullable Integer regions;
+
+  @Option(
+      names = "--fault",
+      split = ",",
+      paramLabel = "ACTION:TARGET",
+      converter = FaultConverter.class,
+      description =
+          "Faults to inject after the steady load: move, or kill, stall or pause (for 1 s) with"
+              + " :storage, :disk, :gateway, :coordinator or :host.")
+  public List<FaultKind> faults = new ArrayList<>();
+
+  @Option(names = "--repeat", description = "How often to inject each kind of fault.")
+  public int repeat = 1;
+
+  @Option(names = "--fault-gap", paramLabel = "SECONDS", description = "Calm after each fault.")
+  public int faultGapSeconds = 5;
+
+  @Option(names = "--stall", paramLabel = "SECONDS", description = "How long a stall lasts.")
+  public int stallSeconds = 20;
+
+  @Option(names = "--changes-at-fault", description = "Schema changes to start as a fault strikes.")
+  public int changesAtFault;
+
+  @Option(names = "--backlog", description = "A tenth of the farms send 30 minutes of backlog.")
+  public boolean backlog;
+
+  @Option(
+      names = "--probe-every",
+      paramLabel = "MS",
+      description = "Probe all regions this often, for the blind time of faults made from outside.")
+  public int probeMillis;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      converter = ShardConverter.class,
+      description = "Send part I (from 0) of N. `tallow bench report` merges the results.")
+  public Shard shard = Shard.WHOLE;
+
+  @Option(names = "--connections", description = "Requests at once while loading the history.")
+  public int connections = 32;
+
+  @Option(names = "--prefix", description = "The start of the tenants' database names.")
+  public String prefix = "fleet";
+
+  @Option(
+      names = "--resume",
+      paramLabel = "FILE",
+      description = "Go on from the history of the run that saved this result.")
+  public @Nullable Path resume;
+
+  Fleet fleet() {
+    require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
+    require(prefix.matches("[a-z][a-z0-9_]*"), "--prefix must be a lower-case SQL name");
+    require(storedSeconds >= 5, "--stored must be at least 5 seconds");
+    require(steadySeconds > 0, "--duration must be at least 1 second");
+    require(connections > 0, "--connections must be at least 1");
+    require(!backlog || storedSeconds >= 1800, "--backlog needs --stored of at least 1800");
+    int total = regions != null ? regions : (int) Math.round(Fleet.REFERENCE_REGIONS * scale);
+    Fleet fleet = Fleet.of(seed, scale, total, prefix);
+    require(shard.count() <= fleet.farms().size(), "--shard: there are fewer farms than shards");
+    return fleet;
+  }
+
+  /** Two runs with the same identity send the same rows to the same tables. */
+  String identity() {
+    return "--scale %s --seed %d --prefix %s --shard %d/%d"
+        .formatted(scale, seed, prefix, shard.index(), shard.count());
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  static final class FaultConverter implements ITypeConverter<FaultKind> {
+    @Override
+    public FaultKind convert(String text) {
+      return FaultKind.parse(text);
+    }
+  }
+
+  static final class ShardConverter implements ITypeConverter<Shard> {
+    @Override
+    public Shard convert(String text) {
+      return Shard.parse(text);
+    }
+  }
+}

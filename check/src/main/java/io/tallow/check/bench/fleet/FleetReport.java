@@ -1,0 +1,145 @@
+package io.tallow.check.bench.fleet;
+
+import static io.tallow.check.bench.load.TextTable.format;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tallow.check.bench.fleet.FleetResult.Fault;
+import io.tallow.check.bench.fleet.FleetResult.Round;
+import io.tallow.check.bench.fleet.FleetResult.Usage;
+import io.tallow.check.bench.load.TextTable;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
+
+/** Merges the results of one or more generators, prints them, and gives the verdict. */
+public final class FleetReport {
+  private static final double PROMISED_SECONDS = 30;
+  private static final double GIGABYTE = 1e9;
+
+  private final List<FleetResult> results;
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<Round> rounds = new ArrayList<>();
+
+  /** The faults are those injected from outside, which the generators know nothing of. */
+  public FleetReport(List<FleetResult> results, List<Fault> outsideFaults) {
+    this.results = results;
+    faults.addAll(outsideFaults);
+    for (FleetResult result : results) {
+      faults.addAll(result.faults());
+      rounds.addAll(result.rounds());
+    }
+  }
+
+  /** Whether every answer was right, and every fault was overcome within the promised time. */
+  public boolean passed() {
+    return sum(FleetResult::problemCount) == 0
+        && faults.stream().allMatch(fault -> BlindTime.of(fault, rounds) <= PROMISED_SECONDS);
+  }
+
+  public void print(PrintWriter out) {
+    out.println();
+    out.println(latencies());
+    Map<String, Usage> roles = results.getFirst().steady().roles();
+    if (!roles.isEmpty()) {
+      out.println(usage(roles));
+    }
+    if (!faults.isEmpty()) {
+      out.println(blindTimes());
+    }
+    results.stream().flatMap(each -> each.problems().stream()).limit(20).forEach(out::println);
+    out.printf(
+        "%s answers checked, %s problems, %s retries; the generator used %s cores%n",
+        format(sum(FleetResult::checkedAnswers)),
+        format(sum(FleetResult::problemCount)),
+        format(sum(FleetResult::retries)),
+        format(results.stream().mapToDouble(each -> each.steady().generatorCores()).sum()));
+    int failovers = results.stream().mapToInt(FleetResult::failovers).max().orElse(0);
+    int justified = faults.stream().mapToInt(Fault::failovers).sum();
+    out.printf("%d failovers, %d false%n", failovers, Math.max(0, failovers - justified));
+    out.println((passed() ? "PASSED: " : "FAILED: ") + String.join("; ", figures(roles)));
+    out.flush();
+  }
+
+  private List<String> figures(Map<String, Usage> roles) {
+    double rate = results.stream().mapToDouble(each -> each.steady().samplesPerSecond()).sum();
+    double cores = roles.values().stream().mapToDouble(Usage::cores).sum();
+    var figures = new ArrayList<>(List.of(format(rate) + " samples/s"));
+    if (cores > 0) {
+      figures.add("%s cores, %s samples/s a core".formatted(format(cores), format(rate / cores)));
+    }
+    double backlog = results.stream().mapToDouble(FleetResult::backlogSeconds).max().orElse(0);
+    if (backlog > 0) {
+      figures.add("backlog taken in " + format(backlog) + " s");
+    }
+    faults.stream()
+        .mapToDouble(fault -> BlindTime.of(fault, rounds))
+        .max()
+        .ifPresent(worst -> figures.add("worst blind time " + format(worst) + " s"));
+    return figures;
+  }
+
+  private TextTable latencies() {
+    var merged = new TreeMap<String, Histogram>(Comparator.comparing(FleetReport::steadyFirst));
+    for (FleetResult result : results) {
+      result
+          .latencies()
+          .forEach((name, packed) ->
+              merged.computeIfAbsent(name, _ -> new Histogram(2)).add(FleetResult.unpack(packed)));
+    }
+    var table = new TextTable("Latency in ms", "Count", "p50", "p99", "p99.9", "Max");
+    merged.forEach((name, times) ->
+        table.add(
+            name,
+            times.getTotalCount(),
+            times.getValueAtPercentile(50) / 1e3,
+            times.getValueAtPercentile(99) / 1e3,
+            times.getValueAtPercentile(99.9) / 1e3,
+            times.getMaxValue() / 1e3));
+    return table;
+  }
+
+  private static String steadyFirst(String name) {
+    return (name.contains(",") ? name.substring(name.indexOf(',')) : " ") + name;
+  }
+
+  private static TextTable usage(Map<String, Usage> roles) {
+    var rows = new LinkedHashMap<>(roles);
+    rows.put("all", roles.values().stream().reduce(Usage.NONE, Usage::plus));
+    var table = new TextTable("Role", "Nodes", "Busy cores", "Memory, GB", "Disk, GB");
+    rows.forEach((role, used) ->
+        table.add(
+            role,
+            used.nodes(),
+            used.cores(),
+            used.memoryBytes() / GIGABYTE,
+            used.diskBytes() / GIGABYTE));
+    return table;
+  }
+
+  private TextTable blindTimes() {
+    var table = new TextTable("Blind time in s", "Faults", "Best", "Median", "Worst", "Worst was");
+    faults.stream()
+        .sorted(Comparator.comparingDouble(fault -> BlindTime.of(fault, rounds)))
+        .collect(groupingBy(Fault::kind, TreeMap::new, Collectors.toList()))
+        .forEach((kind, sorted) ->
+            table.add(
+                kind,
+                sorted.size(),
+                BlindTime.of(sorted.getFirst(), rounds),
+                BlindTime.of(sorted.get(sorted.size() / 2), rounds),
+                BlindTime.of(sorted.getLast(), rounds),
+                sorted.getLast().detail()));
+    return table;
+  }
+
+  private long sum(ToLongFunction<FleetResult> figure) {
+    return results.stream().mapToLong(figure).sum();
+  }
+}

@@ -1,0 +1,85 @@
+package io.tallow.check.bench.fleet;
+
+import io.tallow.check.client.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Everything that one generator measured, as it is saved. Times are microseconds since 1970.
+ *
+ * @param latencies compressed histograms of microseconds
+ * @param failovers the node failovers that began during the run
+ */
+public record FleetResult(
+    History history,
+    Steady steady,
+    Map<String, byte[]> latencies,
+    long checkedAnswers,
+    long retries,
+    long problemCount,
+    List<String> problems,
+    List<Round> rounds,
+    List<Fault> faults,
+    int failovers,
+    double backlogSeconds) {
+
+  /** What the cluster holds afterwards, from which a later run can go on. */
+  public record History(String fleet, long origin, long lastBatch) {}
+
+  /** The figures of the stretch without faults. */
+  public record Steady(
+      double seconds, double samplesPerSecond, double generatorCores, Map<String, Usage> roles) {}
+
+  public record Usage(int nodes, double cores, long memoryBytes, long diskBytes) {
+    static final Usage NONE = new Usage(0, 0, 0, 0);
+
+    Usage plus(Usage other) {
+      return new Usage(
+          nodes + other.nodes,
+          cores + other.cores,
+          memoryBytes + other.memoryBytes,
+          diskBytes + other.diskBytes);
+    }
+  }
+
+  /** From the start of a probe until all regions of its tenant had taken a write and answered. */
+  public record Round(String tenant, long start, long end) {}
+
+  /** A fault. {@code failovers} is how many node failovers it justifies. */
+  public record Fault(
+      String kind, String detail, long start, long end, boolean planned, int failovers) {}
+
+  static FleetResult read(Path file) throws IOException {
+    return Json.MAPPER.readValue(Files.readAllBytes(file), FleetResult.class);
+  }
+
+  void write(Path file) throws IOException {
+    Files.write(file, Json.MAPPER.writeValueAsBytes(this));
+  }
+
+  static Map<String, byte[]> pack(Map<String, Histogram> histograms) {
+    var packed = new TreeMap<String, byte[]>();
+    histograms.forEach((name, histogram) -> {
+      var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+      packed.put(name, Arrays.copyOf(buffer.array(), length));
+    });
+    return packed;
+  }
+
+  static Histogram unpack(byte[] packed) {
+    try {
+      return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(packed), 0);
+    } catch (DataFormatException damaged) {
+      throw new IllegalArgumentException("a saved histogram is damaged", damaged);
+    }
+  }
+}

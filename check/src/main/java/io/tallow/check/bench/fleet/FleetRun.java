@@ -1,0 +1,258 @@
+package io.tallow.check.bench.fleet;
+
+import static io.tallow.check.bench.load.TextTable.format;
+
+import io.tallow.check.bench.data.Hashes;
+import io.tallow.check.bench.fleet.FleetResult.Fault;
+import io.tallow.check.bench.fleet.FleetResult.History;
+import io.tallow.check.bench.fleet.FleetResult.Round;
+import io.tallow.check.bench.fleet.FleetResult.Steady;
+import io.tallow.check.bench.fleet.FleetResult.Usage;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.bench.load.Parallel;
+import io.tallow.check.bench.load.ProcessUsage;
+import io.tallow.check.bench.load.TextTable;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.Sql;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the reference load, as steps that the benchmark and the demo take in this order. */
+public final class FleetRun implements AutoCloseable {
+  /** That of the most common collector. */
+  public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final FleetOptions options;
+  private final @Nullable LocalCluster cluster;
+  private final PrintWriter out;
+  private final Load load;
+  private final ClusterView view;
+  private final WriteLoad writes;
+  private final QueryLoad queries;
+  private final SchemaLoad schemaChanges;
+  private final List<TenantProbe> probes;
+  private final List<Fault> faults = new ArrayList<>();
+  private Steady steady = new Steady(0, 0, 0, Map.of());
+  private int earlierFailovers;
+  private double backlogSeconds;
+  private long lastProgress = Clock.now();
+
+  /** Without a local cluster there are no faults, and no figures for cores, memory and disk. */
+  public FleetRun(
+      FleetOptions options, Gateways gateways, @Nullable LocalCluster cluster, PrintWriter out)
+      throws IOException {
+    this.options = options;
+    this.cluster = cluster;
+    this.out = out;
+    History history = history(options);
+    load =
+        new Load(options.fleet(), options.shard, gateways, history.origin(), history.lastBatch());
+    var random = new SplittableRandom(Hashes.of(options.seed, options.shard.index()));
+    view = new ClusterView(load);
+    writes = new WriteLoad(load, options.backlog);
+    queries = new QueryLoad(load, random.split());
+    schemaChanges = new SchemaLoad(load, random.split());
+    boolean probing = options.probeMillis > 0 || !options.faults.isEmpty();
+    probes =
+        load.fleet.tenants().stream()
+            .filter(tenant -> probing && options.shard.owns(tenant.index()))
+            .map(tenant -> new TenantProbe(load, tenant))
+            .toList();
+  }
+
+  /** Creates the tables, loads the history, and starts the live load. */
+  public void start() throws IOException {
+    Fleet fleet = load.fleet;
+    say(
+        "%s turbines of %d tenants: %s series in %s regions, %s samples/s",
+        format(fleet.farms().size() * Farm.TURBINES),
+        fleet.tenants().size(),
+        format(fleet.farms().size() * fleet.seriesPerFarm()),
+        format(fleet.regions()),
+        format(fleet.farms().size() * fleet.samplesPerFarmSecond()));
+    createTables();
+    Parallel.forEach(probes, options.connections, probe -> probe.findRegions(view));
+    preload();
+    earlierFailovers = view.countFailovers();
+    writes.start();
+    queries.start(options.queries);
+    schemaChanges.start(options.changes);
+    repeat(60_000, view::countFailovers);
+    if (options.probeMillis > 0) {
+      probes.forEach(probe -> repeat(options.probeMillis, probe::round));
+    }
+  }
+
+  /** Lets the load warm up, and then measures it. */
+  public void measureSteadyLoad() throws IOException {
+    say("warming up for %d s, then measuring %d s", options.warmUpSeconds, options.steadySeconds);
+    long warm = Clock.now() + options.warmUpSeconds * Clock.SECOND;
+    for (int round = 0; round < 3; round++) {
+      Parallel.forEach(probes, probes.size(), TenantProbe::round);
+    }
+    Clock.sleepUntil(warm);
+    load.measurements.startRecording();
+    var meter = new ResourceMeter(cluster == null ? List.of() : cluster.file().nodes());
+    long self = ProcessHandle.current().pid();
+    double cpu = ProcessUsage.cpuSeconds(self);
+    double samples = writes.acknowledgedSamples();
+    long start = Clock.now();
+    Clock.sleepUntil(start + options.steadySeconds * Clock.SECOND);
+    double seconds = Clock.secondsSince(start);
+    double rate = (writes.acknowledgedSamples() - samples) / seconds;
+    double generatorCores = (ProcessUsage.cpuSeconds(self) - cpu) / seconds;
+    Map<String, Usage> roles = meter.read();
+    steady = new Steady(seconds, rate, generatorCores, roles);
+  }
+
+  /** Sends the backlog and injects the faults that the options ask for. */
+  public void disturb() throws IOException {
+    if (options.backlog) {
+      backlogSeconds = writes.sendBacklog();
+      say("the backlog took %s s", format(backlogSeconds));
+    }
+    if (cluster == null) {
+      return;
+    }
+    var injector = new FaultInjector(load, cluster, probes, schemaChanges, options);
+    for (int round = 0; round < options.repeat; round++) {
+      for (FaultKind kind : options.faults) {
+        Fault fault = injector.inject(kind);
+        faults.add(fault);
+        say("%s (%s): blind for %s s", kind, fault.detail(), format(BlindTime.of(fault, rounds())));
+        Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
+      }
+    }
+  }
+
+  /** Shows the largest tenant's average power by farm, after checking it. */
+  public void showLastHour() throws IOException {
+    Tenant tenant = load.fleet.tenants().getFirst();
+    Table live = load.fleet.tables().getFirst();
+    var query =
+        new TotalsQuery(
+            live,
+            null,
+            TotalsQuery.ALL,
+            TotalsQuery.Grouping.BY_FARM,
+            Window.HOUR,
+            load.lastHour());
+    Rows answer = new Question(load, query, tenant, load.collectorsOf(tenant)).ask();
+    var table = new TextTable("Farm", "Hour", "Samples", "Average power, kW");
+    answer.rows().stream()
+        .filter(row -> String.valueOf(row.getFirst()).startsWith("farm"))
+        .sorted(Comparator.comparing(Object::toString))
+        .forEach(row -> table.add(row.toArray()));
+    out.printf("%n%s%n%n%s%n", query.sql(), table);
+  }
+
+  /** Stops the load, checks all that it wrote, and returns what was measured. */
+  public FleetResult finish() throws IOException {
+    load.stop();
+    long lastBatch = writes.finish();
+    say("checking every farm's whole history");
+    Parallel.join(load.start(() -> queries.audit(lastBatch)));
+    Measurements measured = load.measurements;
+    return new FleetResult(
+        new History(options.identity(), load.origin, lastBatch),
+        steady,
+        FleetResult.pack(measured.latencies()),
+        measured.checkedAnswers(),
+        load.gateways.retries(),
+        measured.problemCount(),
+        measured.problems(),
+        rounds(),
+        faults,
+        view.countFailovers() - earlierFailovers,
+        backlogSeconds);
+  }
+
+  @Override
+  public void close() {
+    load.close();
+  }
+
+  private static History history(FleetOptions options) throws IOException {
+    if (options.resume == null) {
+      long origin = Clock.second() - options.storedSeconds;
+      return new History(options.identity(), origin, origin - 1);
+    }
+    History saved = FleetResult.read(options.resume).history();
+    if (!saved.fleet().equals(options.identity())) {
+      throw new IOException(options.resume + " can only be resumed with " + saved.fleet());
+    }
+    return saved;
+  }
+
+  private void createTables() throws IOException {
+    List<Tenant> needed =
+        load.fleet.tenants().stream()
+            .filter(each -> options.shard.owns(each.index()) || !load.collectorsOf(each).isEmpty())
+            .toList();
+    Parallel.forEach(
+        needed,
+        8,
+        tenant -> {
+          String database = tenant.database();
+          load.gateways.execute(database, "CREATE DATABASE IF NOT EXISTS " + database);
+          for (Table table : load.fleet.tables()) {
+            load.gateways.execute(database, table.definition(tenant.regionsPerTable()));
+          }
+        });
+    Farm farm = load.collectors.getFirst().farm();
+    String count = "SELECT count(*) FROM turbines WHERE farm = " + Sql.literal(farm.name());
+    if (options.resume == null
+        && load.gateways.execute(farm.tenant().database(), count).integer(0, 0) > 0) {
+      throw new IOException(
+          "this cluster already holds the fleet; give --resume or a new --prefix");
+    }
+  }
+
+  private void preload() throws IOException {
+    long start = Clock.now();
+    double before = writes.acknowledgedSamples();
+    writes.preload(
+        options.connections,
+        secondsLeft -> {
+          if (Clock.secondsSince(lastProgress) > 10) {
+            double rate = (writes.acknowledgedSamples() - before) / Clock.secondsSince(start);
+            say("loading history at %s samples/s, %d s of it to go", format(rate), secondsLeft);
+          }
+        });
+    double samples = writes.acknowledgedSamples() - before;
+    say("loaded %s samples in %s s", format(samples), format(Clock.secondsSince(start)));
+  }
+
+  private void repeat(long everyMillis, Load.Task task) {
+    load.start(() -> {
+      long next = Clock.now();
+      while (load.awaitUnlessStopping(next)) {
+        next = Clock.now() + everyMillis * 1000;
+        task.run();
+      }
+    });
+  }
+
+  private List<Round> rounds() {
+    return probes.stream().flatMap(probe -> probe.rounds().stream()).toList();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private void say(String format, Object... arguments) {
+    lastProgress = Clock.now();
+    out.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + format.formatted(arguments));
+    out.flush();
+  }
+}

@@ -1,0 +1,121 @@
+package io.tallow.check.bench.fleet;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Gateways;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
+
+/** What all parts of one generator's load share: the fleet, its own farms, and the measurements. */
+final class Load implements AutoCloseable {
+  final Fleet fleet;
+  final Shard shard;
+  final Gateways gateways;
+  final long origin;
+  final List<Collector> collectors;
+  final Measurements measurements = new Measurements();
+
+  private final Map<Tenant, List<Collector>> byTenant;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile boolean stopping;
+
+  interface Task {
+    void run() throws IOException;
+  }
+
+  /** The history starts at the second {@code origin}, and is stored up to {@code acknowledged}. */
+  Load(Fleet fleet, Shard shard, Gateways gateways, long origin, long acknowledged) {
+    this.fleet = fleet;
+    this.shard = shard;
+    this.gateways = gateways;
+    this.origin = origin;
+    this.collectors =
+        fleet.farms().stream()
+            .filter(farm -> shard.owns(farm.index()))
+            .map(farm -> new Collector(farm, fleet.tables(), gateways, origin, acknowledged))
+            .toList();
+    this.byTenant = collectors.stream().collect(groupingBy(each -> each.farm().tenant()));
+  }
+
+  List<Collector> collectorsOf(Tenant tenant) {
+    return byTenant.getOrDefault(tenant, List.of());
+  }
+
+  /** A tenant with the chance of its size, which follows Zipf's law. */
+  Tenant pickTenant(SplittableRandom random) {
+    return collectors.get(random.nextInt(collectors.size())).farm().tenant();
+  }
+
+  /** This generator's part of a rate that is given for the whole reference load. */
+  double shareOf(double referenceRate) {
+    return referenceRate * collectors.size() / Fleet.REFERENCE_FARMS;
+  }
+
+  Window lastHour() {
+    return Window.lastHour(origin, Clock.second());
+  }
+
+  /** Runs a task on its own thread. Its failure fails the run. */
+  Future<?> start(Task task) {
+    return threads.submit(() -> {
+      try {
+        task.run();
+      } catch (IOException | RuntimeException failure) {
+        measurements.problem(failure);
+      }
+    });
+  }
+
+  /**
+   * Starts tasks at random moments until the load stops, whatever became of the earlier ones. Each
+   * is told when it should have started.
+   */
+  void startAtRate(double perSecond, SplittableRandom random, LongFunction<Task> next) {
+    if (perSecond <= 0) {
+      return;
+    }
+    var unfinished = new Semaphore((int) (100 + 30 * perSecond));
+    start(() -> {
+      long due = Clock.now();
+      while (awaitUnlessStopping(due += (long) (random.nextExponential() * 1e6 / perSecond))) {
+        Task task = next.apply(due);
+        unfinished.acquireUninterruptibly();
+        start(() -> {
+          try {
+            task.run();
+          } finally {
+            unfinished.release();
+          }
+        });
+      }
+    });
+  }
+
+  /** Waits until a time, and returns false as soon as the load is stopping. */
+  boolean awaitUnlessStopping(long time) throws InterruptedIOException {
+    while (!stopping && Clock.now() < time) {
+      Clock.sleepUntil(Math.min(time, Clock.now() + Clock.SECOND));
+    }
+    return !stopping;
+  }
+
+  void stop() {
+    stopping = true;
+  }
+
+  /** Abandons whatever still runs. */
+  @Override
+  public void close() {
+    stop();
+    threads.shutdownNow();
+  }
+}

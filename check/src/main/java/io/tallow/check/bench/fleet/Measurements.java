@@ -1,0 +1,100 @@
+package io.tallow.check.bench.fleet;
+
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.WrongAnswerException;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/** Latencies, counts and problems of a run. Thread-safe. */
+final class Measurements {
+  static final String WRITE = "write";
+  static final String SCHEMA_CHANGE = "schema change";
+
+  private static final int PROBLEMS_KEPT = 20;
+
+  /** A stretch of time whose latencies are kept apart from those of the steady state. */
+  private record Phase(
+      long start, long end, Predicate<Collector> isHit, String hit, String spared) {}
+
+  private final Map<String, Histogram> latencies = new ConcurrentHashMap<>();
+  private final LongAdder checkedAnswers = new LongAdder();
+  private final AtomicLong problemCount = new AtomicLong();
+  private final List<String> problems = new CopyOnWriteArrayList<>();
+  private volatile long recordFrom = Long.MAX_VALUE;
+  private volatile Phase phase = new Phase(0, 0, _ -> false, "", "");
+
+  /** Ends the warm-up. */
+  void startRecording() {
+    recordFrom = Clock.now();
+  }
+
+  void beginPhase(Predicate<Collector> isHit, String hit, String spared) {
+    phase = new Phase(Clock.now(), Long.MAX_VALUE, isHit, hit, spared);
+  }
+
+  void endPhase() {
+    Phase current = phase;
+    phase = new Phase(current.start, Clock.now(), current.isHit, current.hit, current.spared);
+  }
+
+  /** Records a request that concerned these farms, from when it should have been sent. */
+  void record(String kind, List<Collector> farms, long due, long answered) {
+    if (due < recordFrom) {
+      return;
+    }
+    Phase current = phase;
+    String name = kind;
+    if (answered >= current.start && due < current.end) {
+      name += ", " + (farms.stream().anyMatch(current.isHit) ? current.hit : current.spared);
+    }
+    latencies
+        .computeIfAbsent(name, _ -> new ConcurrentHistogram(2))
+        .recordValue(Math.max(0, answered - due));
+  }
+
+  void answerChecked() {
+    checkedAnswers.increment();
+  }
+
+  void problem(Exception failure) {
+    if (problemCount.incrementAndGet() <= PROBLEMS_KEPT) {
+      String text =
+          switch (failure) {
+            case WrongAnswerException wrong -> "wrong answer: " + wrong.getMessage();
+            case IOException failed -> "failed: " + failed.getMessage();
+            default -> "failed: " + failure + " at " + List.of(failure.getStackTrace());
+          };
+      problems.add(Instant.now() + " " + text);
+      System.err.println(problems.getLast());
+    }
+  }
+
+  long checkedAnswers() {
+    return checkedAnswers.sum();
+  }
+
+  long problemCount() {
+    return problemCount.get();
+  }
+
+  List<String> problems() {
+    return List.copyOf(problems);
+  }
+
+  /** In microseconds. */
+  Map<String, Histogram> latencies() {
+    var copies = new TreeMap<String, Histogram>();
+    latencies.forEach((name, histogram) -> copies.put(name, histogram.copy()));
+    return copies;
+  }
+}

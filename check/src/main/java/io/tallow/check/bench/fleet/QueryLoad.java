@@ -1,0 +1,110 @@
+package io.tallow.check.bench.fleet;
+
+import io.tallow.check.bench.data.Field;
+import io.tallow.check.bench.fleet.TotalsQuery.Grouping;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Parallel;
+import io.tallow.check.client.Reply;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The operators' last-hour queries. */
+final class QueryLoad {
+  static final String TURBINE = "query of a turbine";
+  static final String FARM = "query of a farm";
+  static final String LARGEST_TENANT = "query of the largest tenant";
+  static final String OTHER_TENANT = "query of another tenant";
+
+  private static final int MINUTE = 60;
+
+  private final Load load;
+  private final SplittableRandom random;
+  private final Table live;
+
+  QueryLoad(Load load, SplittableRandom random) {
+    this.load = load;
+    this.random = random;
+    this.live = load.fleet.tables().getFirst();
+  }
+
+  void start(double referenceRate) {
+    load.startAtRate(load.shareOf(referenceRate), random, this::next);
+  }
+
+  /** Checks every table of every farm over the whole history, and all fields of one turbine. */
+  void audit(long lastBatch) throws IOException {
+    var history = new Window(load.origin, lastBatch + 1);
+    var recent = new Window(Math.max(load.origin, lastBatch - 2 * MINUTE), lastBatch + 1);
+    Parallel.forEach(
+        load.collectors,
+        8,
+        collector -> {
+          Farm farm = collector.farm();
+          for (Table table : load.fleet.tables()) {
+            for (Query query :
+                List.of(
+                    new TotalsQuery(
+                        table, farm, TotalsQuery.ALL, Grouping.BY_TURBINE, Window.HOUR, history),
+                    new RawQuery(
+                        table, table.fields(), farm, farm.index() % table.turbines(), recent))) {
+              new Question(load, query, farm.tenant(), List.of(collector)).ask();
+            }
+          }
+        });
+  }
+
+  private Load.Task next(long due) {
+    Tenant tenant = load.pickTenant(random);
+    List<Collector> farms = load.collectorsOf(tenant);
+    Window hour = load.lastHour();
+    int percentile = random.nextInt(100);
+    if (percentile < 2) {
+      var query = new TotalsQuery(live, null, TotalsQuery.ALL, Grouping.BY_FARM, 5 * MINUTE, hour);
+      return task(tenant.rank() == 1 ? LARGEST_TENANT : OTHER_TENANT, query, farms, due);
+    }
+    // A rank whose logarithm is uniform follows Zipf's law.
+    Collector one = farms.get((int) Math.pow(farms.size() + 1, random.nextDouble()) - 1);
+    return percentile < 45
+        ? task(FARM, farmQuery(percentile, one.farm(), hour), List.of(one), due)
+        : task(TURBINE, turbineQuery(percentile, one.farm(), hour), List.of(one), due);
+  }
+
+  private Query farmQuery(int percentile, Farm farm, Window hour) {
+    if (percentile < 22) {
+      Table table = random.nextBoolean() ? live : slowTable();
+      return new LatestQuery(table, someFields(table, 1).getFirst(), farm, hour);
+    }
+    Grouping grouping = percentile < 40 ? Grouping.BY_FARM : Grouping.BY_TURBINE;
+    return new TotalsQuery(live, farm, TotalsQuery.ALL, grouping, MINUTE, hour);
+  }
+
+  private Query turbineQuery(int percentile, Farm farm, Window hour) {
+    if (percentile < 70) {
+      int turbine = random.nextInt(Farm.TURBINES);
+      return new TotalsQuery(live, farm, turbine, Grouping.BY_TURBINE, MINUTE, hour);
+    }
+    Table table = percentile < 75 ? live : slowTable();
+    List<Field> fields = someFields(table, table.equals(live) ? 1 : 5);
+    return new RawQuery(table, fields, farm, random.nextInt(table.turbines()), hour);
+  }
+
+  private Table slowTable() {
+    return load.fleet.tables().get(random.nextInt(1, load.fleet.tables().size()));
+  }
+
+  private List<Field> someFields(Table table, int most) {
+    int count = Math.min(most, table.fields().size());
+    int first = random.nextInt(table.fields().size() - count + 1);
+    return table.fields().subList(first, first + count);
+  }
+
+  private Load.Task task(String kind, Query query, List<Collector> farms, long due) {
+    return () -> {
+      var question = new Question(load, query, farms.getFirst().farm().tenant(), farms);
+      Reply reply = load.gateways.send(question.request());
+      load.measurements.record(kind, farms, due, Clock.now());
+      question.check(reply);
+    };
+  }
+}

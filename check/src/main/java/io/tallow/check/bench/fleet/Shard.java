@@ -1,0 +1,25 @@
+package io.tallow.check.bench.fleet;
+
+/** The part of the load that one of several generators sends. */
+public record Shard(int index, int count) {
+  public static final Shard WHOLE = new Shard(0, 1);
+
+  public Shard {
+    if (index < 0 || index >= count) {
+      throw new IllegalArgumentException("a shard is I/N with I from 0 to N-1");
+    }
+  }
+
+  static Shard parse(String text) {
+    if (!text.matches("\\d{1,6}/\\d{1,6}")) {
+      throw new IllegalArgumentException("a shard is written I/N, as in 0/4");
+    }
+    int slash = text.indexOf('/');
+    return new Shard(
+        Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
+  }
+
+  boolean owns(int item) {
+    return item % count == index;
+  }
+}

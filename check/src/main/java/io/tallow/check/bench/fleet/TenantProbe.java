@@ -1,0 +1,136 @@
+package io.tallow.check.bench.fleet;
+
+import io.tallow.check.bench.data.LineBuffer;
+import io.tallow.check.bench.fleet.FleetResult.Round;
+import io.tallow.check.bench.fleet.TotalsQuery.Grouping;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Parallel;
+import io.tallow.check.bench.load.Request;
+import io.tallow.check.bench.load.WrongAnswerException;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Reply;
+import io.tallow.check.client.Rows;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Gets an acknowledged write and a right last-hour answer from every region of one tenant. One
+ * write has a row for each region, and one query for each table reads all of its regions, so that a
+ * round adds little to what it measures.
+ */
+final class TenantProbe {
+  /** After this, the request also goes to a second gateway, in case the first one hangs. */
+  private static final Duration HEDGE_AFTER = Duration.ofMillis(250);
+
+  private final Load load;
+  private final Tenant tenant;
+  private final List<String> farmNames = new ArrayList<>();
+  private final List<Round> rounds = new CopyOnWriteArrayList<>();
+
+  TenantProbe(Load load, Tenant tenant) {
+    this.load = load;
+    this.tenant = tenant;
+  }
+
+  Tenant tenant() {
+    return tenant;
+  }
+
+  List<Round> rounds() {
+    return rounds;
+  }
+
+  /** Tries made-up farm names until it has one for each region. */
+  void findRegions(ClusterView cluster) throws IOException {
+    Set<Long> missing = new HashSet<>();
+    cluster.regionsOf(tenant, load.fleet.tables()).forEach(id -> missing.add(Long.valueOf(id)));
+    int mostTries = 100 + 10 * missing.size();
+    for (int index = 0; !missing.isEmpty(); index++) {
+      if (index == mostTries) {
+        throw new IOException("no write to " + tenant.database() + " reached regions " + missing);
+      }
+      String name = "probe" + index;
+      Request write = write(List.of(name), (load.origin - 1) * Clock.SECOND);
+      Reply reply = load.gateways.send(Collector.traced(write)).orThrow();
+      if (missing.removeAll(Collector.tracedRegions(reply))) {
+        farmNames.add(name);
+      }
+    }
+  }
+
+  void round() throws IOException {
+    long start = Clock.now();
+    Window hour = load.lastHour();
+    long written =
+        rounds.stream().filter(each -> hour.contains(each.start() / Clock.SECOND)).count();
+    var questions = new ArrayList<Question>();
+    var answers = new ArrayList<Future<Reply>>();
+    Future<Reply> acknowledgement = sendHedged(write(farmNames, start));
+    for (Table table : load.fleet.tables()) {
+      var query = new TotalsQuery(table, null, 0, Grouping.BY_FARM, Window.HOUR, hour);
+      questions.add(new Question(load, query, tenant, load.collectorsOf(tenant)));
+      answers.add(sendHedged(questions.getLast().request()));
+    }
+    Parallel.join(acknowledgement).orThrow();
+    for (Future<Reply> answer : answers) {
+      Parallel.join(answer);
+    }
+    rounds.add(new Round(tenant.database(), start, Clock.now()));
+    for (int index = 0; index < answers.size(); index++) {
+      requireEarlierRounds(questions.get(index).check(Parallel.join(answers.get(index))), written);
+    }
+  }
+
+  private void requireEarlierRounds(Rows answer, long written) throws WrongAnswerException {
+    var counts = new HashMap<String, Long>();
+    for (int row = 0; row < answer.size(); row++) {
+      counts.merge(answer.text(row, 0), answer.integer(row, 2), Long::sum);
+    }
+    for (String name : farmNames) {
+      if (counts.getOrDefault(name, 0L) < written) {
+        throw new WrongAnswerException(
+            "%s in %s has %s of %d rows".formatted(name, tenant, counts.get(name), written));
+      }
+    }
+  }
+
+  private Request write(List<String> farms, long time) {
+    var lines = new LineBuffer();
+    for (String farm : farms) {
+      for (Table table : load.fleet.tables()) {
+        lines.append(table.name() + ",farm=" + farm + ",turbine=" + Farm.TURBINE_NAMES.getFirst());
+        table.headline().append(lines, 0);
+        lines.append(" " + time + "000\n");
+      }
+    }
+    return Request.post("/write?db=" + tenant.database(), lines.toBytes());
+  }
+
+  private Future<Reply> sendHedged(Request request) {
+    var first = new CompletableFuture<Reply>();
+    int lane = ThreadLocalRandom.current().nextInt(1 << 20);
+    for (int copy = 0; copy < 2; copy++) {
+      int offset = copy;
+      Thread.startVirtualThread(() -> {
+        try {
+          Pause.sleep(HEDGE_AFTER.multipliedBy(offset));
+          if (!first.isDone()) {
+            first.complete(load.gateways.send(lane + offset, request));
+          }
+        } catch (IOException failure) {
+          first.completeExceptionally(failure);
+        }
+      });
+    }
+    return first;
+  }
+}

@@ -1,0 +1,140 @@
+package io.tallow.check.bench.load;
+
+import io.tallow.check.client.Reply;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpHeaders;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.io.CloseMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keep-alive connections to one HTTP server. A request runs wholly on the caller's thread, because
+ * the JDK's client passes it through a single selector thread, which would be measured too.
+ */
+public final class Endpoint implements AutoCloseable {
+  public static final String REGIONS_HEADER = "Tallow-Regions";
+
+  private static final Http1Config CONFIG = Http1Config.custom().setBufferSize(1 << 14).build();
+  private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
+
+  private final URI url;
+  private final int timeoutMillis;
+  private final @Nullable String token;
+  private final @Nullable SSLContext tls;
+  private final Deque<DefaultBHttpClientConnection> idle = new ConcurrentLinkedDeque<>();
+
+  public Endpoint(URI url, Duration timeout) {
+    this(url, timeout, null, null);
+  }
+
+  public Endpoint(URI url, Duration timeout, @Nullable String token, @Nullable SSLContext tls) {
+    if (url.getHost() == null || url.getPort() < 0) {
+      throw new IllegalArgumentException(
+          "'" + url + "' needs a host and a port, as in http://127.0.0.1:4000");
+    }
+    this.url = url;
+    this.timeoutMillis = (int) timeout.toMillis();
+    this.token = token;
+    this.tls = tls;
+  }
+
+  public Reply post(Request request) throws IOException {
+    var message = new BasicClassicHttpRequest("POST", request.target);
+    request.headers.forEach(message::addHeader);
+    message.addHeader("Content-Length", request.length);
+    message.setEntity(new ByteArrayEntity(request.body, 0, request.length, null));
+    return send(message);
+  }
+
+  public Reply get(String target) throws IOException {
+    return send(new BasicClassicHttpRequest("GET", target));
+  }
+
+  private Reply send(BasicClassicHttpRequest message) throws IOException {
+    message.addHeader("Host", url.getAuthority());
+    if (token != null) {
+      message.addHeader("Authorization", "Bearer " + token);
+    }
+    DefaultBHttpClientConnection reused = idle.pollFirst();
+    DefaultBHttpClientConnection connection = reused != null ? reused : connect();
+    try {
+      ClassicHttpResponse response =
+          EXECUTOR.execute(message, connection, HttpCoreContext.create());
+      Reply reply = read(response);
+      if (response.containsHeader("Connection")
+          && response.getFirstHeader("Connection").getValue().equalsIgnoreCase("close")) {
+        connection.close(CloseMode.IMMEDIATE);
+      } else {
+        idle.addFirst(connection);
+      }
+      return reply;
+    } catch (IOException | HttpException failure) {
+      // The server has probably gone, and taken the idle connections with it.
+      connection.close(CloseMode.IMMEDIATE);
+      close();
+      throw new IOException("no reply from " + url + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private static Reply read(ClassicHttpResponse response) throws IOException {
+    byte[] body =
+        response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
+    Header regions = response.getFirstHeader(REGIONS_HEADER);
+    Map<String, List<String>> kept =
+        regions == null ? Map.of() : Map.of(REGIONS_HEADER, List.of(regions.getValue()));
+    return new Reply(response.getCode(), HttpHeaders.of(kept, (_, _) -> true), body);
+  }
+
+  private DefaultBHttpClientConnection connect() throws IOException {
+    var socket = new Socket();
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(timeoutMillis);
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), timeoutMillis);
+      var connection = new DefaultBHttpClientConnection(CONFIG);
+      connection.bind(
+          tls != null && url.getScheme().equals("https") ? secure(socket, tls) : socket);
+      return connection;
+    } catch (IOException failure) {
+      socket.close();
+      throw new IOException("cannot connect to " + url + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private Socket secure(Socket plain, SSLContext context) throws IOException {
+    var socket =
+        (SSLSocket)
+            context.getSocketFactory().createSocket(plain, url.getHost(), url.getPort(), true);
+    var parameters = socket.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    socket.setSSLParameters(parameters);
+    return socket;
+  }
+
+  /** Closes the idle connections. */
+  @Override
+  public void close() {
+    for (var connection = idle.poll(); connection != null; connection = idle.poll()) {
+      connection.close(CloseMode.IMMEDIATE);
+    }
+  }
+}

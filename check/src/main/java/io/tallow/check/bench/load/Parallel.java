@@ -1,0 +1,61 @@
+package io.tallow.check.bench.load;
+
+import io.tallow.check.client.Pause;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Does the same to many items, a bounded number at a time. */
+public final class Parallel {
+  private Parallel() {}
+
+  public interface Action<T> {
+    void apply(T item) throws IOException;
+  }
+
+  /** Takes the items in order. After a failure it starts no more, and throws that failure. */
+  public static <T> void forEach(List<T> items, int atOnce, Action<T> action) throws IOException {
+    var next = new AtomicInteger();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var workers = new ArrayList<Future<?>>();
+      for (int worker = 0; worker < Math.min(atOnce, items.size()); worker++) {
+        workers.add(threads.submit(() -> work(items, next, action)));
+      }
+      for (Future<?> worker : workers) {
+        join(worker);
+      }
+    }
+  }
+
+  /** Waits for a task, and throws what it threw. */
+  public static <T> T join(Future<T> task) throws IOException {
+    try {
+      return task.get();
+    } catch (InterruptedException interrupted) {
+      throw Pause.interrupted();
+    } catch (ExecutionException failed) {
+      if (failed.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException(failed.getCause());
+    }
+  }
+
+  private static <T> boolean work(List<T> items, AtomicInteger next, Action<T> action)
+      throws IOException {
+    try {
+      for (int index = next.getAndIncrement();
+          index < items.size();
+          index = next.getAndIncrement()) {
+        action.apply(items.get(index));
+      }
+      return true;
+    } finally {
+      next.set(items.size());
+    }
+  }
+}

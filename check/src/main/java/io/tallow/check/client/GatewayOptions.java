@@ -1,0 +1,75 @@
+package io.tallow.check.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a running gateway. */
+public final class GatewayOptions {
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      defaultValue = "${env:TALLOW_URL:-http://127.0.0.1:4000}",
+      description = "A gateway. Default: TALLOW_URL, else http://127.0.0.1:4000.")
+  private URI url = URI.create("http://127.0.0.1:4000");
+
+  @Mixin private Credentials credentials = new Credentials();
+
+  public TallowClient client() throws IOException {
+    TallowClient client = new TallowClient(url).withToken(credentials.token());
+    SSLContext tls = credentials.tls();
+    return tls == null ? client : client.withTls(tls);
+  }
+
+  /** Who the client is, and whom it trusts. */
+  public static final class Credentials {
+    @Option(
+        names = "--token",
+        defaultValue = "${env:TALLOW_TOKEN}",
+        description = "An access token. Default: TALLOW_TOKEN, which other users cannot see.")
+    private @Nullable String token;
+
+    @Option(
+        names = "--ca",
+        paramLabel = "FILE",
+        defaultValue = "${env:TALLOW_CA}",
+        description = "The PEM certificate to trust for https. Default: TALLOW_CA.")
+    private @Nullable Path authority;
+
+    public @Nullable String token() {
+      return token;
+    }
+
+    /** Null if no certificate was named. */
+    public @Nullable SSLContext tls() throws IOException {
+      if (authority == null) {
+        return null;
+      }
+      try (InputStream pem = Files.newInputStream(authority)) {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+          trusted.setCertificateEntry("authority-" + trusted.size(), each);
+        }
+        var managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        managers.init(trusted);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, managers.getTrustManagers(), null);
+        return context;
+      } catch (GeneralSecurityException invalid) {
+        throw new IOException(authority + " is not a PEM certificate", invalid);
+      }
+    }
+  }
+}

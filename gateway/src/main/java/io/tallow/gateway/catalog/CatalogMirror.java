@@ -54,7 +54,9 @@ public final class CatalogMirror {
     return state.route(regionId);
   }
 
-  public void onChange(Runnable listener) {
+  public @Nullable TableView table(long tableId) { return state.table(tableId); }
+
+public void onChange(Runnable listener) {
     listeners.add(listener);
   }
 
@@ -122,7 +124,7 @@ public final class CatalogMirror {
       current =
           changed
               ? state.apply(delta)
-              : new Catalog(delta.index(), current.databases(), current.tokensByHash());
+              : current.at(delta.index());
       if (changed) {
         listeners.forEach(Runnable::run);
       }

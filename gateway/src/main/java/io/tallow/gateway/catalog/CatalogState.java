@@ -27,7 +27,9 @@ final class CatalogState {
     return routes.get(regionId);
   }
 
-  Catalog apply(CatalogDelta delta) {
+  @Nullable TableView table(long tableId) { return tableViews.get(tableId); }
+
+Catalog apply(CatalogDelta delta) {
     if (delta.complete()) {
       databases.clear();
       tables.clear();
@@ -58,8 +60,9 @@ final class CatalogState {
     Map<String, DatabaseView> byName = new HashMap<>();
     databases.forEach((id, database) ->
         byName.put(database.name(), databaseViews.computeIfAbsent(id, _ -> viewOf(database))));
-    return new Catalog(
-        delta.index(), Collections.unmodifiableMap(byName), Collections.unmodifiableMap(byHash));
+    Map<Long, String> names = new HashMap<>();
+databases.forEach((id, database) -> names.put(id, database.name()));
+return new Catalog(delta.index(), Collections.unmodifiableMap(byName), Collections.unmodifiableMap(names), Collections.unmodifiableMap(byHash));
   }
 
   private void remove(long id) {

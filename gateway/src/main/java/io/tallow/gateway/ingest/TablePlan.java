@@ -75,8 +75,9 @@ public final class TablePlan {
     incomplete = true;
   }
 
-  public void requireLive(long time) {
-    if (time < oldestLiveTime) {
+  public boolean isLive(long time) { return time >= oldestLiveTime; }
+
+public void requireLive(long time) { if (!isLive(time)) {
       throw refuse("the time " + Instant.EPOCH.plusNanos(time) + " is past the table's TTL");
     }
   }

@@ -28,6 +28,7 @@ public final class Writer {
   private final Router router;
   private final Loop loop;
   private final IngestRates rates;
+private final IngestCounts counts = new IngestCounts();
   private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
   public Writer(Router router) {
@@ -40,12 +41,14 @@ public final class Writer {
   public CompletableFuture<WriteOutcome> write(String database, RowSource rows, Executor encoder) {
     Write write = new Write(database, rows, encoder);
     Loop.Timer expiry = loop.schedule(Router.PATIENCE, write::expire);
-    write.result.whenComplete((_, _) -> expiry.cancel());
+    write.result.whenComplete((outcome, _) -> { expiry.cancel(); counts.count(router.mirror().current(), database, outcome); });
     write.then(completedFuture(router.mirror().current()), _ -> write.plan());
     return write.result;
   }
 
-  /** Collectors that bring the same new columns at once share one schema change. */
+  public IngestCounts counts() { return counts; }
+
+/** Collectors that bring the same new columns at once share one schema change. */
   private CompletableFuture<Catalog> ensure(EnsureTable change) {
     CompletableFuture<Catalog> running = ensuring.get(change);
     if (running == null) {

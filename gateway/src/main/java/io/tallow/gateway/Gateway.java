@@ -1,0 +1,114 @@
+package io.tallow.gateway;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.tallow.wire.Address;
+import io.tallow.gateway.security.Authenticator;
+import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.http.BrowserGuard;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.gateway.admission.FairBudget;
+import io.tallow.gateway.admission.FairWorkers;
+import io.tallow.gateway.endpoints.FlushEndpoints;
+import io.tallow.gateway.endpoints.HandshakeEndpoints;
+import io.tallow.gateway.http.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import io.tallow.gateway.ingest.IngestCounts;
+import java.util.List;
+import java.util.Map;
+import io.tallow.wire.runtime.Network;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.gateway.endpoints.ProcedureEndpoints;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.endpoints.SqlEndpoint;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.gateway.endpoints.TokenEndpoints;
+import io.tallow.gateway.endpoints.WriteEndpoints;
+import io.tallow.gateway.ingest.Writer;
+
+import io.netty.bootstrap.ServerBootstrap;
+/**
+ * A gateway node. One loop runs its clients' sockets, their statements and the router; parsing and
+ * large results go to the loop's workers. Closing the loop stops it.
+ */
+public final class Gateway {
+  /** A body is in memory beside its batches and their encoded copies. */
+  private static final int HEAP_PER_BODY_BYTE = 4;
+
+  private static final int BACKLOG = 4096;
+
+  private final NettyLoop loop;
+  private final GatewayConfig config;
+  private final Router router;
+  private final Writer writer;
+  private final Backends backends;
+  private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
+  private final HttpServer http;
+
+  public Gateway(
+      NettyLoop loop,
+      Network network,
+      NodeIdentity self,
+      List<Address> coordinators,
+      GatewayConfig config) {
+    this.loop = loop;
+    this.config = config;
+    router = new Router(loop, network, self, coordinators);
+    writer = new Writer(router);
+    var workers = new FairWorkers(loop.workers());
+    var authenticator = new Authenticator(router.mirror(), config.rootToken());
+    backends = new Backends(router, writer, authenticator, workers);
+
+    Endpoints endpoints = new Endpoints();
+    new WriteEndpoints(writer, workers).addTo(endpoints);
+    new HandshakeEndpoints(router).addTo(endpoints);
+    new SqlEndpoint(engine, backends).addTo(endpoints);
+    new FlushEndpoints(router).addTo(endpoints);
+    new ProcedureEndpoints(router).addTo(endpoints);
+    new TokenEndpoints(router).addTo(endpoints);
+    boolean localOnly = !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
+    var bodies = new FairBudget("request bodies", config.memoryBytes() / HEAP_PER_BODY_BYTE);
+    http =
+        new HttpServer(
+            endpoints, new BrowserGuard(localOnly), authenticator, bodies, config.clientTls());
+  }
+
+  /** Opens the ports and starts to join the cluster. Call it from outside the loop. */
+  public void start() throws IOException {
+    loop.execute(router::start);
+    listen(config.http(), http);
+  }
+
+  /** Whether the catalog is loaded. Any thread may ask. */
+  public boolean isReady() {
+    return router.mirror().isLoaded();
+  }
+
+  /** What each database has been sent through this gateway. Any thread may ask. */
+  public Map<String, IngestCounts.Totals> ingestTotals() {
+    return writer.counts().totals();
+  }
+
+  private void listen(InetSocketAddress address, ChannelHandler initializer) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop.eventLoop())
+            .channel(Sockets.serverChannel())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(1024, 8192, 1 << 18))
+            .childHandler(initializer)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException("cannot listen on " + address + ": " + bound.cause().getMessage());
+    }
+  }
+}

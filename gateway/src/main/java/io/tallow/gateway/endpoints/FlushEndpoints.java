@@ -1,0 +1,89 @@
+package io.tallow.gateway.endpoints;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.routing.Deadline;
+import java.time.Duration;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.model.ErrorCode;
+import io.tallow.gateway.http.HttpCall;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.model.TallowException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.sql.api.Backend.Access;
+/** Flushes or compacts a table or a whole database, and answers once that is committed. */
+public final class FlushEndpoints {
+  private static final Duration LIMIT = Duration.ofMinutes(10);
+
+  private final Router router;
+
+  public FlushEndpoints(Router router) {
+    this.router = router;
+  }
+
+  public void addTo(Endpoints endpoints) {
+    endpoints.add(Endpoint.of("POST", "/admin/flush", call -> handle(call, false)));
+    endpoints.add(Endpoint.of("POST", "/admin/compact", call -> handle(call, true)));
+  }
+
+  private CompletableFuture<Response> handle(HttpCall call, boolean compact) {
+    String database = call.required("db");
+    call.principal().require(database, Access.ADMIN);
+    return flush(database, call.parameter("table"), compact, Deadline.after(router.loop(), LIMIT))
+        .thenApply(regions -> Response.json(200, Map.of("regions", regions)));
+  }
+
+  private CompletableFuture<Integer> flush(
+      String database, @Nullable String table, boolean compact, Deadline deadline) {
+    return router
+        .mirror()
+        .confirmed()
+        .thenCompose(
+            catalog -> {
+              List<CompletableFuture<Integer>> flushes = new ArrayList<>();
+              for (TableView view : select(catalog.database(database), table)) {
+                flushes.add(flushTable(view, compact, deadline));
+              }
+              return CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new))
+                  .thenApply(_ -> flushes.stream().mapToInt(CompletableFuture::join).sum());
+            });
+  }
+
+  /** Follows a table by its id through changes. One that is dropped meanwhile has no regions. */
+  private CompletableFuture<Integer> flushTable(@Nullable TableView view, boolean compact, Deadline deadline) {
+    if (view == null) {
+      return completedFuture(0);
+    }
+    long id = view.schema().id();
+    return router
+        .flush(view.schema(), view.routes(), compact, deadline.remaining())
+        .thenCompose(
+            done ->
+                done
+                    ? completedFuture(view.routes().size())
+                    : router
+                        .mirror()
+                        .confirmed()
+                        .thenCompose(_ -> flushTable(router.mirror().table(id), compact, deadline)));
+  }
+
+  private static Collection<TableView> select(DatabaseView database, @Nullable String table) {
+    if (table == null) {
+      return database.tables().values();
+    }
+    TableView view = database.tables().get(table);
+    if (view == null) {
+      throw new TallowException(ErrorCode.UNKNOWN_TABLE, "table not found: " + table);
+    }
+    return List.of(view);
+  }
+}

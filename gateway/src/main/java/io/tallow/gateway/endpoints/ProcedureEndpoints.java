@@ -1,0 +1,143 @@
+package io.tallow.gateway.endpoints;
+
+import io.tallow.wire.AdminRequest;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.gateway.routing.Deadline;
+import java.time.Duration;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.model.ErrorCode;
+import java.util.function.Function;
+import io.tallow.gateway.http.HttpCall;
+import java.util.List;
+import java.util.Objects;
+import io.tallow.model.expression.Operation;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Router;
+import java.util.Set;
+import io.tallow.model.TallowException;
+import io.tallow.gateway.query.VisibleReports;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.Reports.Procedure;
+/** Starts operators' procedures, and shows, cancels and suspends any procedure. */
+public final class ProcedureEndpoints {
+  private static final long DEFAULT_WAIT_SECONDS = 30;
+  private static final long MAX_WAIT_SECONDS = 3600;
+  private static final long POLL_MILLIS = 500;
+  private static final long DEFAULT_FINISHED = 100;
+  private static final int MAX_FINISHED = 10_000;
+  private static final Set<String> UNFINISHED = Set.of("queued", "running");
+
+  private final Router router;
+
+  public ProcedureEndpoints(Router router) {
+    this.router = router;
+  }
+
+  public void addTo(Endpoints endpoints) {
+    List.of(
+            operation("/admin/regions/move", c -> new Operation.MoveRegion(c.number("region"), c.parameter("node"))),
+            operation("/admin/regions/split", c -> new Operation.SplitRegion(c.number("region"))),
+            operation("/admin/nodes/drain", c -> new Operation.Drain(c.required("node"))),
+            operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
+            operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
+            command("/admin/procedures/suspend", c -> new AdminRequest.SuspendProcedure(c.number("id"), true)),
+            command("/admin/procedures/resume", c -> new AdminRequest.SuspendProcedure(c.number("id"), false)),
+            command("/admin/steps/hold", c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), true)),
+            command("/admin/steps/release", c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), false)),
+            Endpoint.of("POST", "/admin/procedures/cancel", this::cancel),
+            Endpoint.of("GET", "/admin/procedures", this::list),
+            Endpoint.of("GET", "/admin/procedures/show", this::show))
+        .forEach(endpoints::add);
+  }
+
+  private Endpoint command(String path, Function<HttpCall, AdminRequest<?>> request) {
+    return Endpoint.of(
+        "POST",
+        path,
+        call -> {
+          call.principal().requireClusterAdmin();
+          return ask(request.apply(call)).thenApply(reply -> Response.json(200, reply));
+        });
+  }
+
+  private Endpoint operation(String path, Function<HttpCall, Operation> operation) {
+    return Endpoint.of(
+        "POST",
+        path,
+        call -> {
+          call.principal().requireClusterAdmin();
+          Deadline deadline = deadlineOf(call, DEFAULT_WAIT_SECONDS);
+          String key = Objects.requireNonNullElse(call.header("Idempotency-Key"), router.randomKey());
+          return ask(new AdminRequest.StartOperation(operation.apply(call), key))
+              .thenCompose(started -> follow(started, deadline))
+              .thenApply(procedure -> Response.json(statusOf(procedure), procedure));
+        });
+  }
+
+  private static int statusOf(Procedure procedure) {
+    return UNFINISHED.contains(procedure.state()) ? 202 : procedure.state().equals("succeeded") ? 200 : 400;
+  }
+
+  private CompletableFuture<Response> list(HttpCall call) {
+    int finished = Math.clamp(call.number("finished", DEFAULT_FINISHED), 0, MAX_FINISHED);
+    return new VisibleReports(router, call.principal())
+        .procedures(finished)
+        .thenApply(procedures -> Response.json(200, procedures));
+  }
+
+  private CompletableFuture<Response> show(HttpCall call) {
+    Deadline deadline = deadlineOf(call, 0);
+    return find(call)
+        .thenCompose(procedure -> follow(procedure, deadline))
+        .thenApply(procedure -> Response.json(200, procedure));
+  }
+
+  private CompletableFuture<Response> cancel(HttpCall call) {
+    return find(call)
+        .thenCompose(
+            procedure -> {
+              String database = procedure.database();
+              if (database == null) {
+                call.principal().requireClusterAdmin();
+              } else {
+                call.principal().require(database, Access.ADMIN);
+              }
+              return ask(new AdminRequest.CancelProcedure(procedure.id()));
+            })
+        .thenApply(procedure -> Response.json(200, procedure));
+  }
+
+  private CompletableFuture<Procedure> find(HttpCall call) {
+    long id = call.number("id");
+    return ask(new AdminRequest.AwaitProcedure(id, 0))
+        .thenApply(
+            procedure -> {
+              if (!new VisibleReports(router, call.principal()).sees(procedure.database())) {
+                throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no procedure " + id);
+              }
+              return procedure;
+            });
+  }
+
+  private Deadline deadlineOf(HttpCall call, long fallbackSeconds) {
+    long seconds = Math.min(call.number("wait", fallbackSeconds), MAX_WAIT_SECONDS);
+    return Deadline.after(router.loop(), Duration.ofSeconds(seconds));
+  }
+
+  /** Gives the procedure once it has finished, or as it stands at the deadline. */
+  private CompletableFuture<Procedure> follow(Procedure procedure, Deadline deadline) {
+    if (!UNFINISHED.contains(procedure.state()) || deadline.hasPassed()) {
+      return completedFuture(procedure);
+    }
+    int millis = Math.clamp(deadline.remaining().toMillis(), 1, (int) POLL_MILLIS);
+    return ask(new AdminRequest.AwaitProcedure(procedure.id(), millis))
+        .thenCompose(latest -> follow(latest, deadline));
+  }
+
+  private <R> CompletableFuture<R> ask(AdminRequest<R> request) {
+    return router.ask(request, Router.PATIENCE);
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallow.gateway.endpoints;
+
+import io.tallow.wire.AdminRequest;
+import io.tallow.gateway.catalog.Catalog;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.model.ErrorCode;
+import io.tallow.gateway.http.HttpCall;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Secrets;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Token;
+
+import io.tallow.wire.CoordinatorRequest.Changed;
+/** Makes, lists and drops tokens. A secret is shown once, and only its hash leaves the gateway. */
+public final class TokenEndpoints {
+  private record Listed(String name, @Nullable String database, Token.Right right) {}
+
+  private final Router router;
+
+  public TokenEndpoints(Router router) {
+    this.router = router;
+  }
+
+  public void addTo(Endpoints endpoints) {
+    endpoints.add(Endpoint.of("GET", "/admin/tokens", this::list));
+    endpoints.add(Endpoint.of("POST", "/admin/tokens/create", this::create));
+    endpoints.add(Endpoint.of("POST", "/admin/tokens/drop", this::drop));
+  }
+
+  private CompletableFuture<Response> list(HttpCall call) {
+    call.principal().requireClusterAdmin();
+    return router.mirror().confirmed().thenApply(catalog -> Response.json(200, Map.of("tokens", listed(catalog))));
+  }
+
+  private static List<Listed> listed(Catalog catalog) {
+    return catalog.tokensByHash().values().stream()
+        .map(token -> new Listed(token.name(), catalog.databaseNames().get(token.databaseId()), token.right()))
+        .sorted(Comparator.comparing(Listed::name))
+        .toList();
+  }
+
+  private CompletableFuture<Response> create(HttpCall call) {
+    call.principal().requireClusterAdmin();
+    String name = call.required("name");
+    // A forgotten parameter must not widen a token to all databases.
+    String database = call.required("db");
+    String secret = Secrets.create();
+    return apply(
+            new AdminRequest.CreateToken(
+                name, database.equals("*") ? null : database, rightOf(call), Secrets.hash(secret)))
+        .thenApply(_ -> Response.json(200, Map.of("name", name, "token", secret)).with("Cache-Control", "no-store"));
+  }
+
+  private static Token.Right rightOf(HttpCall call) {
+    return switch (call.required("right")) {
+      case "read" -> Token.Right.READ;
+      case "write" -> Token.Right.WRITE;
+      case "admin" -> Token.Right.ADMIN;
+      default -> throw new TallowException(ErrorCode.INVALID_VALUE, "right must be read, write or admin");
+    };
+  }
+
+  private CompletableFuture<Response> drop(HttpCall call) {
+    call.principal().requireClusterAdmin();
+    String name = call.required("name");
+    return router
+        .mirror()
+        .confirmed()
+        .thenCompose(
+            catalog -> {
+              if (listed(catalog).stream().noneMatch(token -> token.name().equals(name))) {
+                throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no token " + name);
+              }
+              return apply(new AdminRequest.DropToken(name));
+            })
+        .thenApply(_ -> Response.json(200, Map.of()));
+  }
+
+  private CompletableFuture<Catalog> apply(AdminRequest<Changed> request) {
+    return router.ask(request, Router.PATIENCE).thenCompose(changed -> router.mirror().reach(changed.index()));
+  }
+}

@@ -1,0 +1,139 @@
+package io.tallow.gateway.endpoints;
+
+import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.http.BodyBuffer;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.model.ErrorCode;
+import java.util.concurrent.Executor;
+import io.tallow.gateway.admission.FairWorkers;
+import java.util.function.Function;
+import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.HttpRefusal;
+import io.tallow.gateway.ingest.LineEncoder;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.ingest.RowSource;
+import io.tallow.gateway.ingest.SampleEncoder;
+import java.util.function.Supplier;
+import io.tallow.model.TallowException;
+import io.tallow.gateway.ingest.WriteOutcome;
+import io.tallow.gateway.ingest.WritePlan;
+import io.tallow.gateway.ingest.Writer;
+
+import io.tallow.sql.api.Backend.Access;
+/** InfluxDB's write endpoints and Prometheus remote write, which share one write path. */
+public final class WriteEndpoints {
+  private static final int MAX_BODY_BYTES = 32 << 20;
+
+  /** Handing a body to a worker and back costs more than parsing this much on the loop. */
+  private static final int PARSED_IN_PLACE_BYTES = 8 << 10;
+
+  private final Writer writer;
+  private final FairWorkers workers;
+
+  public WriteEndpoints(Writer writer, FairWorkers workers) {
+    this.writer = writer;
+    this.workers = workers;
+  }
+
+  public void addTo(Endpoints endpoints) {
+    endpoints.add(endpoint("/write", this::writeLines));
+    endpoints.add(endpoint("/api/v2/write", this::writeLines));
+    endpoints.add(endpoint("/api/v1/write", this::writeSamples));
+  }
+
+  private static Endpoint endpoint(String path, Function<HttpCall, CompletableFuture<Response>> handler) {
+    return new Endpoint(
+        "POST",
+        path,
+        true,
+        MAX_BODY_BYTES,
+        call -> call.principal().require(databaseOf(call), Access.WRITE),
+        handler);
+  }
+
+  private static String databaseOf(HttpCall call) {
+    String database = call.database();
+    return database == null ? call.required("db") : database;
+  }
+
+  private CompletableFuture<Response> writeLines(HttpCall call) {
+    Precision precision = precisionOf(call);
+    BodyBuffer sent = call.body();
+    return switch (encodingOf(call, "identity")) {
+      case "identity" -> write(call, lines(sent, precision), sent.length() <= PARSED_IN_PLACE_BYTES);
+      case "gzip" -> write(call, once(() -> lines(Decompression.gunzip(sent), precision)), false);
+      default -> throw HttpRefusal.unsupportedMedia("Content-Encoding must be gzip or absent");
+    };
+  }
+
+  private static RowSource lines(BodyBuffer body, Precision precision) {
+    return LineEncoder.of(new Body(body.bytes(), body.length()), precision);
+  }
+
+  private static Precision precisionOf(HttpCall call) {
+    String name = Objects.requireNonNullElse(call.parameter("precision"), "ns");
+    return Precision.named(name)
+        .orElseThrow(
+            () -> new TallowException(ErrorCode.INVALID_VALUE, "precision must be ns, us, ms, s, m or h"));
+  }
+
+  /** A 415 makes senders of zstd or of version 2.0 fall back to what is taken here. */
+  private CompletableFuture<Response> writeSamples(HttpCall call) {
+    String type = Objects.requireNonNullElse(call.header("Content-Type"), "");
+    if (type.contains("proto=") && !type.contains("prometheus.WriteRequest")) {
+      throw HttpRefusal.unsupportedMedia("only remote write 1.0 (prometheus.WriteRequest) is supported");
+    }
+    if (!encodingOf(call, "snappy").equals("snappy")) {
+      throw HttpRefusal.unsupportedMedia("Content-Encoding must be snappy");
+    }
+    return write(call, once(() -> samples(Decompression.unsnappy(call.body()))), false);
+  }
+
+  private static RowSource samples(BodyBuffer body) {
+    return SampleEncoder.of(body.bytes(), body.length());
+  }
+
+  private static String encodingOf(HttpCall call, String fallback) {
+    return Objects.requireNonNullElse(call.header("Content-Encoding"), fallback).toLowerCase(Locale.ROOT);
+  }
+
+  /** Decompresses on the worker that first encodes the rows, and not again for later attempts. */
+  private static RowSource once(Supplier<RowSource> decompress) {
+    return new RowSource() {
+      private @Nullable RowSource rows;
+
+      @Override
+      public void encode(WritePlan plan) {
+        rows = rows == null ? decompress.get() : rows;
+        rows.encode(plan);
+      }
+    };
+  }
+
+  private CompletableFuture<Response> write(HttpCall call, RowSource rows, boolean inPlace) {
+    String database = databaseOf(call);
+    Executor encoder = inPlace ? Runnable::run : workers.of(database);
+    return writer.write(database, rows, encoder).thenApply(outcome -> reply(call, outcome));
+  }
+
+  private static Response reply(HttpCall call, WriteOutcome outcome) {
+    if (outcome.refusals().count() > 0) {
+      return Response.error(ErrorCode.INVALID_VALUE, outcome.refusals().describe());
+    }
+    if (!"regions".equals(call.header("Tallow-Trace"))) {
+      return Response.noContent();
+    }
+    String regions =
+        outcome.regions().stream()
+            .map(target -> target.regionId() + ":" + target.epoch())
+            .collect(Collectors.joining(","));
+    return Response.noContent().with("Tallow-Regions", regions);
+  }
+}

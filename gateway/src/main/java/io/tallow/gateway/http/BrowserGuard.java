@@ -1,0 +1,47 @@
+package io.tallow.gateway.http;
+
+import io.tallow.model.ErrorCode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.regex.Pattern;
+import io.tallow.model.TallowException;
+
+/** Keeps web pages from other origins away, above all from a loopback server without tokens. */
+public final class BrowserGuard {
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1\\])(:\\d+)?");
+
+  private final boolean localOnly;
+
+  /** If {@code localOnly}, being on this machine is the only credential that clients have. */
+  public BrowserGuard(boolean localOnly) {
+    this.localOnly = localOnly;
+  }
+
+  void check(HttpHeaders headers) {
+    String host = headers.get(HttpHeaderNames.HOST);
+    // A page whose name was pointed at 127.0.0.1 counts as our origin, but still sends that name.
+    if (localOnly && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
+      throw forbid("without tokens, this server answers only as localhost or 127.0.0.1");
+    }
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    boolean foreign =
+        origin != null
+            && !origin.equalsIgnoreCase("http://" + host)
+            && !origin.equalsIgnoreCase("https://" + host);
+    if (foreign || isEmbeddedElsewhere(headers)) {
+      throw forbid("pages from other origins may not use this server");
+    }
+  }
+
+  /** Images and scripts are fetched without an Origin header. Following a link is harmless. */
+  private static boolean isEmbeddedElsewhere(HttpHeaders headers) {
+    String site = headers.get("Sec-Fetch-Site");
+    return ("cross-site".equals(site) || "same-site".equals(site))
+        && !"document".equals(headers.get("Sec-Fetch-Dest"));
+  }
+
+  private static TallowException forbid(String message) {
+    return new TallowException(ErrorCode.FORBIDDEN, message);
+  }
+}

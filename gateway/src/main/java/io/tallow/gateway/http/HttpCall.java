@@ -1,0 +1,85 @@
+package io.tallow.gateway.http;
+
+import java.nio.ByteBuffer;
+import io.tallow.model.ErrorCode;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.security.Principal;
+import io.tallow.model.TallowException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.nio.charset.CharacterCodingException;
+/** A request, as an endpoint sees it. */
+public final class HttpCall {
+  private final HttpHeaders headers;
+  private final Map<String, List<String>> parameters;
+  private final Principal principal;
+  private @Nullable BodyBuffer body;
+
+  HttpCall(HttpRequest request, Map<String, List<String>> parameters, Principal principal) {
+    this.headers = request.headers();
+    this.parameters = parameters;
+    this.principal = principal;
+  }
+
+  public Principal principal() {
+    return principal;
+  }
+
+  public @Nullable String header(String name) {
+    return headers.get(name);
+  }
+
+  /** An empty parameter counts as absent, since some clients send all that they know of. */
+  public @Nullable String parameter(String name) {
+    List<String> values = parameters.get(name);
+    return values == null || values.getFirst().isEmpty() ? null : values.getFirst();
+  }
+
+  public String required(String name) {
+    String value = parameter(name);
+    if (value == null) {
+      throw new TallowException(ErrorCode.INVALID_VALUE, "the parameter '" + name + "' is missing");
+    }
+    return value;
+  }
+
+  public long number(String name) {
+    String value = required(name);
+    if (!value.matches("\\d{1,18}")) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE, "the parameter '" + name + "' must be a whole number");
+    }
+    return Long.parseLong(value);
+  }
+
+  public long number(String name, long fallback) {
+    return parameter(name) == null ? fallback : number(name);
+  }
+
+  /** The database that a write or a statement names, by InfluxDB's first or second spelling. */
+  public @Nullable String database() {
+    String bucket = parameter("bucket");
+    return bucket == null ? parameter("db") : bucket.replaceFirst("/(autogen)?$", "");
+  }
+
+  public BodyBuffer body() {
+    return requireNonNull(body);
+  }
+
+  public String text() {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(body().bytes(), 0, body().length())).toString();
+    } catch (CharacterCodingException _) {
+      throw new TallowException(ErrorCode.INVALID_TEXT, "the body is not valid UTF-8");
+    }
+  }
+
+  void receiveInto(BodyBuffer buffer) {
+    body = buffer;
+  }
+}

@@ -1,0 +1,179 @@
+package io.tallow.gateway.http;
+
+import java.util.ArrayDeque;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import java.time.Duration;
+import io.tallow.model.ErrorCode;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import io.netty.util.ReferenceCountUtil;
+import io.tallow.model.TallowException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.tallow.gateway.http.HttpServer.Admitted;
+/** One client's connection. It serves one request at a time, and stops reading while it does. */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
+  private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
+
+  private enum State {
+    IDLE,
+    RECEIVING,
+    /** The request is refused. Its body is read and dropped, or the client might miss the reply. */
+    DISCARDING,
+    BUSY
+  }
+
+  private final HttpServer server;
+  private final Channel channel;
+  private final Watchdog watchdog;
+  private final ResponseSender sender;
+  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private State state = State.IDLE;
+  private @Nullable Admitted admitted;
+  private boolean keepAlive;
+  private boolean draining;
+
+  HttpConnection(HttpServer server, Channel channel) {
+    this.server = server;
+    this.channel = channel;
+    watchdog = new Watchdog(channel);
+    sender = new ResponseSender(channel, watchdog);
+    watchdog.closeAfter(IDLE_LIMIT);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((HttpObject) message);
+    drain();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+    if (state == State.RECEIVING) {
+      releaseBody();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    LOG.debug("closing a client's connection", failure);
+    context.close();
+  }
+
+  private void drain() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    while (state != State.BUSY && !backlog.isEmpty()) {
+      HttpObject message = backlog.remove();
+      try {
+        take(message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    draining = false;
+    channel.config().setAutoRead(backlog.isEmpty());
+  }
+
+  private void take(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      String cause = "malformed HTTP: " + message.decoderResult().cause().getMessage();
+      releaseBody();
+      keepAlive = false;
+      reply(Response.error(ErrorCode.INVALID_VALUE, cause), State.IDLE);
+    } else if (message instanceof HttpRequest request) {
+      keepAlive = HttpUtil.isKeepAlive(request);
+      state = State.BUSY;
+      server.admit(request).whenComplete((entry, failure) -> begin(request, entry, failure));
+    } else if (message instanceof HttpContent content) {
+      receive(content);
+    }
+  }
+
+  private void begin(HttpRequest request, @Nullable Admitted entry, @Nullable Throwable failure) {
+    boolean waitsForLeave = HttpUtil.is100ContinueExpected(request);
+    admitted = entry;
+    if (failure != null) {
+      keepAlive &= !waitsForLeave;
+      reply(Response.of(failure), waitsForLeave ? State.IDLE : State.DISCARDING);
+    } else if (channel.isActive()) {
+      if (waitsForLeave) {
+        channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+      enter(State.RECEIVING);
+    } else {
+      releaseBody();
+    }
+  }
+
+  private void receive(HttpContent content) {
+    boolean last = content instanceof LastHttpContent;
+    Admitted request = admitted;
+    if (request == null) {
+      if (last) {
+        enter(State.IDLE);
+      }
+      return;
+    }
+    try {
+      request.call().body().append(content.content());
+    } catch (TallowException refusal) {
+      releaseBody();
+      reply(Response.of(refusal), last ? State.IDLE : State.DISCARDING);
+      return;
+    }
+    if (last) {
+      state = State.BUSY;
+      watchdog.pause();
+      completedFuture(request.call())
+          .thenCompose(request.endpoint().handler())
+          .exceptionally(Response::of)
+          .thenAccept(
+              response -> {
+                releaseBody();
+                reply(response, State.IDLE);
+              });
+    }
+  }
+
+  private void reply(Response response, State next) {
+    state = State.BUSY;
+    sender.send(response, keepAlive, () -> enter(next));
+  }
+
+  private void enter(State next) {
+    if (next == State.IDLE && !keepAlive) {
+      state = State.BUSY;
+      channel.close();
+      return;
+    }
+    state = next;
+    watchdog.closeAfter(next == State.IDLE ? IDLE_LIMIT : BODY_LIMIT);
+    drain();
+  }
+
+  private void releaseBody() {
+    if (admitted != null) {
+      admitted.call().body().release();
+      admitted = null;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.tallow.gateway.http;
+
+import io.tallow.gateway.security.Authenticator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.model.ErrorCode;
+import io.tallow.gateway.admission.FairBudget;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.security.Principal;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.tallow.model.TallowException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.handler.codec.http.HttpRequest;
+/** Sets up clients' connections, and decides from a request's head whether to read its body. */
+public final class HttpServer extends ChannelInitializer<Channel> {
+  private static final int MAX_CONNECTIONS = 20_000;
+  private static final int MAX_HEAD_BYTES = 16 << 10;
+
+  /** A request that may send its body. */
+  record Admitted(Endpoint endpoint, HttpCall call) {}
+
+  private final Endpoints endpoints;
+  private final BrowserGuard guard;
+  private final Authenticator authenticator;
+  private final FairBudget bodies;
+  private final @Nullable SslContext tls;
+  private int connections;
+
+  public HttpServer(
+      Endpoints endpoints,
+      BrowserGuard guard,
+      Authenticator authenticator,
+      FairBudget bodies,
+      @Nullable SslContext tls) {
+    this.endpoints = endpoints;
+    this.guard = guard;
+    this.authenticator = authenticator;
+    this.bodies = bodies;
+    this.tls = tls;
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    if (connections >= MAX_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    connections++;
+    channel.closeFuture().addListener(_ -> connections--);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(1 << 20);
+    channel.pipeline().addLast(new HttpServerCodec(limits), new HttpConnection(this, channel));
+  }
+
+  CompletableFuture<Admitted> admit(HttpRequest request) {
+    try {
+      guard.check(request.headers());
+      var uri = new QueryStringDecoder(request.uri());
+      Endpoint endpoint = endpoints.find(request.method().name(), uri.rawPath());
+      Map<String, List<String>> parameters = parametersOf(uri);
+      CompletableFuture<Principal> principal =
+          endpoint.needsCredentials()
+              ? authenticator.authenticate(PresentedToken.in(request.headers(), parameters))
+              : completedFuture(Principal.ANONYMOUS);
+      long length = HttpUtil.getContentLength(request, 0L);
+      return principal.thenApply(who -> admit(endpoint, new HttpCall(request, parameters, who), length));
+    } catch (RuntimeException refusal) {
+      return failedFuture(refusal);
+    }
+  }
+
+  private Admitted admit(Endpoint endpoint, HttpCall call, long declaredLength) {
+    endpoint.permission().accept(call);
+    String tenant = endpoint.needsCredentials() ? call.principal().tenant(call.database()) : "";
+    var body = new BodyBuffer(bodies.open(tenant), endpoint.maxBodyBytes());
+    body.reserve(declaredLength);
+    call.receiveInto(body);
+    return new Admitted(endpoint, call);
+  }
+
+  /** Decodes a query or a form, and names the fault in a malformed one. */
+  public static Map<String, List<String>> parametersOf(QueryStringDecoder encoded) {
+    try {
+      return encoded.parameters();
+    } catch (IllegalArgumentException _) {
+      throw new TallowException(ErrorCode.INVALID_VALUE, "a parameter has a malformed % escape");
+    }
+  }
+}

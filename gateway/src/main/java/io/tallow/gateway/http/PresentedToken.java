@@ -1,0 +1,43 @@
+package io.tallow.gateway.http;
+
+import java.util.Base64;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Finds the token in a request, wherever the various collectors put it. */
+final class PresentedToken {
+  private PresentedToken() {}
+
+  static @Nullable String in(HttpHeaders headers, Map<String, List<String>> parameters) {
+    String header = headers.get(HttpHeaderNames.AUTHORIZATION);
+    if (header == null) {
+      List<String> password = parameters.get("p");
+      return password == null ? null : password.getFirst();
+    }
+    String[] parts = header.strip().split(" +", 2);
+    String value = parts.length == 2 ? parts[1] : "";
+    return switch (parts[0].toLowerCase(Locale.ROOT)) {
+      case "bearer" -> value;
+      case "token" -> withoutUser(value);
+      case "basic" -> withoutUser(decode(value));
+      default -> null;
+    };
+  }
+
+  private static String withoutUser(String credentials) {
+    return credentials.substring(credentials.indexOf(':') + 1);
+  }
+
+  private static String decode(String base64) {
+    try {
+      return new String(Base64.getDecoder().decode(base64), UTF_8);
+    } catch (IllegalArgumentException _) {
+      return "";
+    }
+  }
+}

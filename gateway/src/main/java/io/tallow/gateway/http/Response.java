@@ -1,0 +1,87 @@
+package io.tallow.gateway.http;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.model.ErrorCode;
+import java.util.LinkedHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import io.tallow.model.TallowException;
+
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+/** A reply. If {@code rest} is there, the content is only its beginning. */
+public record Response(int status, Map<String, String> headers, ByteBuffer content, @Nullable Rest rest) {
+  private static final Logger LOG = LoggerFactory.getLogger(Response.class);
+  private static final Map<String, String> JSON_TYPE = Map.of("Content-Type", "application/json");
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .build();
+
+  /** Telegraf drops a batch, or creates its database, on reading these, whatever the status. */
+  private static final Pattern TELEGRAF_TRIGGERS =
+      Pattern.compile(
+          "partial write|unable to parse|points beyond retention policy|retention policy not found"
+              + "|hinted handoff queue not empty|database not found");
+
+  /** The remainder of a long reply. It is pulled only as fast as the client reads. */
+  public interface Rest {
+    /** Gives the next piece, or nothing at the end. */
+    CompletableFuture<Optional<ByteBuffer>> next();
+  }
+
+  private record ErrorBody(String error, String code) {}
+
+  public static Response noContent() {
+    return new Response(204, Map.of(), ByteBuffer.allocate(0), null);
+  }
+
+  public static Response json(int status, Object value) {
+    return new Response(status, JSON_TYPE, ByteBuffer.wrap(JSON.writeValueAsBytes(value)), null);
+  }
+
+  public static Response encodedJson(ByteBuffer content, @Nullable Rest rest) {
+    return new Response(200, JSON_TYPE, content, rest);
+  }
+
+  public static Response error(ErrorCode code, String message) {
+    return error(code.httpStatus(), code, message);
+  }
+
+  static Response error(int status, ErrorCode code, String message) {
+    String text =
+        code == ErrorCode.UNKNOWN_DATABASE
+            ? message
+            : TELEGRAF_TRIGGERS.matcher(message).replaceAll(found -> found.group().replace(' ', '-'));
+    Response response = json(status, new ErrorBody(text, code.sqlState()));
+    if (code == ErrorCode.UNAUTHENTICATED) {
+      return response.with("WWW-Authenticate", "Bearer realm=\"tallow\"");
+    }
+    return code.isTemporary() ? response.with("Retry-After", "1") : response;
+  }
+
+  static Response of(Throwable failure) {
+    Throwable cause = TallowException.unwrap(failure);
+    if (cause instanceof HttpRefusal refusal) {
+      return refusal.response();
+    }
+    if (!(cause instanceof TallowException)) {
+      LOG.error("a request failed", cause);
+    }
+    TallowException error = TallowException.of(cause);
+    return error(error.code(), error.getMessage());
+  }
+
+  public Response with(String header, String value) {
+    Map<String, String> more = new LinkedHashMap<>(headers);
+    more.put(header, value);
+    return new Response(status, more, content, rest);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tallow.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import java.time.Duration;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.buffer.Unpooled;
+
+import io.netty.handler.codec.http.HttpResponse;
+/** Writes replies. A long one is fetched a piece at a time, as the client takes it. */
+final class ResponseSender {
+  private static final Duration READ_LIMIT = Duration.ofSeconds(60);
+
+  private final Channel channel;
+  private final Watchdog watchdog;
+
+  ResponseSender(Channel channel, Watchdog watchdog) {
+    this.channel = channel;
+    this.watchdog = watchdog;
+  }
+
+  void send(Response response, boolean keepAlive, Runnable done) {
+    var status = HttpResponseStatus.valueOf(response.status());
+    ByteBuf content = Unpooled.wrappedBuffer(response.content());
+    Response.Rest rest = response.rest();
+    HttpResponse head =
+        rest == null
+            ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content)
+            : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+    response.headers().forEach(head.headers()::set);
+    head.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    if (response.status() != HttpResponseStatus.NO_CONTENT.code()) {
+      head.headers().set("X-Content-Type-Options", "nosniff");
+    }
+    if (rest == null) {
+      HttpUtil.setContentLength(head, content.readableBytes());
+      write(head, done);
+    } else {
+      HttpUtil.setTransferEncodingChunked(head, true);
+      channel.write(head);
+      write(new DefaultHttpContent(content), () -> sendRest(rest, done));
+    }
+  }
+
+  private void sendRest(Response.Rest rest, Runnable done) {
+    watchdog.pause();
+    rest.next()
+        .whenCompleteAsync(
+            (piece, failure) -> {
+              if (failure != null) {
+                // The status has gone out. Breaking off is the one sign that no client can miss.
+                write(chunk(Response.of(failure).content()), channel::close);
+              } else if (piece.isPresent()) {
+                write(chunk(piece.get()), () -> sendRest(rest, done));
+              } else {
+                write(LastHttpContent.EMPTY_LAST_CONTENT, done);
+              }
+            },
+            channel.eventLoop());
+  }
+
+  private static HttpContent chunk(ByteBuffer content) {
+    return new DefaultHttpContent(Unpooled.wrappedBuffer(content));
+  }
+
+  private void write(HttpObject message, Runnable then) {
+    watchdog.closeAfter(READ_LIMIT);
+    channel
+        .writeAndFlush(message)
+        .addListener(
+            written -> {
+              if (written.isSuccess()) {
+                then.run();
+              } else {
+                channel.close();
+              }
+            });
+  }
+}

@@ -1,0 +1,194 @@
+package io.tallow.gateway.ingest;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.tallow.gateway.lineprotocol.BadLine;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
+import java.io.IOException;
+import io.tallow.gateway.lineprotocol.LineParser;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.TallowException;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+/**
+ * Turns a Prometheus remote write 1.0 request into rows: a table for each metric, a tag for each
+ * label, and one field, {@code value}. Exemplars and metadata are passed over.
+ */
+public final class SampleEncoder {
+  private static final int SERIES = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int LABEL = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int SAMPLE = 2 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int HISTOGRAM = 4 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int LABEL_NAME = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int LABEL_VALUE = 2 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int SAMPLE_VALUE = 1 << 3 | WireFormat.WIRETYPE_FIXED64;
+  private static final int SAMPLE_TIME = 2 << 3 | WireFormat.WIRETYPE_VARINT;
+
+  /** The NaN that says that a series has ended. It is no measurement. */
+  private static final long STALE_MARKER = 0x7ff0_0000_0000_0002L;
+
+  private static final String VALUE = "value";
+  private static final int MAX_LABELS = 1024;
+
+  private final WritePlan plan;
+  private final CodedInputStream input;
+  private final RowBuilder row = new RowBuilder();
+  private final Map<String, ByteString> labels = new LinkedHashMap<>();
+  private long[] samples = new long[16];
+  private int sampleCount;
+  private @Nullable String flaw;
+
+  private SampleEncoder(WritePlan plan, CodedInputStream input) {
+    this.plan = plan;
+    this.input = input;
+  }
+
+  public static RowSource of(byte[] message, int length) {
+    return plan -> {
+      try {
+        new SampleEncoder(plan, CodedInputStream.newInstance(message, 0, length)).readRequest();
+      } catch (IOException malformed) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE, "the body is not a remote write request: " + malformed.getMessage());
+      }
+    };
+  }
+
+  private void readRequest() throws IOException {
+    for (int number = 1, tag; (tag = input.readTag()) != 0; ) {
+      if (tag != SERIES) {
+        input.skipField(tag);
+        continue;
+      }
+      readSeries();
+      try {
+        encodeSeries();
+      } catch (BadLine bad) {
+        plan.refusals().add("series", number, String.valueOf(bad.getMessage()));
+      }
+      number++;
+    }
+  }
+
+  private void readSeries() throws IOException {
+    labels.clear();
+    sampleCount = 0;
+    flaw = null;
+    int outer = input.pushLimit(input.readRawVarint32());
+    for (int tag; (tag = input.readTag()) != 0; ) {
+      switch (tag) {
+        case LABEL -> readLabel();
+        case SAMPLE -> readSample();
+        default -> {
+          flaw = tag == HISTOGRAM ? "native histograms are not supported" : flaw;
+          input.skipField(tag);
+        }
+      }
+    }
+    input.popLimit(outer);
+  }
+
+  private void readLabel() throws IOException {
+    ByteString name = ByteString.EMPTY;
+    ByteString value = ByteString.EMPTY;
+    int outer = input.pushLimit(input.readRawVarint32());
+    for (int tag; (tag = input.readTag()) != 0; ) {
+      switch (tag) {
+        case LABEL_NAME -> name = input.readBytes();
+        case LABEL_VALUE -> value = input.readBytes();
+        default -> input.skipField(tag);
+      }
+    }
+    input.popLimit(outer);
+    if (name.isEmpty() || !name.isValidUtf8() || !value.isValidUtf8()) {
+      flaw = "a label has no name, or is not valid UTF-8";
+    } else if (value.size() > LineParser.MAX_TAG_VALUE_BYTES || labels.size() >= MAX_LABELS) {
+      flaw = "over " + MAX_LABELS + " labels, or one over " + LineParser.MAX_TAG_VALUE_BYTES + " bytes";
+    } else if (!value.isEmpty() && labels.put(tagName(name.toStringUtf8()), value) != null) {
+      flaw = "a label appears twice";
+    }
+  }
+
+  /** Moves a label out of the way of our own columns, as Prometheus does when labels clash. */
+  private static String tagName(String label) {
+    return label.equals(VALUE) || label.equals("time") ? "exported_" + label : label;
+  }
+
+  private void readSample() throws IOException {
+    long bits = 0;
+    long millis = 0;
+    int outer = input.pushLimit(input.readRawVarint32());
+    for (int tag; (tag = input.readTag()) != 0; ) {
+      switch (tag) {
+        case SAMPLE_VALUE -> bits = input.readFixed64();
+        case SAMPLE_TIME -> millis = input.readInt64();
+        default -> input.skipField(tag);
+      }
+    }
+    input.popLimit(outer);
+    if (!Precision.MILLISECONDS.canScale(millis)) {
+      flaw = "a time is outside the years 1677 to 2262";
+    } else if (bits != STALE_MARKER) {
+      samples = 2 * sampleCount < samples.length ? samples : Arrays.copyOf(samples, 2 * samples.length);
+      samples[2 * sampleCount] = Precision.MILLISECONDS.toNanos(millis);
+      samples[2 * sampleCount++ + 1] = bits;
+    }
+  }
+
+  private void encodeSeries() {
+    ByteString metric = labels.remove("__name__");
+    if (flaw != null || metric == null) {
+      throw new BadLine(flaw != null ? flaw : "the label __name__ is missing");
+    }
+    if (sampleCount == 0) {
+      return;
+    }
+    TablePlan table = plan.table(metric.toStringUtf8());
+    List<ColumnDefinition> missing = new ArrayList<>();
+    row.clear();
+    labels.forEach(
+        (name, value) -> {
+          Column tag = table.find(name, ColumnRole.TAG, ColumnType.TEXT);
+          if (tag == null) {
+            missing.add(new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG));
+          } else {
+            row.tag(tag.id(), value.toByteArray(), 0, value.size());
+          }
+        });
+    Column field = table.find(VALUE, ColumnRole.FIELD, ColumnType.DOUBLE);
+    if (field == null) {
+      missing.add(new ColumnDefinition(VALUE, ColumnType.DOUBLE, ColumnRole.FIELD));
+    }
+    if (field == null || !missing.isEmpty()) {
+      table.want(missing);
+    } else {
+      appendSamples(table, field);
+    }
+  }
+
+  /** An expired sample is reported, but does not cost the series its other samples. */
+  private void appendSamples(TablePlan table, Column field) {
+    long oldest = Long.MAX_VALUE;
+    for (int i = 0; i < sampleCount; i++) {
+      long time = samples[2 * i];
+      oldest = Math.min(oldest, time);
+      if (table.isLive(time)) {
+        row.clearFields();
+        row.doubleField(field.id(), Double.longBitsToDouble(samples[2 * i + 1]));
+        table.append(row, time);
+      }
+    }
+    table.requireLive(oldest);
+  }
+}

@@ -1,0 +1,201 @@
+package io.tallow.gateway.query;
+
+import io.tallow.sql.api.Backend;
+import io.tallow.gateway.catalog.Catalog;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.model.Database;
+import io.tallow.gateway.catalog.DatabaseView;
+import java.time.Duration;
+import io.tallow.model.ErrorCode;
+import java.util.concurrent.Executor;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.model.KeyRange;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.security.Principal;
+import io.tallow.wire.Route;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.SchemaChange;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.api.StaleSchemaException;
+import java.util.function.Supplier;
+import io.tallow.sql.api.SystemTable;
+import io.tallow.gateway.ingest.TablePlan;
+import io.tallow.model.TableSchema;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.model.TallowException;
+import io.tallow.gateway.ingest.WritePlan;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.gateway.admission.FairBudget.Reservation;
+/** Serves one client's statements from the catalog mirror and the router. */
+final class ClusterBackend implements Backend {
+  private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
+
+  private final Backends shared;
+  private final Router router;
+  private final Principal principal;
+  private final Executor workers;
+
+  ClusterBackend(Backends shared, Principal principal, Executor workers) {
+    this.shared = shared;
+    this.router = shared.router;
+    this.principal = principal;
+    this.workers = workers;
+  }
+
+  @Override
+  public void authorize(String database, Access access) {
+    principal.require(database, access);
+  }
+
+  @Override
+  public @Nullable Database database(String name) {
+    DatabaseView view = catalog().databases().get(name);
+    return view == null ? null : view.database();
+  }
+
+  @Override
+  public Collection<Database> databases() {
+    return catalog().databases().values().stream()
+        .map(DatabaseView::database)
+        .filter(database -> principal.may(database.name(), Access.READ))
+        .sorted(Comparator.comparing(Database::name))
+        .toList();
+  }
+
+  @Override
+  public @Nullable TableSchema table(Database database, String name) {
+    TableView view = tablesOf(database).get(name);
+    return view == null ? null : view.schema();
+  }
+
+  @Override
+  public Collection<TableSchema> tables(Database database) {
+    return tablesOf(database).values().stream()
+        .map(TableView::schema)
+        .sorted(Comparator.comparing(TableSchema::name))
+        .toList();
+  }
+
+  private Map<String, TableView> tablesOf(Database database) {
+    DatabaseView view = catalog().databases().get(database.name());
+    return view == null || view.database().id() != database.id() ? Map.of() : view.tables();
+  }
+
+  @Override
+  public int regionCount(TableSchema table) {
+    TableView view = router.mirror().table(table.id());
+    return view == null ? 0 : view.routes().size();
+  }
+
+  @Override
+  public CompletableFuture<?> refreshCatalog() {
+    return router.mirror().confirmed();
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    TableView view = router.mirror().table(table.id());
+    if (view == null || view.schema().version() != table.version()) {
+      return failedFuture(new StaleSchemaException());
+    }
+    List<Route> touched = view.routesOf(plan.keyRanges(KeyRange.ALL));
+    // Even an answer without rows needs one region's word for its version (S5).
+    List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
+    Reservation slot;
+    try {
+      slot = admitScan(databaseOf(table));
+    } catch (TallowException full) {
+      return failedFuture(full);
+    }
+    return router
+        .scan(table, regions, plan, SqlLimits.DEFAULT.time())
+        .whenComplete((_, _) -> slot.release())
+        .thenCompose(
+            results -> results.isPresent() ? completedFuture(results.get()) : rescan(table, plan));
+  }
+
+  /** After a split the version still stands, and the same plan goes to the new regions. */
+  private CompletableFuture<List<ScanResult>> rescan(TableSchema table, ScanPlan plan) {
+    return router
+        .loop()
+        .sleep(PAUSE_WHEN_STALE)
+        .thenCompose(_ -> router.mirror().confirmed())
+        .thenCompose(_ -> scan(table, plan));
+  }
+
+  private Reservation admitScan(Database database) {
+    int quota = database.options().maxConcurrentQueries();
+    if (quota > 0 && shared.scans.heldBy(database.name()) >= quota) {
+      throw new TallowException(
+          ErrorCode.OVERLOADED, "the database is at its quota of " + quota + " concurrent queries");
+    }
+    Reservation slot = shared.scans.open(database.name());
+    slot.add(1);
+    return slot;
+  }
+
+  @Override
+  public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
+    if (router.mirror().table(table.id()) == null) {
+      return failedFuture(new StaleSchemaException());
+    }
+    return shared.writer.write(
+        databaseOf(table).name(), plan -> encode(table, rows, plan), router.loop());
+  }
+
+  private static void encode(TableSchema planned, InsertedRows rows, WritePlan plan) {
+    TablePlan table = plan.table(planned.name());
+    TableSchema current = table.schema();
+    if (current == null || current.id() != planned.id() || current.version() != planned.version()) {
+      throw new StaleSchemaException();
+    }
+    RowBuilder row = new RowBuilder();
+    for (int i = 0; i < rows.size(); i++) {
+      table.append(row, rows.fill(i, row));
+    }
+  }
+
+  private Database databaseOf(TableSchema table) {
+    return catalog().database(requireNonNull(catalog().databaseNames().get(table.databaseId()))).database();
+  }
+
+  @Override
+  public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
+    String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
+    return router.changeSchema(change, key, Router.PATIENCE);
+  }
+
+  @Override
+  public CompletableFuture<SystemTable> systemTable(String name) {
+    return new SystemTables(router, principal).read(name);
+  }
+
+  @Override
+  public long wallNanos() {
+    return router.loop().wallNanos();
+  }
+
+  @Override
+  public long nanoTime() {
+    return router.loop().nanoTime();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> compute(Supplier<T> work) {
+    return router.loop().adopt(CompletableFuture.supplyAsync(work, workers));
+  }
+
+  private Catalog catalog() {
+    return router.mirror().current();
+  }
+}

@@ -1,0 +1,57 @@
+package io.tallow.gateway.query;
+
+import io.tallow.wire.AdminRequest;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallow.gateway.security.Principal;
+import io.tallow.wire.Reports;
+import io.tallow.gateway.routing.Router;
+import java.util.Set;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.sql.api.Backend.Access;
+/** The coordinator's reports, cut down to what one client may see. A tenant sees only its own. */
+public record VisibleReports(Router router, Principal principal) {
+  private static final int FINISHED_SHOWN = 2000;
+
+  public CompletableFuture<List<Reports.Node>> nodes() {
+    return principal.mayEverywhere(Access.READ)
+        ? router.ask(new AdminRequest.ListNodes(), Router.PATIENCE).thenApply(Reports.Nodes::nodes)
+        : completedFuture(List.of());
+  }
+
+  public CompletableFuture<List<Reports.Region>> regions() {
+    return router
+        .ask(new AdminRequest.ListRegions(principal.ownDatabase()), Router.PATIENCE)
+        .thenApply(all -> all.regions().stream().filter(r -> sees(r.database())).toList());
+  }
+
+  public CompletableFuture<Reports.Procedures> procedures() {
+    return procedures(FINISHED_SHOWN);
+  }
+
+  public CompletableFuture<Reports.Procedures> procedures(int finishedLimit) {
+    return router
+        .ask(new AdminRequest.ListProcedures(principal.ownDatabase(), finishedLimit), Router.PATIENCE)
+        .thenApply(this::visible);
+  }
+
+  private Reports.Procedures visible(Reports.Procedures all) {
+    List<Reports.Procedure> procedures =
+        all.procedures().stream().filter(procedure -> sees(procedure.database())).toList();
+    Set<Long> ids = procedures.stream().map(Reports.Procedure::id).collect(Collectors.toSet());
+    return new Reports.Procedures(
+        procedures,
+        all.locks().stream().filter(lock -> sees(null) || ids.contains(lock.procedureId())).toList(),
+        all.holds().stream().filter(hold -> sees(hold.database())).toList());
+  }
+
+  /** What belongs to no database belongs to the cluster. */
+  public boolean sees(@Nullable String database) {
+    return database == null
+        ? principal.mayEverywhere(Access.READ)
+        : principal.may(database, Access.READ);
+  }
+}

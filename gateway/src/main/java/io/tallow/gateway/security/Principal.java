@@ -1,0 +1,95 @@
+package io.tallow.gateway.security;
+
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.model.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Supplier;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Token;
+
+import io.tallow.sql.api.Backend.Access;
+/** A client. Its rights are looked up at each use, so dropping a token ends open sessions too. */
+public final class Principal {
+  private static final Token ROOT = new Token(0, "root", Token.ALL_DATABASES, Token.Right.ADMIN, "");
+
+  /** A client of an endpoint that asks for no credentials. It may do nothing. */
+  public static final Principal ANONYMOUS = new Principal(() -> Catalog.EMPTY, "");
+
+  private final Supplier<Catalog> catalog;
+  private final @Nullable String tokenHash;
+
+  /** Without a token's hash, the client has every right. */
+  Principal(Supplier<Catalog> catalog, @Nullable String tokenHash) {
+    this.catalog = catalog;
+    this.tokenHash = tokenHash;
+  }
+
+  /** Says nothing of whether the database exists, unless it is the client's own. */
+  public void require(String database, Access access) {
+    if (!may(database, access)) {
+      String action =
+          switch (access) {
+            case READ -> "read";
+            case WRITE -> "write to";
+            case ADMIN -> "administer";
+            case OWN -> "create, alter or drop";
+          };
+      throw new TallowException(ErrorCode.FORBIDDEN, "this token may not " + action + " that database");
+    }
+  }
+
+  public boolean may(String database, Access access) {
+    Token token = token();
+    boolean covered = token.databaseId() == Token.ALL_DATABASES || database.equals(ownDatabase());
+    return covered && grants(token, access);
+  }
+
+  /** Whether the client has this access to all databases, and so to the cluster itself. */
+  public boolean mayEverywhere(Access access) {
+    Token token = token();
+    return token.databaseId() == Token.ALL_DATABASES && grants(token, access);
+  }
+
+  public void requireClusterAdmin() {
+    if (!mayEverywhere(Access.ADMIN)) {
+      throw new TallowException(ErrorCode.FORBIDDEN, "this needs an admin token for all databases");
+    }
+  }
+
+  /** The one database that the token is for, or null if it is for all. */
+  public @Nullable String ownDatabase() {
+    long id = token().databaseId();
+    if (id == Token.ALL_DATABASES) {
+      return null;
+    }
+    String name = catalog.get().databaseNames().get(id);
+    if (name == null) {
+      throw new TallowException(ErrorCode.UNAUTHENTICATED, "the token's database was dropped");
+    }
+    return name;
+  }
+
+  /** Whose share of the gateway a request uses. A tenant cannot pose as another. */
+  public String tenant(@Nullable String namedDatabase) {
+    String own = ownDatabase();
+    return own != null ? own : Objects.requireNonNullElse(namedDatabase, "");
+  }
+
+  private Token token() {
+    Token token = tokenHash == null ? ROOT : catalog.get().tokensByHash().get(tokenHash);
+    if (token == null) {
+      throw new TallowException(ErrorCode.UNAUTHENTICATED, "the token is not valid");
+    }
+    return token;
+  }
+
+  /** A write token cannot read, since collectors sit in exposed places. */
+  private static boolean grants(Token token, Access access) {
+    return switch (token.right()) {
+      case READ -> access == Access.READ;
+      case WRITE -> access == Access.WRITE;
+      case ADMIN -> access != Access.OWN || token.databaseId() == Token.ALL_DATABASES;
+    };
+  }
+}

@@ -1,36 +1,37 @@
 package io.tallow.gateway;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.tallow.wire.Address;
-import io.tallow.gateway.security.Authenticator;
-import io.tallow.gateway.query.Backends;
-import io.tallow.gateway.http.BrowserGuard;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
-import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.admission.FairBudget;
 import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
-import io.tallow.gateway.http.HttpServer;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import io.tallow.gateway.ingest.IngestCounts;
-import java.util.List;
-import java.util.Map;
-import io.tallow.wire.runtime.Network;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.gateway.endpoints.ProcedureEndpoints;
-import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.endpoints.SqlEndpoint;
-import io.tallow.sql.SqlEngine;
-import io.tallow.sql.api.SqlLimits;
 import io.tallow.gateway.endpoints.TokenEndpoints;
 import io.tallow.gateway.endpoints.WriteEndpoints;
+import io.tallow.gateway.http.BrowserGuard;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.ingest.Writer;
+import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Authenticator;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.Address;
+import io.tallow.wire.Metric;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.Sockets;
+import io.tallow.wire.runtime.Network;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
 
-import io.netty.bootstrap.ServerBootstrap;
 /**
  * A gateway node. One loop runs its clients' sockets, their statements and the router; parsing and
  * large results go to the loop's workers. Closing the loop stops it.
@@ -70,7 +71,8 @@ public final class Gateway {
     new FlushEndpoints(router).addTo(endpoints);
     new ProcedureEndpoints(router).addTo(endpoints);
     new TokenEndpoints(router).addTo(endpoints);
-    boolean localOnly = !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
+    boolean localOnly =
+        !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
     var bodies = new FairBudget("request bodies", config.memoryBytes() / HEAP_PER_BODY_BYTE);
     http =
         new HttpServer(
@@ -88,9 +90,9 @@ public final class Gateway {
     return router.mirror().isLoaded();
   }
 
-  /** What each database has been sent through this gateway. Any thread may ask. */
-  public Map<String, IngestCounts.Totals> ingestTotals() {
-    return writer.counts().totals();
+  /** Call it on the loop. */
+  public List<Metric> metrics() {
+    return writer.counts().metrics();
   }
 
   private void listen(InetSocketAddress address, ChannelHandler initializer) throws IOException {
@@ -103,7 +105,8 @@ public final class Gateway {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(1024, 8192, 1 << 18))
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(1024, 8192, 1 << 18))
             .childHandler(initializer)
             .bind(address)
             .awaitUninterruptibly();

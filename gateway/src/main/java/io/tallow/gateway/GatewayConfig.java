@@ -1,8 +1,8 @@
 package io.tallow.gateway;
 
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
-import io.netty.handler.ssl.SslContext;
 
 /**
  * Where a gateway listens, and whom it lets in.

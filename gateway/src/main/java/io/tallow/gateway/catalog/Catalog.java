@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * out of date: a reply that rests on it alone must be confirmed first (S5).
  */
 public record Catalog(
-    long index, Map<String, DatabaseView> databases, Map<Long, String> databaseNames, Map<String, Token> tokensByHash) {
+    long index,
+    Map<String, DatabaseView> databases,
+    Map<Long, String> databaseNames,
+    Map<String, Token> tokensByHash) {
   public static final Catalog EMPTY = new Catalog(0, Map.of(), Map.of(), Map.of());
 
-  Catalog at(long laterIndex) { return new Catalog(laterIndex, databases, databaseNames, tokensByHash); }
+  Catalog at(long laterIndex) {
+    return new Catalog(laterIndex, databases, databaseNames, tokensByHash);
+  }
 
-public DatabaseView database(String name) {
+  public DatabaseView database(String name) {
     DatabaseView database = databases.get(name);
     if (database == null) {
       throw new TallowException(ErrorCode.UNKNOWN_DATABASE, "database not found: " + name);

@@ -54,9 +54,11 @@ public final class CatalogMirror {
     return state.route(regionId);
   }
 
-  public @Nullable TableView table(long tableId) { return state.table(tableId); }
+  public @Nullable TableView table(long tableId) {
+    return state.table(tableId);
+  }
 
-public void onChange(Runnable listener) {
+  public void onChange(Runnable listener) {
     listeners.add(listener);
   }
 
@@ -121,10 +123,7 @@ public void onChange(Runnable listener) {
   private Catalog apply(CatalogDelta delta) {
     if (delta.index() > current.index()) {
       boolean changed = delta.complete() || !isEmpty(delta);
-      current =
-          changed
-              ? state.apply(delta)
-              : current.at(delta.index());
+      current = changed ? state.apply(delta) : current.at(delta.index());
       if (changed) {
         listeners.forEach(Runnable::run);
       }

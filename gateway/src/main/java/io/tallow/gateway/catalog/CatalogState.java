@@ -27,9 +27,11 @@ final class CatalogState {
     return routes.get(regionId);
   }
 
-  @Nullable TableView table(long tableId) { return tableViews.get(tableId); }
+  @Nullable TableView table(long tableId) {
+    return tableViews.get(tableId);
+  }
 
-Catalog apply(CatalogDelta delta) {
+  Catalog apply(CatalogDelta delta) {
     if (delta.complete()) {
       databases.clear();
       tables.clear();
@@ -61,8 +63,12 @@ Catalog apply(CatalogDelta delta) {
     databases.forEach((id, database) ->
         byName.put(database.name(), databaseViews.computeIfAbsent(id, _ -> viewOf(database))));
     Map<Long, String> names = new HashMap<>();
-databases.forEach((id, database) -> names.put(id, database.name()));
-return new Catalog(delta.index(), Collections.unmodifiableMap(byName), Collections.unmodifiableMap(names), Collections.unmodifiableMap(byHash));
+    databases.forEach((id, database) -> names.put(id, database.name()));
+    return new Catalog(
+        delta.index(),
+        Collections.unmodifiableMap(byName),
+        Collections.unmodifiableMap(names),
+        Collections.unmodifiableMap(byHash));
   }
 
   private void remove(long id) {

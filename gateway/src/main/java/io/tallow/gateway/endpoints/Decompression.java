@@ -1,16 +1,16 @@
 package io.tallow.gateway.endpoints;
 
 import io.tallow.gateway.http.BodyBuffer;
-import java.io.ByteArrayInputStream;
-import io.tallow.model.bytes.Bytes;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.bytes.Bytes;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
-import io.tallow.model.TallowException;
-
 import java.util.zip.GZIPInputStream;
 import org.xerial.snappy.Snappy;
+
 /** Inflates bodies, within the limit and the share of memory that they were admitted under. */
 final class Decompression {
   private static final int GZIP_BUFFER_BYTES = 16 << 10;
@@ -38,7 +38,8 @@ final class Decompression {
     BodyBuffer plain = packed.sibling();
     try {
       // The library writes as many bytes as the block claims, so exactly that is reserved first.
-      plain.reserve(Integer.toUnsignedLong(Snappy.uncompressedLength(packed.bytes(), 0, packed.length())));
+      plain.reserve(
+          Integer.toUnsignedLong(Snappy.uncompressedLength(packed.bytes(), 0, packed.length())));
       plain.advance(Snappy.uncompress(packed.bytes(), 0, packed.length(), plain.bytes(), 0));
       return plain;
     } catch (IOException broken) {
@@ -48,6 +49,7 @@ final class Decompression {
 
   private static TallowException invalid(String format, IOException cause) {
     String detail = Objects.requireNonNullElse(cause.getMessage(), "it ends early");
-    return new TallowException(ErrorCode.INVALID_VALUE, "the body is not valid " + format + ": " + detail);
+    return new TallowException(
+        ErrorCode.INVALID_VALUE, "the body is not valid " + format + ": " + detail);
   }
 }

@@ -1,25 +1,26 @@
 package io.tallow.gateway.endpoints;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.gateway.catalog.DatabaseView;
-import io.tallow.gateway.routing.Deadline;
-import java.time.Duration;
-import io.tallow.gateway.http.Endpoint;
-import io.tallow.gateway.http.Endpoints;
-import io.tallow.model.ErrorCode;
-import io.tallow.gateway.http.HttpCall;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.http.Response;
-import io.tallow.gateway.routing.Router;
-import io.tallow.gateway.catalog.TableView;
-import io.tallow.model.TallowException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Flushes or compacts a table or a whole database, and answers once that is committed. */
 public final class FlushEndpoints {
   private static final Duration LIMIT = Duration.ofMinutes(10);
@@ -47,33 +48,32 @@ public final class FlushEndpoints {
     return router
         .mirror()
         .confirmed()
-        .thenCompose(
-            catalog -> {
-              List<CompletableFuture<Integer>> flushes = new ArrayList<>();
-              for (TableView view : select(catalog.database(database), table)) {
-                flushes.add(flushTable(view, compact, deadline));
-              }
-              return CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new))
-                  .thenApply(_ -> flushes.stream().mapToInt(CompletableFuture::join).sum());
-            });
+        .thenCompose(catalog -> {
+          List<CompletableFuture<Integer>> flushes = new ArrayList<>();
+          for (TableView view : select(catalog.database(database), table)) {
+            flushes.add(flushTable(view, compact, deadline));
+          }
+          return CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new))
+              .thenApply(_ -> flushes.stream().mapToInt(CompletableFuture::join).sum());
+        });
   }
 
   /** Follows a table by its id through changes. One that is dropped meanwhile has no regions. */
-  private CompletableFuture<Integer> flushTable(@Nullable TableView view, boolean compact, Deadline deadline) {
+  private CompletableFuture<Integer> flushTable(
+      @Nullable TableView view, boolean compact, Deadline deadline) {
     if (view == null) {
       return completedFuture(0);
     }
     long id = view.schema().id();
     return router
         .flush(view.schema(), view.routes(), compact, deadline.remaining())
-        .thenCompose(
-            done ->
-                done
-                    ? completedFuture(view.routes().size())
-                    : router
-                        .mirror()
-                        .confirmed()
-                        .thenCompose(_ -> flushTable(router.mirror().table(id), compact, deadline)));
+        .thenCompose(done ->
+            done
+                ? completedFuture(view.routes().size())
+                : router
+                    .mirror()
+                    .confirmed()
+                    .thenCompose(_ -> flushTable(router.mirror().table(id), compact, deadline)));
   }
 
   private static Collection<TableView> select(DatabaseView database, @Nullable String table) {

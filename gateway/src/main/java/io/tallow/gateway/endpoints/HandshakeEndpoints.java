@@ -1,31 +1,33 @@
 package io.tallow.gateway.endpoints;
 
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.Database;
-import io.tallow.gateway.http.Endpoint;
-import io.tallow.gateway.http.Endpoints;
-import io.tallow.model.ErrorCode;
-import io.tallow.gateway.http.HttpCall;
-import io.tallow.gateway.http.HttpServer;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import io.tallow.gateway.http.Response;
-import io.tallow.gateway.routing.Router;
-import io.tallow.model.SchemaChange;
-import io.tallow.model.TallowException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.HttpServer;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** What InfluxDB's clients call before they write. */
 public final class HandshakeEndpoints {
   /** The InfluxDB release whose write API this is. Some clients choose their paths by it. */
   private static final String API_VERSION = "1.8.10";
 
   private static final Pattern CREATE_DATABASE =
-      Pattern.compile("(?i)\\s*CREATE\\s+DATABASE\\s+(?:\"((?:[^\"\\\\]|\\\\.)++)\"|(\\w+))\\s*;?\\s*");
+      Pattern.compile(
+          "(?i)\\s*CREATE\\s+DATABASE\\s+(?:\"((?:[^\"\\\\]|\\\\.)++)\"|(\\w+))\\s*;?\\s*");
 
   private final Router router;
 
@@ -34,7 +36,8 @@ public final class HandshakeEndpoints {
   }
 
   public void addTo(Endpoints endpoints) {
-    endpoints.add(Endpoint.open("/ping", () -> Response.noContent().with("X-Influxdb-Version", API_VERSION)));
+    endpoints.add(
+        Endpoint.open("/ping", () -> Response.noContent().with("X-Influxdb-Version", API_VERSION)));
     endpoints.add(Endpoint.open("/health", this::health));
     endpoints.add(Endpoint.of("POST", "/query", this::createDatabase));
   }
@@ -56,7 +59,9 @@ public final class HandshakeEndpoints {
     String name = quoted == null ? statement.group(2) : quoted.replaceAll("\\\\(.)", "$1");
     Response done = Response.json(200, Map.of("results", List.of(Map.of("statement_id", 0))));
     boolean exists = router.mirror().current().databases().containsKey(name);
-    if (exists && call.principal().may(name, Access.WRITE) && !call.principal().may(name, Access.OWN)) {
+    if (exists
+        && call.principal().may(name, Access.WRITE)
+        && !call.principal().may(name, Access.OWN)) {
       return completedFuture(done);
     }
     call.principal().require(name, Access.OWN);
@@ -65,7 +70,8 @@ public final class HandshakeEndpoints {
   }
 
   private static String statementOf(HttpCall call) {
-    List<String> inForm = HttpServer.parametersOf(new QueryStringDecoder(call.text(), false)).get("q");
+    List<String> inForm =
+        HttpServer.parametersOf(new QueryStringDecoder(call.text(), false)).get("q");
     return inForm == null ? call.required("q") : inForm.getFirst();
   }
 }

@@ -1,14 +1,15 @@
 package io.tallow.gateway.endpoints;
 
-import java.nio.ByteBuffer;
-import io.tallow.model.bytes.ByteSink;
-import java.util.List;
-import io.tallow.sql.api.Page;
-import io.tallow.sql.api.ResultColumn;
-import io.tallow.model.expression.ValueType;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.ResultColumn;
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /** Encodes a result as one JSON document, a page at a time. */
 final class JsonResult {
   private static final int USUAL_VALUE_BYTES = 14;
@@ -36,7 +37,8 @@ final class JsonResult {
   int append(Page page) {
     Vector[] vectors = page.columns().toArray(Vector[]::new);
     ValueType[] types = columns.stream().map(ResultColumn::type).toArray(ValueType[]::new);
-    out.reserve(Math.clamp((long) page.size() * types.length * USUAL_VALUE_BYTES, 0, LARGEST_GUESS_BYTES));
+    out.reserve(
+        Math.clamp((long) page.size() * types.length * USUAL_VALUE_BYTES, 0, LARGEST_GUESS_BYTES));
     for (int row = 0; row < page.size(); row++) {
       appendRow(types, vectors, row);
     }

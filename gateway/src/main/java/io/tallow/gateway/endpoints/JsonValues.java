@@ -1,16 +1,21 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.model.bytes.ByteSink;
-import io.tallow.model.expression.Interval;
-import java.time.LocalDate;
-import io.tallow.model.expression.Timestamps;
-import io.tallow.model.expression.ValueType;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import java.time.LocalDate;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.io.NumberOutput;
-/** Spells values in JSON. It has shortcuts for what telemetry mostly is, and a library does the rest. */
+
+/**
+ * Spells values in JSON. It has shortcuts for what telemetry mostly is, and a library does the
+ * rest.
+ */
 final class JsonValues {
   private static final byte[] NULL = "null".getBytes(US_ASCII);
   private static final byte[] TRUE = "true".getBytes(US_ASCII);

@@ -1,26 +1,27 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.wire.AdminRequest;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.gateway.routing.Deadline;
-import java.time.Duration;
-import io.tallow.gateway.http.Endpoint;
-import io.tallow.gateway.http.Endpoints;
-import io.tallow.model.ErrorCode;
-import java.util.function.Function;
-import io.tallow.gateway.http.HttpCall;
-import java.util.List;
-import java.util.Objects;
-import io.tallow.model.expression.Operation;
-import io.tallow.gateway.http.Response;
-import io.tallow.gateway.routing.Router;
-import java.util.Set;
-import io.tallow.model.TallowException;
-import io.tallow.gateway.query.VisibleReports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.query.VisibleReports;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Reports.Procedure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 /** Starts operators' procedures, and shows, cancels and suspends any procedure. */
 public final class ProcedureEndpoints {
   private static final long DEFAULT_WAIT_SECONDS = 30;
@@ -38,15 +39,25 @@ public final class ProcedureEndpoints {
 
   public void addTo(Endpoints endpoints) {
     List.of(
-            operation("/admin/regions/move", c -> new Operation.MoveRegion(c.number("region"), c.parameter("node"))),
+            operation(
+                "/admin/regions/move",
+                c -> new Operation.MoveRegion(c.number("region"), c.parameter("node"))),
             operation("/admin/regions/split", c -> new Operation.SplitRegion(c.number("region"))),
             operation("/admin/nodes/drain", c -> new Operation.Drain(c.required("node"))),
             operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
             operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
-            command("/admin/procedures/suspend", c -> new AdminRequest.SuspendProcedure(c.number("id"), true)),
-            command("/admin/procedures/resume", c -> new AdminRequest.SuspendProcedure(c.number("id"), false)),
-            command("/admin/steps/hold", c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), true)),
-            command("/admin/steps/release", c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), false)),
+            command(
+                "/admin/procedures/suspend",
+                c -> new AdminRequest.SuspendProcedure(c.number("id"), true)),
+            command(
+                "/admin/procedures/resume",
+                c -> new AdminRequest.SuspendProcedure(c.number("id"), false)),
+            command(
+                "/admin/steps/hold",
+                c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), true)),
+            command(
+                "/admin/steps/release",
+                c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), false)),
             Endpoint.of("POST", "/admin/procedures/cancel", this::cancel),
             Endpoint.of("GET", "/admin/procedures", this::list),
             Endpoint.of("GET", "/admin/procedures/show", this::show))
@@ -70,7 +81,8 @@ public final class ProcedureEndpoints {
         call -> {
           call.principal().requireClusterAdmin();
           Deadline deadline = deadlineOf(call, DEFAULT_WAIT_SECONDS);
-          String key = Objects.requireNonNullElse(call.header("Idempotency-Key"), router.randomKey());
+          String key =
+              Objects.requireNonNullElse(call.header("Idempotency-Key"), router.randomKey());
           return ask(new AdminRequest.StartOperation(operation.apply(call), key))
               .thenCompose(started -> follow(started, deadline))
               .thenApply(procedure -> Response.json(statusOf(procedure), procedure));
@@ -78,7 +90,9 @@ public final class ProcedureEndpoints {
   }
 
   private static int statusOf(Procedure procedure) {
-    return UNFINISHED.contains(procedure.state()) ? 202 : procedure.state().equals("succeeded") ? 200 : 400;
+    return UNFINISHED.contains(procedure.state())
+        ? 202
+        : procedure.state().equals("succeeded") ? 200 : 400;
   }
 
   private CompletableFuture<Response> list(HttpCall call) {
@@ -97,29 +111,27 @@ public final class ProcedureEndpoints {
 
   private CompletableFuture<Response> cancel(HttpCall call) {
     return find(call)
-        .thenCompose(
-            procedure -> {
-              String database = procedure.database();
-              if (database == null) {
-                call.principal().requireClusterAdmin();
-              } else {
-                call.principal().require(database, Access.ADMIN);
-              }
-              return ask(new AdminRequest.CancelProcedure(procedure.id()));
-            })
+        .thenCompose(procedure -> {
+          String database = procedure.database();
+          if (database == null) {
+            call.principal().requireClusterAdmin();
+          } else {
+            call.principal().require(database, Access.ADMIN);
+          }
+          return ask(new AdminRequest.CancelProcedure(procedure.id()));
+        })
         .thenApply(procedure -> Response.json(200, procedure));
   }
 
   private CompletableFuture<Procedure> find(HttpCall call) {
     long id = call.number("id");
     return ask(new AdminRequest.AwaitProcedure(id, 0))
-        .thenApply(
-            procedure -> {
-              if (!new VisibleReports(router, call.principal()).sees(procedure.database())) {
-                throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no procedure " + id);
-              }
-              return procedure;
-            });
+        .thenApply(procedure -> {
+          if (!new VisibleReports(router, call.principal()).sees(procedure.database())) {
+            throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no procedure " + id);
+          }
+          return procedure;
+        });
   }
 
   private Deadline deadlineOf(HttpCall call, long fallbackSeconds) {

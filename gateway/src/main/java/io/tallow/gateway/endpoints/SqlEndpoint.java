@@ -1,22 +1,23 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.sql.api.Backend;
-import io.tallow.gateway.query.Backends;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
-import io.tallow.model.ErrorCode;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpRefusal;
-import java.util.Optional;
-import io.tallow.sql.api.Page;
 import io.tallow.gateway.http.Response;
+import io.tallow.gateway.query.Backends;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.SqlEngine;
-import io.tallow.model.TallowException;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs one statement, and answers with its rows as JSON. */
 public final class SqlEndpoint {
@@ -45,7 +46,8 @@ public final class SqlEndpoint {
     String key = call.header("Idempotency-Key");
     if (key != null && (key.isEmpty() || key.length() > MAX_KEY_LENGTH)) {
       throw new TallowException(
-          ErrorCode.INVALID_VALUE, "Idempotency-Key must have 1 to " + MAX_KEY_LENGTH + " characters");
+          ErrorCode.INVALID_VALUE,
+          "Idempotency-Key must have 1 to " + MAX_KEY_LENGTH + " characters");
     }
     if (call.header("Content-Encoding") != null) {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
@@ -71,11 +73,10 @@ public final class SqlEndpoint {
 
     CompletableFuture<Response> begin(Page page) {
       return encode(page)
-          .thenCompose(
-              size ->
-                  finished || size >= HELD_BACK_BYTES
-                      ? completedFuture(Response.encodedJson(json.take(), finished ? null : this))
-                      : result.rest().next().thenCompose(this::begin));
+          .thenCompose(size ->
+              finished || size >= HELD_BACK_BYTES
+                  ? completedFuture(Response.encodedJson(json.take(), finished ? null : this))
+                  : result.rest().next().thenCompose(this::begin));
     }
 
     @Override

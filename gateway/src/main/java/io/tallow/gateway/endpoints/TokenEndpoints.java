@@ -1,23 +1,23 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.wire.AdminRequest;
 import io.tallow.gateway.catalog.Catalog;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
-import io.tallow.model.ErrorCode;
 import io.tallow.gateway.http.HttpCall;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Secrets;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.wire.Token;
-
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest.Changed;
+import io.tallow.wire.Token;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Makes, lists and drops tokens. A secret is shown once, and only its hash leaves the gateway. */
 public final class TokenEndpoints {
   private record Listed(String name, @Nullable String database, Token.Right right) {}
@@ -36,12 +36,17 @@ public final class TokenEndpoints {
 
   private CompletableFuture<Response> list(HttpCall call) {
     call.principal().requireClusterAdmin();
-    return router.mirror().confirmed().thenApply(catalog -> Response.json(200, Map.of("tokens", listed(catalog))));
+    return router
+        .mirror()
+        .confirmed()
+        .thenApply(catalog -> Response.json(200, Map.of("tokens", listed(catalog))));
   }
 
   private static List<Listed> listed(Catalog catalog) {
     return catalog.tokensByHash().values().stream()
-        .map(token -> new Listed(token.name(), catalog.databaseNames().get(token.databaseId()), token.right()))
+        .map(token ->
+            new Listed(
+                token.name(), catalog.databaseNames().get(token.databaseId()), token.right()))
         .sorted(Comparator.comparing(Listed::name))
         .toList();
   }
@@ -55,7 +60,9 @@ public final class TokenEndpoints {
     return apply(
             new AdminRequest.CreateToken(
                 name, database.equals("*") ? null : database, rightOf(call), Secrets.hash(secret)))
-        .thenApply(_ -> Response.json(200, Map.of("name", name, "token", secret)).with("Cache-Control", "no-store"));
+        .thenApply(_ ->
+            Response.json(200, Map.of("name", name, "token", secret))
+                .with("Cache-Control", "no-store"));
   }
 
   private static Token.Right rightOf(HttpCall call) {
@@ -63,7 +70,8 @@ public final class TokenEndpoints {
       case "read" -> Token.Right.READ;
       case "write" -> Token.Right.WRITE;
       case "admin" -> Token.Right.ADMIN;
-      default -> throw new TallowException(ErrorCode.INVALID_VALUE, "right must be read, write or admin");
+      default ->
+          throw new TallowException(ErrorCode.INVALID_VALUE, "right must be read, write or admin");
     };
   }
 
@@ -73,17 +81,18 @@ public final class TokenEndpoints {
     return router
         .mirror()
         .confirmed()
-        .thenCompose(
-            catalog -> {
-              if (listed(catalog).stream().noneMatch(token -> token.name().equals(name))) {
-                throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no token " + name);
-              }
-              return apply(new AdminRequest.DropToken(name));
-            })
+        .thenCompose(catalog -> {
+          if (listed(catalog).stream().noneMatch(token -> token.name().equals(name))) {
+            throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no token " + name);
+          }
+          return apply(new AdminRequest.DropToken(name));
+        })
         .thenApply(_ -> Response.json(200, Map.of()));
   }
 
   private CompletableFuture<Catalog> apply(AdminRequest<Changed> request) {
-    return router.ask(request, Router.PATIENCE).thenCompose(changed -> router.mirror().reach(changed.index()));
+    return router
+        .ask(request, Router.PATIENCE)
+        .thenCompose(changed -> router.mirror().reach(changed.index()));
   }
 }

@@ -1,32 +1,32 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.http.BodyBuffer;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
-import io.tallow.model.ErrorCode;
-import java.util.concurrent.Executor;
-import io.tallow.gateway.admission.FairWorkers;
-import java.util.function.Function;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpRefusal;
-import io.tallow.gateway.ingest.LineEncoder;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.gateway.http.Response;
+import io.tallow.gateway.ingest.LineEncoder;
 import io.tallow.gateway.ingest.RowSource;
 import io.tallow.gateway.ingest.SampleEncoder;
-import java.util.function.Supplier;
-import io.tallow.model.TallowException;
 import io.tallow.gateway.ingest.WriteOutcome;
 import io.tallow.gateway.ingest.WritePlan;
 import io.tallow.gateway.ingest.Writer;
-
+import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** InfluxDB's write endpoints and Prometheus remote write, which share one write path. */
 public final class WriteEndpoints {
   private static final int MAX_BODY_BYTES = 32 << 20;
@@ -48,7 +48,8 @@ public final class WriteEndpoints {
     endpoints.add(endpoint("/api/v1/write", this::writeSamples));
   }
 
-  private static Endpoint endpoint(String path, Function<HttpCall, CompletableFuture<Response>> handler) {
+  private static Endpoint endpoint(
+      String path, Function<HttpCall, CompletableFuture<Response>> handler) {
     return new Endpoint(
         "POST",
         path,
@@ -67,7 +68,8 @@ public final class WriteEndpoints {
     Precision precision = precisionOf(call);
     BodyBuffer sent = call.body();
     return switch (encodingOf(call, "identity")) {
-      case "identity" -> write(call, lines(sent, precision), sent.length() <= PARSED_IN_PLACE_BYTES);
+      case "identity" ->
+          write(call, lines(sent, precision), sent.length() <= PARSED_IN_PLACE_BYTES);
       case "gzip" -> write(call, once(() -> lines(Decompression.gunzip(sent), precision)), false);
       default -> throw HttpRefusal.unsupportedMedia("Content-Encoding must be gzip or absent");
     };
@@ -80,15 +82,17 @@ public final class WriteEndpoints {
   private static Precision precisionOf(HttpCall call) {
     String name = Objects.requireNonNullElse(call.parameter("precision"), "ns");
     return Precision.named(name)
-        .orElseThrow(
-            () -> new TallowException(ErrorCode.INVALID_VALUE, "precision must be ns, us, ms, s, m or h"));
+        .orElseThrow(() ->
+            new TallowException(
+                ErrorCode.INVALID_VALUE, "precision must be ns, us, ms, s, m or h"));
   }
 
   /** A 415 makes senders of zstd or of version 2.0 fall back to what is taken here. */
   private CompletableFuture<Response> writeSamples(HttpCall call) {
     String type = Objects.requireNonNullElse(call.header("Content-Type"), "");
     if (type.contains("proto=") && !type.contains("prometheus.WriteRequest")) {
-      throw HttpRefusal.unsupportedMedia("only remote write 1.0 (prometheus.WriteRequest) is supported");
+      throw HttpRefusal.unsupportedMedia(
+          "only remote write 1.0 (prometheus.WriteRequest) is supported");
     }
     if (!encodingOf(call, "snappy").equals("snappy")) {
       throw HttpRefusal.unsupportedMedia("Content-Encoding must be snappy");
@@ -101,7 +105,8 @@ public final class WriteEndpoints {
   }
 
   private static String encodingOf(HttpCall call, String fallback) {
-    return Objects.requireNonNullElse(call.header("Content-Encoding"), fallback).toLowerCase(Locale.ROOT);
+    return Objects.requireNonNullElse(call.header("Content-Encoding"), fallback)
+        .toLowerCase(Locale.ROOT);
   }
 
   /** Decompresses on the worker that first encodes the rows, and not again for later attempts. */

@@ -1,14 +1,14 @@
 package io.tallow.gateway.http;
 
-import java.util.Arrays;
-import io.tallow.gateway.lineprotocol.Body;
 import io.netty.buffer.ByteBuf;
+import io.tallow.gateway.admission.FairBudget.Reservation;
+import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import java.io.IOException;
 import java.io.InputStream;
-import io.tallow.model.TallowException;
+import java.util.Arrays;
 
-import io.tallow.gateway.admission.FairBudget.Reservation;
 /** A request's body. It grows only within the endpoint's limit and the tenant's share of memory. */
 public final class BodyBuffer {
   private static final byte[] EMPTY = new byte[Body.PADDING];

@@ -1,10 +1,10 @@
 package io.tallow.gateway.http;
 
-import io.tallow.model.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.util.regex.Pattern;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import java.util.regex.Pattern;
 
 /** Keeps web pages from other origins away, above all from a loopback server without tokens. */
 public final class BrowserGuard {

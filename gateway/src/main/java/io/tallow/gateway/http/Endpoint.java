@@ -1,10 +1,11 @@
 package io.tallow.gateway.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * One method on one path.

@@ -20,10 +20,12 @@ public final class Endpoints {
       return endpoint;
     }
     if (methods.isEmpty()) {
-      throw new HttpRefusal(Response.error(ErrorCode.UNKNOWN_OBJECT, "there is no endpoint " + path));
+      throw new HttpRefusal(
+          Response.error(ErrorCode.UNKNOWN_OBJECT, "there is no endpoint " + path));
     }
     String allowed = String.join(", ", methods.keySet());
     throw new HttpRefusal(
-        Response.error(405, ErrorCode.NOT_SUPPORTED, path + " takes " + allowed).with("Allow", allowed));
+        Response.error(405, ErrorCode.NOT_SUPPORTED, path + " takes " + allowed)
+            .with("Allow", allowed));
   }
 }

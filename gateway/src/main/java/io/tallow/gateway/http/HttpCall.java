@@ -1,18 +1,19 @@
 package io.tallow.gateway.http;
 
-import java.nio.ByteBuffer;
-import io.tallow.model.ErrorCode;
-import io.netty.handler.codec.http.HttpHeaders;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.security.Principal;
-import io.tallow.model.TallowException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.tallow.gateway.security.Principal;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** A request, as an endpoint sees it. */
 public final class HttpCall {
   private final HttpHeaders headers;
@@ -73,7 +74,10 @@ public final class HttpCall {
 
   public String text() {
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(body().bytes(), 0, body().length())).toString();
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(body().bytes(), 0, body().length()))
+          .toString();
     } catch (CharacterCodingException _) {
       throw new TallowException(ErrorCode.INVALID_TEXT, "the body is not valid UTF-8");
     }

@@ -1,28 +1,29 @@
 package io.tallow.gateway.http;
 
-import java.util.ArrayDeque;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import java.time.Duration;
-import io.tallow.model.ErrorCode;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.tallow.gateway.http.HttpServer.Admitted;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import io.netty.util.ReferenceCountUtil;
-import io.tallow.model.TallowException;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.handler.codec.http.HttpRequest;
-import io.tallow.gateway.http.HttpServer.Admitted;
 /** One client's connection. It serves one request at a time, and stops reading while it does. */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -116,7 +117,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       reply(Response.of(failure), waitsForLeave ? State.IDLE : State.DISCARDING);
     } else if (channel.isActive()) {
       if (waitsForLeave) {
-        channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       }
       enter(State.RECEIVING);
     } else {
@@ -146,11 +148,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       completedFuture(request.call())
           .thenCompose(request.endpoint().handler())
           .exceptionally(Response::of)
-          .thenAccept(
-              response -> {
-                releaseBody();
-                reply(response, State.IDLE);
-              });
+          .thenAccept(response -> {
+            releaseBody();
+            reply(response, State.IDLE);
+          });
     }
   }
 

@@ -1,25 +1,26 @@
 package io.tallow.gateway.http;
 
-import io.tallow.gateway.security.Authenticator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.ErrorCode;
-import io.tallow.gateway.admission.FairBudget;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpUtil;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.security.Principal;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.handler.ssl.SslContext;
-import io.tallow.model.TallowException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.tallow.gateway.admission.FairBudget;
+import io.tallow.gateway.security.Authenticator;
+import io.tallow.gateway.security.Principal;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Sets up clients' connections, and decides from a request's head whether to read its body. */
 public final class HttpServer extends ChannelInitializer<Channel> {
   private static final int MAX_CONNECTIONS = 20_000;
@@ -78,7 +79,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               ? authenticator.authenticate(PresentedToken.in(request.headers(), parameters))
               : completedFuture(Principal.ANONYMOUS);
       long length = HttpUtil.getContentLength(request, 0L);
-      return principal.thenApply(who -> admit(endpoint, new HttpCall(request, parameters, who), length));
+      return principal.thenApply(
+          who -> admit(endpoint, new HttpCall(request, parameters, who), length));
     } catch (RuntimeException refusal) {
       return failedFuture(refusal);
     }
@@ -98,7 +100,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     try {
       return encoded.parameters();
     } catch (IllegalArgumentException _) {
-      throw new TallowException(ErrorCode.INVALID_VALUE, "a parameter has a malformed % escape");
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE, "a parameter has a malformed percent escape");
     }
   }
 }

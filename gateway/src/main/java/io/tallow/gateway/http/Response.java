@@ -1,22 +1,23 @@
 package io.tallow.gateway.http;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import io.tallow.model.TallowException;
-
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
+
 /** A reply. If {@code rest} is there, the content is only its beginning. */
-public record Response(int status, Map<String, String> headers, ByteBuffer content, @Nullable Rest rest) {
+public record Response(
+    int status, Map<String, String> headers, ByteBuffer content, @Nullable Rest rest) {
   private static final Logger LOG = LoggerFactory.getLogger(Response.class);
   private static final Map<String, String> JSON_TYPE = Map.of("Content-Type", "application/json");
   private static final JsonMapper JSON =
@@ -59,7 +60,9 @@ public record Response(int status, Map<String, String> headers, ByteBuffer conte
     String text =
         code == ErrorCode.UNKNOWN_DATABASE
             ? message
-            : TELEGRAF_TRIGGERS.matcher(message).replaceAll(found -> found.group().replace(' ', '-'));
+            : TELEGRAF_TRIGGERS
+                .matcher(message)
+                .replaceAll(found -> found.group().replace(' ', '-'));
     Response response = json(status, new ErrorBody(text, code.sqlState()));
     if (code == ErrorCode.UNAUTHENTICATED) {
       return response.with("WWW-Authenticate", "Bearer realm=\"tallow\"");

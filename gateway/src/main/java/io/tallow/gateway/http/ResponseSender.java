@@ -1,23 +1,23 @@
 package io.tallow.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
-import java.time.Duration;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 
-import io.netty.handler.codec.http.HttpResponse;
 /** Writes replies. A long one is fetched a piece at a time, as the client takes it. */
 final class ResponseSender {
   private static final Duration READ_LIMIT = Duration.ofSeconds(60);
@@ -39,7 +39,10 @@ final class ResponseSender {
             ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content)
             : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().forEach(head.headers()::set);
-    head.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    head.headers()
+        .set(
+            HttpHeaderNames.CONNECTION,
+            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     if (response.status() != HttpResponseStatus.NO_CONTENT.code()) {
       head.headers().set("X-Content-Type-Options", "nosniff");
     }
@@ -78,13 +81,12 @@ final class ResponseSender {
     watchdog.closeAfter(READ_LIMIT);
     channel
         .writeAndFlush(message)
-        .addListener(
-            written -> {
-              if (written.isSuccess()) {
-                then.run();
-              } else {
-                channel.close();
-              }
-            });
+        .addListener(written -> {
+          if (written.isSuccess()) {
+            then.run();
+          } else {
+            channel.close();
+          }
+        });
   }
 }

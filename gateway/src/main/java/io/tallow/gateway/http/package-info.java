@@ -1,4 +1,6 @@
-/** The HTTP server: connections, limits, credentials and replies. It knows no particular endpoint. */
+/**
+ * The HTTP server: connections, limits, credentials and replies. It knows no particular endpoint.
+ */
 @NullMarked
 package io.tallow.gateway.http;
 

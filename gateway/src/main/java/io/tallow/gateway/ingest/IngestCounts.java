@@ -1,24 +1,22 @@
 package io.tallow.gateway.ingest;
 
 import io.tallow.gateway.catalog.Catalog;
+import io.tallow.wire.Metric;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-import java.util.concurrent.ConcurrentHashMap;
 /** Counts by database what became of writes. Most collectors only log a refusal, and move on. */
 public final class IngestCounts {
-  /** Counts since the gateway started. A failed write is one that its client should send again. */
-  public record Totals(long storedSamples, long refusedLines, long failedWrites) {
-    Totals plus(Totals other) {
-      return new Totals(
-          storedSamples + other.storedSamples,
-          refusedLines + other.refusedLines,
-          failedWrites + other.failedWrites);
-    }
+  private static final class Totals {
+    long storedSamples;
+    long refusedLines;
+    long failedWrites;
   }
 
-  private final Map<String, Totals> totals = new ConcurrentHashMap<>();
+  private final Map<String, Totals> totals = new TreeMap<>();
 
   /** Counts a write. Its outcome is null if it failed. */
   void count(Catalog catalog, String database, @Nullable WriteOutcome outcome) {
@@ -28,14 +26,32 @@ public final class IngestCounts {
     if (!totals.containsKey(database)) {
       totals.keySet().retainAll(catalog.databases().keySet());
     }
-    Totals added =
-        outcome == null
-            ? new Totals(0, 0, 1)
-            : new Totals(outcome.samples(), outcome.refusals().count(), 0);
-    totals.merge(database, added, Totals::plus);
+    Totals own = totals.computeIfAbsent(database, _ -> new Totals());
+    if (outcome == null) {
+      own.failedWrites++;
+    } else {
+      own.storedSamples += outcome.samples();
+      own.refusedLines += outcome.refusals().count();
+    }
   }
 
-  public Map<String, Totals> totals() {
-    return new TreeMap<>(totals);
+  public List<Metric> metrics() {
+    List<Metric> metrics = new ArrayList<>();
+    totals.forEach((database, own) -> {
+      Map<String, String> labels = Map.of("database", database);
+      metrics.add(
+          new Metric(
+              "tallow_samples_stored_total", "Samples made durable.", labels, own.storedSamples));
+      metrics.add(
+          new Metric(
+              "tallow_lines_refused_total", "Lines refused as bad.", labels, own.refusedLines));
+      metrics.add(
+          new Metric(
+              "tallow_writes_failed_total",
+              "Writes that failed as a whole.",
+              labels,
+              own.failedWrites));
+    });
+    return metrics;
   }
 }

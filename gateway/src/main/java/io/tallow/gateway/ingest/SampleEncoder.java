@@ -1,26 +1,26 @@
 package io.tallow.gateway.ingest;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.tallow.gateway.lineprotocol.BadLine;
+import io.tallow.gateway.lineprotocol.LineParser;
+import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBuilder;
 import java.io.IOException;
-import io.tallow.gateway.lineprotocol.LineParser;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.lineprotocol.Precision;
-import io.tallow.model.batch.RowBuilder;
-import io.tallow.model.TallowException;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
 /**
  * Turns a Prometheus remote write 1.0 request into rows: a table for each metric, a tag for each
  * label, and one field, {@code value}. Exemplars and metadata are passed over.
@@ -60,7 +60,8 @@ public final class SampleEncoder {
         new SampleEncoder(plan, CodedInputStream.newInstance(message, 0, length)).readRequest();
       } catch (IOException malformed) {
         throw new TallowException(
-            ErrorCode.INVALID_VALUE, "the body is not a remote write request: " + malformed.getMessage());
+            ErrorCode.INVALID_VALUE,
+            "the body is not a remote write request: " + malformed.getMessage());
       }
     };
   }
@@ -114,7 +115,12 @@ public final class SampleEncoder {
     if (name.isEmpty() || !name.isValidUtf8() || !value.isValidUtf8()) {
       flaw = "a label has no name, or is not valid UTF-8";
     } else if (value.size() > LineParser.MAX_TAG_VALUE_BYTES || labels.size() >= MAX_LABELS) {
-      flaw = "over " + MAX_LABELS + " labels, or one over " + LineParser.MAX_TAG_VALUE_BYTES + " bytes";
+      flaw =
+          "over "
+              + MAX_LABELS
+              + " labels, or one over "
+              + LineParser.MAX_TAG_VALUE_BYTES
+              + " bytes";
     } else if (!value.isEmpty() && labels.put(tagName(name.toStringUtf8()), value) != null) {
       flaw = "a label appears twice";
     }
@@ -140,7 +146,8 @@ public final class SampleEncoder {
     if (!Precision.MILLISECONDS.canScale(millis)) {
       flaw = "a time is outside the years 1677 to 2262";
     } else if (bits != STALE_MARKER) {
-      samples = 2 * sampleCount < samples.length ? samples : Arrays.copyOf(samples, 2 * samples.length);
+      samples =
+          2 * sampleCount < samples.length ? samples : Arrays.copyOf(samples, 2 * samples.length);
       samples[2 * sampleCount] = Precision.MILLISECONDS.toNanos(millis);
       samples[2 * sampleCount++ + 1] = bits;
     }
@@ -157,15 +164,14 @@ public final class SampleEncoder {
     TablePlan table = plan.table(metric.toStringUtf8());
     List<ColumnDefinition> missing = new ArrayList<>();
     row.clear();
-    labels.forEach(
-        (name, value) -> {
-          Column tag = table.find(name, ColumnRole.TAG, ColumnType.TEXT);
-          if (tag == null) {
-            missing.add(new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG));
-          } else {
-            row.tag(tag.id(), value.toByteArray(), 0, value.size());
-          }
-        });
+    labels.forEach((name, value) -> {
+      Column tag = table.find(name, ColumnRole.TAG, ColumnType.TEXT);
+      if (tag == null) {
+        missing.add(new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG));
+      } else {
+        row.tag(tag.id(), value.toByteArray(), 0, value.size());
+      }
+    });
     Column field = table.find(VALUE, ColumnRole.FIELD, ColumnType.DOUBLE);
     if (field == null) {
       missing.add(new ColumnDefinition(VALUE, ColumnType.DOUBLE, ColumnRole.FIELD));

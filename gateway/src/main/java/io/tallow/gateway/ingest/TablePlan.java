@@ -75,9 +75,12 @@ public final class TablePlan {
     incomplete = true;
   }
 
-  public boolean isLive(long time) { return time >= oldestLiveTime; }
+  public boolean isLive(long time) {
+    return time >= oldestLiveTime;
+  }
 
-public void requireLive(long time) { if (!isLive(time)) {
+  public void requireLive(long time) {
+    if (!isLive(time)) {
       throw refuse("the time " + Instant.EPOCH.plusNanos(time) + " is past the table's TTL");
     }
   }

@@ -28,7 +28,7 @@ public final class Writer {
   private final Router router;
   private final Loop loop;
   private final IngestRates rates;
-private final IngestCounts counts = new IngestCounts();
+  private final IngestCounts counts = new IngestCounts();
   private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
   public Writer(Router router) {
@@ -41,14 +41,19 @@ private final IngestCounts counts = new IngestCounts();
   public CompletableFuture<WriteOutcome> write(String database, RowSource rows, Executor encoder) {
     Write write = new Write(database, rows, encoder);
     Loop.Timer expiry = loop.schedule(Router.PATIENCE, write::expire);
-    write.result.whenComplete((outcome, _) -> { expiry.cancel(); counts.count(router.mirror().current(), database, outcome); });
+    write.result.whenComplete((outcome, _) -> {
+      expiry.cancel();
+      counts.count(router.mirror().current(), database, outcome);
+    });
     write.then(completedFuture(router.mirror().current()), _ -> write.plan());
     return write.result;
   }
 
-  public IngestCounts counts() { return counts; }
+  public IngestCounts counts() {
+    return counts;
+  }
 
-/** Collectors that bring the same new columns at once share one schema change. */
+  /** Collectors that bring the same new columns at once share one schema change. */
   private CompletableFuture<Catalog> ensure(EnsureTable change) {
     CompletableFuture<Catalog> running = ensuring.get(change);
     if (running == null) {

@@ -1,14 +1,14 @@
 package io.tallow.gateway.query;
 
-import io.tallow.gateway.security.Authenticator;
-import io.tallow.sql.api.Backend;
-import java.util.concurrent.CompletableFuture;
 import io.tallow.gateway.admission.FairBudget;
 import io.tallow.gateway.admission.FairWorkers;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.security.Principal;
-import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.ingest.Writer;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Authenticator;
+import io.tallow.gateway.security.Principal;
+import io.tallow.sql.api.Backend;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the cluster to SQL sessions, whatever protocol they speak. Use it on the router's loop. */
 public final class Backends {

@@ -1,41 +1,42 @@
 package io.tallow.gateway.query;
 
-import io.tallow.sql.api.Backend;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.gateway.admission.FairBudget.Reservation;
 import io.tallow.gateway.catalog.Catalog;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.Database;
 import io.tallow.gateway.catalog.DatabaseView;
-import java.time.Duration;
-import io.tallow.model.ErrorCode;
-import java.util.concurrent.Executor;
-import io.tallow.sql.api.InsertedRows;
-import io.tallow.model.KeyRange;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.security.Principal;
-import io.tallow.wire.Route;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.ingest.TablePlan;
+import io.tallow.gateway.ingest.WritePlan;
 import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
-import io.tallow.model.SchemaChange;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.StaleSchemaException;
-import java.util.function.Supplier;
 import io.tallow.sql.api.SystemTable;
-import io.tallow.gateway.ingest.TablePlan;
-import io.tallow.model.TableSchema;
-import io.tallow.gateway.catalog.TableView;
-import io.tallow.model.TallowException;
-import io.tallow.gateway.ingest.WritePlan;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.Objects.requireNonNull;
+import io.tallow.wire.Route;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-import io.tallow.gateway.admission.FairBudget.Reservation;
 /** Serves one client's statements from the catalog mirror and the router. */
 final class ClusterBackend implements Backend {
   private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
@@ -166,7 +167,9 @@ final class ClusterBackend implements Backend {
   }
 
   private Database databaseOf(TableSchema table) {
-    return catalog().database(requireNonNull(catalog().databaseNames().get(table.databaseId()))).database();
+    return catalog()
+        .database(requireNonNull(catalog().databaseNames().get(table.databaseId())))
+        .database();
   }
 
   @Override

@@ -1,29 +1,30 @@
 package io.tallow.gateway.query;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.ErrorCode;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.security.Principal;
-import io.tallow.sql.api.ResultColumn;
-import io.tallow.gateway.routing.Router;
-import io.tallow.sql.api.SystemTable;
-import io.tallow.model.TallowException;
-import java.util.concurrent.TimeUnit;
-import io.tallow.model.expression.ValueType;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
 import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.Reports.Lock;
 import io.tallow.wire.Reports.Node;
 import io.tallow.wire.Reports.Procedure;
 import io.tallow.wire.Reports.Region;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** Lays the coordinator's reports out as the tables of the {@code system} schema. */
 final class SystemTables {
   private record Field<R>(String name, ValueType type, Function<R, @Nullable Object> value) {}
@@ -85,13 +86,16 @@ final class SystemTables {
     return switch (name) {
       case "nodes" -> reports.nodes().thenApply(rows -> tabulate(NODES, rows));
       case "regions" -> reports.regions().thenApply(rows -> tabulate(REGIONS, rows));
-      case "procedures" -> reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
+      case "procedures" ->
+          reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
       default ->
           failedFuture(
               new TallowException(
                   ErrorCode.UNKNOWN_TABLE,
-                  "system." + name + " does not exist; there are nodes, regions, procedures and locks"));
+                  "system."
+                      + name
+                      + " does not exist; there are nodes, regions, procedures and locks"));
     };
   }
 
@@ -107,7 +111,9 @@ final class SystemTables {
   }
 
   private static @Nullable Long submittedAt(Procedure procedure) {
-    return procedure.steps().isEmpty() ? null : timeOf(procedure.steps().getFirst().startedAtMillis());
+    return procedure.steps().isEmpty()
+        ? null
+        : timeOf(procedure.steps().getFirst().startedAtMillis());
   }
 
   private static @Nullable Long timeOf(long millis) {

@@ -1,17 +1,18 @@
 package io.tallow.gateway.query;
 
-import io.tallow.wire.AdminRequest;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tallow.gateway.security.Principal;
-import io.tallow.wire.Reports;
-import io.tallow.gateway.routing.Router;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Reports;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** The coordinator's reports, cut down to what one client may see. A tenant sees only its own. */
 public record VisibleReports(Router router, Principal principal) {
   private static final int FINISHED_SHOWN = 2000;
@@ -34,7 +35,9 @@ public record VisibleReports(Router router, Principal principal) {
 
   public CompletableFuture<Reports.Procedures> procedures(int finishedLimit) {
     return router
-        .ask(new AdminRequest.ListProcedures(principal.ownDatabase(), finishedLimit), Router.PATIENCE)
+        .ask(
+            new AdminRequest.ListProcedures(principal.ownDatabase(), finishedLimit),
+            Router.PATIENCE)
         .thenApply(this::visible);
   }
 
@@ -44,7 +47,9 @@ public record VisibleReports(Router router, Principal principal) {
     Set<Long> ids = procedures.stream().map(Reports.Procedure::id).collect(Collectors.toSet());
     return new Reports.Procedures(
         procedures,
-        all.locks().stream().filter(lock -> sees(null) || ids.contains(lock.procedureId())).toList(),
+        all.locks().stream()
+            .filter(lock -> sees(null) || ids.contains(lock.procedureId()))
+            .toList(),
         all.holds().stream().filter(hold -> sees(hold.database())).toList());
   }
 

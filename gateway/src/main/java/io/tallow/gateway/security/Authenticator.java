@@ -1,12 +1,13 @@
 package io.tallow.gateway.security;
 
-import io.tallow.gateway.catalog.CatalogMirror;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.ErrorCode;
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.TallowException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a secret into a {@link Principal}. Use it on the mirror's loop. */
 public final class Authenticator {
@@ -43,12 +44,11 @@ public final class Authenticator {
     // The token may be newer than the mirror, and collectors drop their batch on a 401.
     return mirror
         .confirmed()
-        .thenApply(
-            catalog -> {
-              if (!catalog.tokensByHash().containsKey(hash)) {
-                throw new TallowException(ErrorCode.UNAUTHENTICATED, "the token is not valid");
-              }
-              return new Principal(mirror::current, hash);
-            });
+        .thenApply(catalog -> {
+          if (!catalog.tokensByHash().containsKey(hash)) {
+            throw new TallowException(ErrorCode.UNAUTHENTICATED, "the token is not valid");
+          }
+          return new Principal(mirror::current, hash);
+        });
   }
 }

@@ -2,16 +2,17 @@ package io.tallow.gateway.security;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.model.ErrorCode;
-import org.jspecify.annotations.Nullable;
+import io.tallow.model.TallowException;
+import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.Token;
 import java.util.Objects;
 import java.util.function.Supplier;
-import io.tallow.model.TallowException;
-import io.tallow.wire.Token;
+import org.jspecify.annotations.Nullable;
 
-import io.tallow.sql.api.Backend.Access;
 /** A client. Its rights are looked up at each use, so dropping a token ends open sessions too. */
 public final class Principal {
-  private static final Token ROOT = new Token(0, "root", Token.ALL_DATABASES, Token.Right.ADMIN, "");
+  private static final Token ROOT =
+      new Token(0, "root", Token.ALL_DATABASES, Token.Right.ADMIN, "");
 
   /** A client of an endpoint that asks for no credentials. It may do nothing. */
   public static final Principal ANONYMOUS = new Principal(() -> Catalog.EMPTY, "");
@@ -35,7 +36,8 @@ public final class Principal {
             case ADMIN -> "administer";
             case OWN -> "create, alter or drop";
           };
-      throw new TallowException(ErrorCode.FORBIDDEN, "this token may not " + action + " that database");
+      throw new TallowException(
+          ErrorCode.FORBIDDEN, "this token may not " + action + " that database");
     }
   }
 

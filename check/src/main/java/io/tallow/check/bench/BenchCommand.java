@@ -2,6 +2,7 @@ package io.tallow.check.bench;
 
 import io.tallow.check.bench.fleet.FleetCommand;
 import io.tallow.check.bench.fleet.ReportCommand;
+import io.tallow.check.bench.peers.PeersCommand;
 import picocli.CommandLine.Command;
 
 /** The benchmarks. */
@@ -9,5 +10,5 @@ import picocli.CommandLine.Command;
     name = "bench",
     mixinStandardHelpOptions = true,
     description = "Benchmarks. Each checks its answers and exits non-zero on a wrong one.",
-    subcommands = {FleetCommand.class, ReportCommand.class})
+    subcommands = {FleetCommand.class, ReportCommand.class, PeersCommand.class})
 public final class BenchCommand {}

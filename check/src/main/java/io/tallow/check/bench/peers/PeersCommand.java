@@ -1,0 +1,159 @@
+package io.tallow.check.bench.peers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.ScratchFolder;
+import io.tallow.check.client.Programs;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Compares Tallow with its peers. */
+@Command(
+    name = "peers",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description =
+        "Runs the same bytes and queries against Tallow, QuestDB, VictoriaMetrics and InfluxDB,"
+            + " in turn, on the same cores. Needs Linux, Maven and apt.",
+    footer = {
+      "%nExamples:",
+      "  tallow bench peers",
+      "  tallow bench peers --only tallow --workload narrow --repeat 1"
+    })
+public final class PeersCommand implements Callable<Integer> {
+  private static final int SERVER_CORES = 4;
+
+  enum Workload {
+    WIDE,
+    MANY_TABLES,
+    NARROW,
+    QUERIES
+  }
+
+  @Option(names = "--only", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private Set<Contender> contenders = EnumSet.allOf(Contender.class);
+
+  @Option(names = "--workload", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private Set<Workload> workloads = EnumSet.allOf(Workload.class);
+
+  @Option(names = "--repeat", description = "Trials of each, every one on a fresh server.")
+  private int repeat = 3;
+
+  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Untimed work in a trial.")
+  private int warmUpSeconds = 6;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "Timed work in a trial.")
+  private int seconds = 8;
+
+  @Option(names = "--first-core", description = "Servers get 4 cores from here, the load the rest.")
+  private int firstCore;
+
+  @Option(names = "--seed", description = "Decides the values.")
+  private long seed = 1;
+
+  @Option(names = "--url", description = "Measure only this running Tallow.")
+  private @Nullable URI url;
+
+  @Option(names = "--regions", description = "Regions for each Tallow table. 0 is the default.")
+  private int regions;
+
+  @Option(names = "--java-options", description = "For one-process Tallow, such as a profiler's.")
+  private String javaOptions = "";
+
+  @Option(names = "--cache", paramLabel = "DIR", description = "Where the peers are unpacked.")
+  private Path cache = Path.of(System.getProperty("user.home"), ".cache", "tallow", "peers");
+
+  @Override
+  public Integer call() throws IOException {
+    var out = new PrintWriter(System.out, true, UTF_8);
+    var scores = new Scoreboard(out);
+    List<String> pin = url == null ? divideCores(out) : List.of();
+    for (int round = 0; round < repeat; round++) {
+      for (Workload workload : workloads) {
+        for (Contender contender : url == null ? contenders : Set.of(Contender.TALLOW)) {
+          run(workload, contender, pin, scores);
+        }
+      }
+    }
+    out.printf("%nEvery answer was right.%n%n%s", scores.table());
+    return 0;
+  }
+
+  private void run(Workload workload, Contender contender, List<String> pin, Scoreboard scores)
+      throws IOException {
+    boolean queried = workload == Workload.QUERIES;
+    long minute = Clock.second() / 60 * 60;
+    DataSet data =
+        queried
+            ? new DataSet(seed, Layout.WIDE, 1, minute - 3600)
+            : new DataSet(
+                seed, Layout.valueOf(workload.name()), DataSet.ALL_TABLES, minute - 13 * 3600);
+    try (var scratch = new ScratchFolder("tallow-peers");
+        Database database = start(contender, new Site(scratch.path(), pin, data, queried))) {
+      var trial =
+          new Trial(
+              contender,
+              database,
+              data,
+              scores,
+              Duration.ofSeconds(warmUpSeconds),
+              Duration.ofSeconds(seconds));
+      if (queried) {
+        trial.query();
+      } else {
+        trial.ingest();
+      }
+    }
+  }
+
+  private Database start(Contender contender, Site site) throws IOException {
+    var installer = new Installer(cache.toAbsolutePath());
+    return switch (contender) {
+      case TALLOW ->
+          url == null
+              ? TallowDatabase.inOneProcess(site, javaOptions, regions)
+              : TallowDatabase.at(url, site.data(), regions);
+      case TALLOW3 -> TallowDatabase.withThreeCopies(site, regions);
+      case QUESTDB -> new QuestDb(site, installer.questDb());
+      case VICTORIAMETRICS ->
+          new VictoriaMetrics(site, installer.debian("victoria-metrics", "victoria-metrics"));
+      case INFLUXDB -> new InfluxDb(site, installer.debian("influxdb", "influxd"));
+    };
+  }
+
+  /** Moves this process off the servers' cores, and returns the prefix that pins a server. */
+  private List<String> divideCores(PrintWriter out) throws IOException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    if (cores < SERVER_CORES + 2) {
+      out.printf("With only %d cores, servers and load share them all.%n", cores);
+      return List.of();
+    }
+    int lastCore = firstCore + SERVER_CORES - 1;
+    if (firstCore < 0 || lastCore >= cores) {
+      throw new IllegalArgumentException(
+          "--first-core must be from 0 to " + (cores - SERVER_CORES));
+    }
+    String others =
+        IntStream.range(0, cores)
+            .filter(core -> core < firstCore || core > lastCore)
+            .mapToObj(Integer::toString)
+            .collect(joining(","));
+    String self = Long.toString(ProcessHandle.current().pid());
+    Programs.run(List.of("taskset", "--all-tasks", "--pid", "--cpu-list", others, self));
+    return List.of("taskset", "--cpu-list", firstCore + "-" + lastCore);
+  }
+}

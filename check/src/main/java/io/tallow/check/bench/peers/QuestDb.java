@@ -1,0 +1,141 @@
+package io.tallow.check.bench.peers;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.check.bench.data.LineBuffer;
+import io.tallow.check.bench.load.Endpoint;
+import io.tallow.check.bench.load.Request;
+import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.client.Json;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** QuestDB with synced commits, deduplication, and the workers that synced commits need. */
+final class QuestDb implements Database {
+  private final Site site;
+  private final DataSet data;
+  private final Endpoint http;
+  private final ServerProcess server;
+
+  QuestDb(Site site, Path jar) throws IOException {
+    this.site = site;
+    this.data = site.data();
+    int port = Ports.freeRange(1);
+    http = new Endpoint(Database.loopback(port), TIMEOUT);
+    configure(port);
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseParallelGC",
+            "--enable-native-access=io.questdb",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--module-path=" + jar,
+            "--module=io.questdb/io.questdb.ServerMain",
+            "-d",
+            site.folder().toString());
+    server = site.start(site.pinned(command)).await(() -> run("SELECT 1").succeeded());
+    for (String table : data.tableNames()) {
+      run(definition(table)).orThrow();
+    }
+  }
+
+  private void configure(int port) throws IOException {
+    Path folder = Files.createDirectory(site.folder().resolve("conf"));
+    Files.writeString(
+        folder.resolve("server.conf"),
+        """
+        telemetry.enabled=false
+        http.net.bind.to=127.0.0.1:%d
+        http.min.enabled=false
+        pg.enabled=false
+        line.tcp.enabled=false
+        line.udp.enabled=false
+        http.query.cache.enabled=false
+        cairo.commit.mode=sync
+        shared.network.worker.count=%d
+        """
+            .formatted(port, site.queried() ? 2 : Ingest.CONNECTIONS));
+    Files.writeString(
+        folder.resolve("log.conf"),
+        """
+        writers=stdout
+        w.stdout.class=io.questdb.log.LogConsoleWriter
+        w.stdout.level=ERROR
+        """);
+  }
+
+  private String definition(String table) {
+    String symbol = site.queried() ? " SYMBOL CAPACITY 8192 INDEX" : " SYMBOL CAPACITY 8192";
+    return ("CREATE TABLE %s (time TIMESTAMP, %s, %s DOUBLE) TIMESTAMP(time)"
+            + " PARTITION BY HOUR WAL DEDUP UPSERT KEYS(time, %s)")
+        .formatted(
+            table,
+            data.tagNames().stream().map(tag -> tag + symbol).collect(joining(", ")),
+            String.join(" DOUBLE, ", data.fieldNames()),
+            String.join(", ", data.tagNames()));
+  }
+
+  @Override
+  public void write(LineBuffer lines) throws IOException {
+    http.post(Request.post("/write", lines.array(), lines.length())).orThrow();
+  }
+
+  @Override
+  public void awaitVisible() throws IOException {
+    String behind = "SELECT name FROM wal_tables() WHERE writerTxn < sequencerTxn";
+    Pause.until("QuestDB to apply its log", TIMEOUT, () -> rows(run(behind).orThrow()).isEmpty());
+  }
+
+  @Override
+  public Reply ask(Question question) throws IOException {
+    String hour = SqlAnswers.hour(data);
+    return run(
+        switch (question) {
+          case Question.Latest _ ->
+              "SELECT turbine, f00 FROM m00 WHERE " + hour + " LATEST ON time PARTITION BY turbine";
+          case Question.Raw raw -> SqlAnswers.raw(raw, data);
+          case Question.FarmAverages(int farm) ->
+              "SELECT turbine, time, avg(f00) FROM m00 WHERE farm = '%s' AND %s SAMPLE BY 1m"
+                  .formatted(DataSet.farm(farm), hour);
+          case Question.FleetSums _ ->
+              "SELECT farm, timestamp_floor('m', time), sum(f00) FROM m00 WHERE " + hour;
+          case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data);
+        });
+  }
+
+  @Override
+  public Points read(Question question, Reply answer) {
+    return SqlAnswers.read(question, rows(answer), data);
+  }
+
+  @Override
+  public long compact() throws IOException {
+    String sizes = "SELECT sum(diskSize) FROM table_partitions('m00')";
+    return rows(run(sizes).orThrow()).get(0).get(0).asLong();
+  }
+
+  @Override
+  public double cpuSeconds() {
+    return server.cpuSeconds();
+  }
+
+  @Override
+  public void close() {
+    http.close();
+    server.close();
+  }
+
+  private Reply run(String sql) throws IOException {
+    return http.get("/exec?query=" + Database.encode(sql));
+  }
+
+  private static JsonNode rows(Reply reply) {
+    return Json.MAPPER.readTree(reply.body()).path("dataset");
+  }
+}

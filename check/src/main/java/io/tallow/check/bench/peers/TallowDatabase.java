@@ -1,0 +1,191 @@
+package io.tallow.check.bench.peers;
+
+import io.tallow.check.bench.data.LineBuffer;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Endpoint;
+import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.bench.load.ProcessUsage;
+import io.tallow.check.bench.load.Request;
+import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.client.ClusterFile.Node;
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.Json;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Programs;
+import io.tallow.check.client.Reply;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tallow as one process, as a cluster with three copies, or at a URL. */
+final class TallowDatabase implements Database {
+  private static final ClusterShape THREE_COPIES = new ClusterShape(3, 3, 1, 1, 3);
+
+  /** What differs between the three ways to run it. */
+  private interface Deployment extends AutoCloseable {
+    double cpuSeconds() throws IOException;
+
+    @Override
+    void close() throws IOException;
+  }
+
+  private final Gateways gateway;
+  private final DataSet data;
+  private final Deployment deployment;
+  private final @Nullable Path copy;
+  private final String name = "peers_" + Long.toString(Clock.now(), 36);
+
+  private TallowDatabase(URI url, DataSet data, Deployment deployment, @Nullable Path copy) {
+    this.gateway = new Gateways(List.of(new Endpoint(url, TIMEOUT)));
+    this.data = data;
+    this.deployment = deployment;
+    this.copy = copy;
+  }
+
+  static Database inOneProcess(Site site, String javaOptions, int regions) throws IOException {
+    int port = Ports.freeRange(4);
+    Path folder = site.folder().resolve("data");
+    ProcessBuilder program =
+        site.pinned(
+            Programs.tallow(List.of("server", "--role=all", "--dir=" + folder, "--port=" + port)));
+    program.environment().put("TALLOW_JAVA_OPTIONS", javaOptions);
+    var client = new TallowClient(Database.loopback(port));
+    ServerProcess server = site.start(program).await(() -> client.get("/health").succeeded());
+    var deployment =
+        new Deployment() {
+          @Override
+          public double cpuSeconds() {
+            return server.cpuSeconds();
+          }
+
+          @Override
+          public void close() {
+            server.close();
+          }
+        };
+    return new TallowDatabase(client.url(), site.data(), deployment, folder).create(regions);
+  }
+
+  static Database withThreeCopies(Site site, int regions) throws IOException {
+    LocalCluster cluster = LocalCluster.start(THREE_COPIES, site.folder(), 0, site.pin());
+    var deployment =
+        new Deployment() {
+          @Override
+          public double cpuSeconds() throws IOException {
+            return cluster.file().nodes().stream()
+                .mapToDouble(node -> ProcessUsage.cpuSeconds(node.pid()))
+                .sum();
+          }
+
+          @Override
+          public void close() throws IOException {
+            cluster.close();
+          }
+        };
+    Node disk = cluster.file().withRole("disk").getFirst();
+    return new TallowDatabase(cluster.client().url(), site.data(), deployment, Path.of(disk.dir()))
+        .create(regions);
+  }
+
+  /** Uses a database of its own on a running server, and drops it afterwards. */
+  static Database at(URI url, DataSet data, int regions) throws IOException {
+    new TallowClient(url).get("/ping");
+    return new TallowDatabase(url, data, new Elsewhere(), null).create(regions);
+  }
+
+  private record Elsewhere() implements Deployment {
+    @Override
+    public double cpuSeconds() {
+      return Double.NaN;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private Database create(int regions) throws IOException {
+    gateway.execute(name, "CREATE DATABASE " + name);
+    for (String table : data.tableNames()) {
+      gateway.execute(
+          name,
+          "CREATE TABLE %s (time TIMESTAMP, %s TEXT, %s DOUBLE PRECISION, PRIMARY KEY (%s, time))%s"
+              .formatted(
+                  table,
+                  String.join(" TEXT, ", data.tagNames()),
+                  String.join(" DOUBLE PRECISION, ", data.fieldNames()),
+                  String.join(", ", data.tagNames()),
+                  regions == 0 ? "" : " WITH (regions = " + regions + ")"));
+    }
+    return this;
+  }
+
+  @Override
+  public void write(LineBuffer lines) throws IOException {
+    gateway.send(Request.post("/write?db=" + name, lines.array(), lines.length())).orThrow();
+  }
+
+  @Override
+  public void awaitVisible() {
+    // An acknowledged write is visible.
+  }
+
+  @Override
+  public Reply ask(Question question) throws IOException {
+    String hour = SqlAnswers.hour(data);
+    String minute = "date_bin(INTERVAL '1 minute', time)";
+    String sql =
+        switch (question) {
+          case Question.Latest _ ->
+              "SELECT turbine, last(f00, time) FROM m00 WHERE " + hour + " GROUP BY turbine";
+          case Question.Raw raw -> SqlAnswers.raw(raw, data);
+          case Question.FarmAverages(int farm) ->
+              "SELECT turbine, %s, avg(f00) FROM m00 WHERE farm = '%s' AND %s GROUP BY 1, 2"
+                  .formatted(minute, DataSet.farm(farm), hour);
+          case Question.FleetSums _ ->
+              "SELECT farm, %s, sum(f00) FROM m00 WHERE %s GROUP BY 1, 2".formatted(minute, hour);
+          case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data) + " GROUP BY 1";
+        };
+    return gateway.send(Request.sql(name, sql));
+  }
+
+  @Override
+  public Points read(Question question, Reply answer) {
+    return SqlAnswers.read(question, Json.MAPPER.readTree(answer.body()).path("rows"), data);
+  }
+
+  @Override
+  public long compact() throws IOException {
+    gateway.send(Request.post("/admin/flush?db=" + name, "")).orThrow();
+    gateway.send(Request.post("/admin/compact?db=" + name, "")).orThrow();
+    if (copy == null) {
+      return 0;
+    }
+    try (Stream<Path> objects = Files.find(copy, 3, (path, _) -> path.endsWith("objects"))) {
+      Path folder =
+          objects.findFirst().orElseThrow(() -> new IOException(copy + " has no objects"));
+      return Site.settledSize(folder, Duration.ofSeconds(5));
+    }
+  }
+
+  @Override
+  public double cpuSeconds() throws IOException {
+    return deployment.cpuSeconds();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (gateway;
+        deployment) {
+      if (deployment instanceof Elsewhere) {
+        gateway.execute(name, "DROP DATABASE " + name);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.tallow.check.bench.peers;
+
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Figures;
+import io.tallow.check.bench.peers.Scoreboard.Measure;
+import io.tallow.check.client.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+
+/** The measurements made of one freshly started database. */
+record Trial(
+    Contender contender,
+    Database database,
+    DataSet data,
+    Scoreboard scores,
+    Duration warmUp,
+    Duration time) {
+  /** Twelve hours, which keeps every row in the past. */
+  static final int MOST_TICKS = 12 * DataSet.TICKS_AN_HOUR;
+
+  /** The warm-up creates every series, so that the timed part is the steady state. */
+  void ingest() throws IOException {
+    var ingest = new Ingest(database, data);
+    ingest.run(Duration.ofHours(1), 2);
+    ingest.run(warmUp, MOST_TICKS / 2);
+    int before = ingest.ticks();
+    double cpu = database.cpuSeconds();
+    long start = Clock.now();
+    ingest.run(time, MOST_TICKS);
+    double seconds = Clock.secondsSince(start);
+    double cpuSeconds = database.cpuSeconds() - cpu;
+    double millions = (ingest.ticks() - before) * data.samplesPerTick() / 1e6;
+    ingest.verify();
+    String name = "Ingest, " + data.layout.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    scores.add(contender, new Measure(name + ", million samples/s", true), millions / seconds);
+    scores.add(
+        contender, new Measure(name + ", the same a busy core", true), millions / cpuSeconds);
+  }
+
+  /** Times the queries on an hour of data as it was written, and again after compaction. */
+  void query() throws IOException {
+    new Ingest(database, data).run(Duration.ofHours(1), DataSet.TICKS_AN_HOUR);
+    timeAll("as written");
+    double bytes = (double) database.compact();
+    timeAll("compacted");
+    if (bytes > 0) {
+      double samples = (double) DataSet.TICKS_AN_HOUR * data.samplesPerTick();
+      scores.add(contender, new Measure("Bytes a sample, compacted", false), bytes / samples);
+    }
+  }
+
+  private void timeAll(String state) throws IOException {
+    var random = new SplittableRandom(1);
+    String unit = ", " + state + ", ms";
+    time("Last values" + unit, Question.Latest::new);
+    time("One turbine" + unit, () -> new Question.Raw(random.nextInt(DataSet.TURBINES)));
+    time(
+        "One farm" + unit,
+        () -> new Question.FarmAverages(random.nextInt(DataSet.TURBINES / DataSet.FARM_SIZE)));
+    time("Whole fleet" + unit, Question.FleetSums::new);
+  }
+
+  private void time(String name, Supplier<Question> questions) throws IOException {
+    medianMillis(questions, warmUp.dividedBy(2));
+    scores.add(contender, new Measure(name, false), medianMillis(questions, time.dividedBy(4)));
+  }
+
+  private double medianMillis(Supplier<Question> questions, Duration length) throws IOException {
+    var millis = new Figures();
+    var verified = new HashMap<Question, byte[]>();
+    var expected = new Points();
+    Question previous = null;
+    long deadline = Clock.now() + length.toMillis() * 1000;
+    do {
+      Question question = questions.get();
+      long start = Clock.now();
+      Reply answer = database.ask(question).orThrow();
+      millis.add(1000 * Clock.secondsSince(start));
+      if (!Arrays.equals(answer.body(), verified.get(question))) {
+        expected = question.equals(previous) ? expected : question.expected(data);
+        previous = question;
+        database.read(question, answer).require(expected, contender.label + ", " + question);
+        verified.put(question, answer.body());
+      }
+    } while (Clock.now() < deadline);
+    return millis.median();
+  }
+}

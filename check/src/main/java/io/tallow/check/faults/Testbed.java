@@ -1,0 +1,208 @@
+package io.tallow.check.faults;
+
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Programs;
+import io.tallow.check.faults.Node.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of {@code tallow server} processes, started as an operator would on real hosts. Each
+ * node has its own network namespace if the checker runs in a private one, and else uses loopback.
+ */
+public final class Testbed implements AutoCloseable {
+  private static final int PORTS_PER_NODE = 4;
+  private static final int SPARE_SLOTS = 8;
+
+  /**
+   * How the nodes are started.
+   *
+   * @param prefix words before each node's command line, such as those of taskset
+   * @param arguments further arguments of {@code tallow server}
+   */
+  public record Setup(
+      ClusterShape shape, boolean fakeClocks, List<String> prefix, List<String> arguments) {
+    public static Setup of(ClusterShape shape) {
+      return new Setup(shape, false, List.of(), List.of());
+    }
+  }
+
+  private final Setup setup;
+  private final Path folder;
+  private final Consumer<String> onDeath;
+  private final @Nullable PrivateNetwork network;
+  private final int firstPort;
+  private final List<Node> nodes = new CopyOnWriteArrayList<>();
+  private final Map<Node, NodeProcess> processes = new ConcurrentHashMap<>();
+  private final Thread cleanUp =
+      new Thread(() -> processes.values().forEach(NodeProcess::killWithoutWaiting));
+  private int nextSlot;
+
+  /** Starts nothing yet. */
+  public Testbed(Setup setup, Path folder, Consumer<String> onDeath) throws IOException {
+    this.setup = setup;
+    this.folder = folder.toAbsolutePath();
+    this.onDeath = onDeath;
+    network = PrivateNetwork.isEntered() ? new PrivateNetwork() : null;
+    firstPort = Ports.freeRange((setup.shape().nodes() + SPARE_SLOTS) * PORTS_PER_NODE);
+    Files.createDirectories(dataFolder());
+    Files.createDirectories(folder.resolve("logs"));
+    Runtime.getRuntime().addShutdownHook(cleanUp);
+  }
+
+  public void start() throws IOException {
+    ClusterShape shape = setup.shape();
+    enlist(Role.COORDINATOR, shape.coordinators(), 0);
+    enlist(Role.DISK, shape.disks(), 1);
+    enlist(Role.STORAGE, shape.storage(), 2);
+    enlist(Role.GATEWAY, shape.gateways(), 3);
+    for (Node node : nodes) {
+      launch(node);
+    }
+  }
+
+  /** Starts one more node, under a name never used before. */
+  public Node add(Role role, String host) throws IOException {
+    long earlier = processes.keySet().stream().filter(node -> node.role() == role).count();
+    var node = new Node(role.label() + "-" + (earlier + 1), role, host, nextSlot++);
+    nodes.add(node);
+    launch(node);
+    return node;
+  }
+
+  /** Removes a node and its disk for good. */
+  public void destroy(Node node) throws IOException {
+    nodes.remove(node);
+    process(node).killAndEmptyDisk();
+  }
+
+  public List<Node> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<Node> nodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public List<Node> onHost(String host) {
+    return nodes.stream().filter(node -> node.host().equals(host)).toList();
+  }
+
+  public List<String> hosts() {
+    return nodes.stream().map(Node::host).distinct().sorted().toList();
+  }
+
+  public Node node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the testbed has no node " + name));
+  }
+
+  public NodeProcess process(Node node) {
+    return Objects.requireNonNull(processes.get(node));
+  }
+
+  public List<URI> gatewayUrls() {
+    return nodes(Role.GATEWAY).stream()
+        .map(node -> URI.create("http://" + endpoint(node)))
+        .toList();
+  }
+
+  /** The parent of all nodes' folders. */
+  public Path dataFolder() {
+    return folder.resolve("data");
+  }
+
+  public boolean canDropPackets() {
+    return network != null;
+  }
+
+  PrivateNetwork network() {
+    return Objects.requireNonNull(network, "packets can be dropped only in a private network");
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (NodeProcess process : processes.values()) {
+      process.kill();
+    }
+    Runtime.getRuntime().removeShutdownHook(cleanUp);
+    if (network != null) {
+      network.close();
+    }
+  }
+
+  /** Each role starts on another host, so that hosts differ in what they carry. */
+  private void enlist(Role role, int count, int firstHost) {
+    for (int index = 0; index < count; index++) {
+      String host = "host-" + ((index + firstHost) % setup.shape().hosts() + 1);
+      nodes.add(new Node(role.label() + "-" + (index + 1), role, host, nextSlot++));
+    }
+  }
+
+  private void launch(Node node) throws IOException {
+    Path data = dataFolder().resolve(node.name());
+    var words = new ArrayList<>(setup.prefix());
+    if (network != null) {
+      words.addAll(network.attach(node));
+    }
+    words.addAll(Programs.tallow(serverArguments(node, data)));
+    var command = new ProcessBuilder(words);
+    if (setup.fakeClocks()) {
+      FakeClock.shift(NodeProcess.clockFile(data), Duration.ZERO);
+      command.environment().putAll(FakeClock.environment(NodeProcess.clockFile(data)));
+    }
+    Path log = folder.resolve("logs").resolve(node.name() + ".log");
+    var process =
+        new NodeProcess(command, data, log, how -> onDeath.accept(node.name() + " " + how));
+    processes.put(node, process);
+    process.start();
+  }
+
+  private List<String> serverArguments(Node node, Path data) {
+    String coordinators =
+        nodes(Role.COORDINATOR).stream().map(this::endpoint).collect(Collectors.joining(","));
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "server",
+                "--role=" + node.role().label(),
+                "--name=" + node.name(),
+                "--host=" + node.host(),
+                "--dir=" + data,
+                "--address=" + address(node),
+                "--port=" + port(node),
+                "--coordinators=" + coordinators));
+    if (network != null) {
+      arguments.add("--insecure");
+    }
+    arguments.addAll(setup.arguments());
+    return arguments;
+  }
+
+  private String endpoint(Node node) {
+    return address(node) + ":" + port(node);
+  }
+
+  private String address(Node node) {
+    return network == null ? "127.0.0.1" : PrivateNetwork.address(node);
+  }
+
+  private int port(Node node) {
+    return firstPort + node.slot() * PORTS_PER_NODE;
+  }
+}

@@ -1,0 +1,26 @@
+package io.tallow.check.promises.history;
+
+import java.util.List;
+
+/**
+ * A fault, from when it was in force until it was undone.
+ *
+ * @param hosts the hosts that count as failed meanwhile
+ * @param nodes the nodes struck; empty if unknown
+ */
+public record Fault(String kind, List<String> hosts, List<String> nodes, long start, long end)
+    implements Event {
+  public boolean overlaps(long from, long to) {
+    return start <= to && from <= end;
+  }
+
+  @Override
+  public String describe() {
+    return "%s of %s, %s to %s"
+        .formatted(
+            kind,
+            String.join(", ", nodes.isEmpty() ? hosts : nodes),
+            RunClock.format(start),
+            RunClock.format(end));
+  }
+}

@@ -1,0 +1,20 @@
+package io.tallow.check.promises.history;
+
+/** What a violation breaks. docs/guarantees.md states each in full. */
+public enum Promise {
+  DURABLE_WRITES("1. Every later query returns an acknowledged write"),
+  ATOMIC_SCHEMA("2. A schema change applies wholly or not at all"),
+  SINGLE_WRITER("3. A region has one accepting writer"),
+  RECOVERY("4. Service resumes within 30 s, with retryable errors until then"),
+  SCENARIO("The scenario's own conditions hold");
+
+  private final String title;
+
+  Promise(String title) {
+    this.title = title;
+  }
+
+  public String title() {
+    return title;
+  }
+}

@@ -1,0 +1,115 @@
+package io.tallow.check.promises.load;
+
+import io.tallow.check.client.Pause;
+import io.tallow.check.promises.history.Recorder;
+import io.tallow.check.promises.history.RunClock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** All recorded clients of a run. They work in two databases of their own. */
+public final class Workload {
+  private static final double WRITES_PER_CHANGING_TABLE = 15;
+  private static final double QUERIES_PER_CHANGING_TABLE = 20;
+
+  private final Gateways gateways;
+  private final String database = "check_" + RunClock.now() / 1000;
+  private final LedgerTraffic traffic;
+  private final Upkeep upkeep;
+  private final List<ChangingTable> changingTables = new ArrayList<>();
+  private final Pacer pacer;
+
+  private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
+    this.gateways = gateways;
+    var ledger = new Ledger(gateways, recorder, database);
+    traffic = new LedgerTraffic(ledger, gateways, profile);
+    upkeep = new Upkeep(gateways, recorder, ledger, database);
+    pacer = new Pacer(seed, gateways.count(), recorder);
+    for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
+      changingTables.add(new ChangingTable(gateways, recorder, database + "_strict", lineage));
+    }
+  }
+
+  public static Workload start(Gateways gateways, Recorder recorder, LoadProfile profile, long seed)
+      throws IOException {
+    var workload = new Workload(gateways, recorder, profile, seed);
+    workload.createTables(seed);
+    workload.startClients(profile);
+    return workload;
+  }
+
+  /** The database of the ledger tables. */
+  public String database() {
+    return database;
+  }
+
+  public List<String> tables() {
+    return traffic.tables();
+  }
+
+  /** Waits until every region has taken a write and answered a query, both begun after now. */
+  public boolean awaitService(Duration limit) throws IOException {
+    long since = RunClock.now();
+    while (!traffic.servedSince(since)) {
+      if (RunClock.now() - since > limit.toNanos() / 1000) {
+        return false;
+      }
+      Pause.sleep(Duration.ofMillis(20));
+    }
+    return true;
+  }
+
+  /** Sends this many extra writes and as many queries through one gateway, all at once. */
+  public void burst(int gateway, int count) {
+    for (int index = 0; index < count; index++) {
+      pacer.once(gateway, traffic::write);
+      pacer.once(gateway, traffic::read);
+    }
+  }
+
+  public void stop() throws IOException {
+    pacer.stop();
+  }
+
+  /** Reads back all that was ever written, so that no loss goes unseen. */
+  public void readEverything() throws IOException {
+    traffic.readEverything();
+    for (ChangingTable table : changingTables) {
+      for (int gateway = 0; gateway < gateways.count(); gateway++) {
+        table.readEverything(gateway);
+      }
+    }
+  }
+
+  private void createTables(long seed) throws IOException {
+    gateways.execute(null, "CREATE DATABASE " + database);
+    traffic.createTables(database);
+    if (!changingTables.isEmpty()) {
+      gateways.execute(null, "CREATE DATABASE " + database + "_strict WITH (auto_create = false)");
+    }
+    for (ChangingTable table : changingTables) {
+      table.change(new SplittableRandom(seed));
+    }
+  }
+
+  private void startClients(LoadProfile profile) {
+    List<String> tables = traffic.tables();
+    pacer.repeat(profile.writes(), traffic::write);
+    pacer.repeat(profile.queries(), traffic::read);
+    pacer.repeat(profile.sweeps(), traffic::sweepWrite);
+    for (String table : tables) {
+      pacer.repeat(
+          profile.sweeps(), (gateway, random) -> traffic.sweepRead(gateway, table, random));
+    }
+    pacer.repeat(2, (gateway, _) -> upkeep.watchOwners(gateway));
+    pacer.repeat(profile.upkeep(), (gateway, random) -> upkeep.run(gateway, tables, random));
+    for (ChangingTable table : changingTables) {
+      pacer.repeatOneAtATime(
+          profile.changes() / changingTables.size(), (_, random) -> table.change(random));
+      pacer.repeat(WRITES_PER_CHANGING_TABLE, table::write);
+      pacer.repeat(QUERIES_PER_CHANGING_TABLE, table::read);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.tallow.check.scenario;
+
+import picocli.CommandLine.Command;
+
+/** {@code tallow check}. */
+@Command(
+    name = "check",
+    description =
+        "Runs a fault scenario on a cluster of its own, checks every answer, and exits with 1 on a"
+            + " wrong one.",
+    subcommands = {
+      Promises.class,
+      RecordedHistory.class,
+      CrashDuringDdl.class,
+      StalledNode.class,
+      CoordinatorBurst.class,
+      LostDisks.class,
+      DiskTurnover.class,
+      CoordinatorsDown.class,
+      Blackout.class,
+      Soak.class,
+      Overload.class
+    })
+public final class CheckCommand {}

@@ -4,7 +4,6 @@ import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
-import io.tallow.disk.upkeep.Membership;
 import io.tallow.disk.upkeep.Upkeep;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -25,6 +24,7 @@ import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.DiskRequest.RestoreRegions;
 import io.tallow.wire.DiskRequest.RetainObjects;
 import io.tallow.wire.Done;
+import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
@@ -35,6 +35,7 @@ import io.tallow.wire.runtime.Volume;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A disk node: one replica of some logs and of some regions' objects. */
 public final class DiskNode {
@@ -45,7 +46,7 @@ public final class DiskNode {
   private final CoordinatorClient coordinator;
   private final DiskSettings settings;
   private final DiskCondition condition;
-  private final Membership membership;
+  private @Nullable Service service;
 
   public DiskNode(
       Environment environment,
@@ -58,17 +59,47 @@ public final class DiskNode {
     this.settings = settings;
     this.condition =
         new DiskCondition(environment.loop(), environment.volume(), settings.reserveBytes());
-    this.membership = new Membership(environment, coordinator, self.name());
   }
 
-  /** Completes once the node serves, which it does only after a coordinator has answered. */
+  /** Completes once the node has read its files and serves. */
   public CompletableFuture<Done> start() {
     Loop loop = environment.loop();
     Volume volume = environment.volume();
     condition.measureFreeSpace();
     return LogStore.open(loop, volume, condition, settings.journalFileBytes())
         .thenCombine(ObjectFolders.open(loop, volume, condition), Service::new)
-        .thenCompose(service -> membership.join().thenApply(_ -> service.start()));
+        .thenApply(Service::start);
+  }
+
+  /** Whether the node takes writes, and holds all that it should. */
+  public boolean isReady() {
+    return service != null && condition.isHealthy() && service.upkeep.isCaughtUp();
+  }
+
+  public List<Metric> metrics() {
+    if (service == null) {
+      return List.of();
+    }
+    return List.of(
+        Metric.of(
+            "tallow_disk_healthy",
+            "1 unless the disk is failing or full",
+            condition.isHealthy() ? 1 : 0),
+        Metric.of(
+            "tallow_disk_slow",
+            "1 if a sync has lately taken over a second",
+            condition.isSlow() ? 1 : 0),
+        Metric.of("tallow_disk_syncs_total", "Syncs of the journal", condition.journalSyncs()),
+        Metric.of(
+            "tallow_disk_sync_seconds_total",
+            "Time spent writing and syncing the journal",
+            condition.journalSeconds()),
+        Metric.of(
+            "tallow_disk_regions", "Regions with objects here", service.objects.regionCount()),
+        Metric.of(
+            "tallow_disk_copies_missing",
+            "Objects and log segments that are missing or damaged here",
+            service.upkeep.missingCopies()));
   }
 
   private final class Service {
@@ -82,11 +113,12 @@ public final class DiskNode {
       this.logs = logs;
       this.objects = objects;
       this.gate = new WriterGate(logs, self.bootId());
-      this.upkeep = new Upkeep(environment, self, membership, settings, logs, gate, objects);
+      this.upkeep = new Upkeep(environment, self, coordinator, settings, logs, gate, objects);
       this.presence = new Presence(environment.loop(), coordinator, this::state);
     }
 
     Done start() {
+      service = this;
       environment.network().serve(this::handle);
       presence.register(self);
       upkeep.start();

@@ -6,6 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests to a disk node. Each is safe to repeat. Ranges of entries exclude their end. */
 public sealed interface DiskRequest<R> extends Request<R> {
+  @Override
+  default boolean bulk() {
+    return !(this instanceof AppendEntries
+        || this instanceof ConfirmOpen
+        || this instanceof FenceLog);
+  }
+
   /**
    * Adds a writer's entries to its log, and answers once they are synced (S10).
    *

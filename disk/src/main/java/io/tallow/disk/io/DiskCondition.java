@@ -25,6 +25,8 @@ public final class DiskCondition {
   private boolean syncing;
   private long syncStartedAt;
   private long slowUntil;
+  private long journalSyncs;
+  private long journalNanos;
 
   public DiskCondition(Loop loop, Volume volume, long reserveBytes) {
     this.loop = loop;
@@ -56,6 +58,8 @@ public final class DiskCondition {
             slowUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
           }
           syncing = false;
+          journalSyncs++;
+          journalNanos += loop.nanoTime() - syncStartedAt;
           if (failing && failure == null) {
             LOG.info("the disk takes writes again");
             failing = false;
@@ -108,6 +112,14 @@ public final class DiskCondition {
 
   public long freeBytes() {
     return freeBytes;
+  }
+
+  public double journalSyncs() {
+    return (double) journalSyncs;
+  }
+
+  public double journalSeconds() {
+    return journalNanos / 1e9;
   }
 
   private boolean isFull() {

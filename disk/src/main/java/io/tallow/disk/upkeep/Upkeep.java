@@ -6,6 +6,8 @@ import io.tallow.disk.client.Replicas;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.DiskDuties.RegionDuty;
@@ -26,12 +28,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upkeep {
   private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
+  private static final Duration COORDINATOR_LIMIT = Duration.ofSeconds(5);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
   private static final int MOST_RETRY_DOUBLINGS = 4;
 
   private final Loop loop;
   private final NodeIdentity self;
-  private final Membership membership;
+  private final CoordinatorClient coordinator;
   private final DiskSettings settings;
   private final LogStore logs;
   private final WriterGate gate;
@@ -51,14 +54,14 @@ public final class Upkeep {
   public Upkeep(
       Environment environment,
       NodeIdentity self,
-      Membership membership,
+      CoordinatorClient coordinator,
       DiskSettings settings,
       LogStore logs,
       WriterGate gate,
       ObjectFolders folders) {
     this.loop = environment.loop();
     this.self = self;
-    this.membership = membership;
+    this.coordinator = coordinator;
     this.settings = settings;
     this.logs = logs;
     this.gate = gate;
@@ -94,8 +97,8 @@ public final class Upkeep {
 
   private void tendLogs() {
     List<Long> held = logs.leases();
-    membership
-        .fetchDuties(held, null)
+    coordinator
+        .call(new FetchDuties(self.name(), held, null), COORDINATOR_LIMIT)
         .thenAccept(duties -> applyLogDuties(held, duties))
         .whenComplete(
             (_, _) -> loop.schedule(logsChecked ? LOG_PERIOD : RETRY_PAUSE, this::tendLogs));
@@ -135,8 +138,8 @@ public final class Upkeep {
     }
     List<Long> held = folders.regionIds();
     long moment = folders.now();
-    membership
-        .fetchDuties(List.of(), held)
+    coordinator
+        .call(new FetchDuties(self.name(), List.of(), held), COORDINATOR_LIMIT)
         .thenCompose(duties -> applyRegionDuties(held, moment, duties.regions()))
         .whenComplete((settled, failure) -> {
           comparing = false;

@@ -82,6 +82,11 @@ public final class Executor<P extends Step<P>, C> {
     }
   }
 
+  /** Resumes the steps that were put off because the last entry was full. */
+  public void entryClosed() {
+    requestTurn();
+  }
+
   /** Tells the procedures that wait on a topic to look again. */
   public void signal(Object topic) {
     if (scheduler.signal(topic)) {
@@ -154,13 +159,15 @@ public final class Executor<P extends Step<P>, C> {
   }
 
   private void takeTurn() {
+    turnIsDue = false;
+    runReadySteps();
+  }
+
+  /** Runs steps now. A host calls this before it closes an entry, so that they share it. */
+  public void runReadySteps() {
     for (int steps = 0; steps < STEPS_PER_TURN; steps++) {
       Procedure<P> procedure = scheduler.next(host.entryIsFull());
       if (procedure == null) {
-        turnIsDue = false;
-        if (host.entryIsFull()) {
-          host.afterCommit(this::requestTurn);
-        }
         return;
       }
       Attempt attempt = attempts.computeIfAbsent(procedure.id(), _ -> new Attempt());
@@ -168,7 +175,7 @@ public final class Executor<P extends Step<P>, C> {
         proceed(procedure, attempt, () -> host.run(procedure));
       }
     }
-    host.schedule(Duration.ZERO, this::takeTurn);
+    requestTurn();
   }
 
   private void proceed(Procedure<P> procedure, Attempt attempt, Supplier<Outcome<P, C>> step) {
@@ -207,7 +214,6 @@ public final class Executor<P extends Step<P>, C> {
     if (!isCurrent(id, attempt)) {
       return;
     }
-    var _ =
         CompletableFuture.completedFuture(call)
             .thenCompose(_ -> call.start().get())
             .whenComplete((rest, error) ->

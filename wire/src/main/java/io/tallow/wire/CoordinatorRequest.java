@@ -21,6 +21,11 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    */
   record AcquireLease(NodeIdentity node, long attempt) implements CoordinatorRequest<Lease> {}
 
+  /** Asks a follower how many of these nodes answer it, when the leader hears few of them. */
+  record Survey(Address leader, List<Address> nodes) implements CoordinatorRequest<Surveyed> {}
+
+  record Surveyed(int answered) {}
+
   /** A lease, and the Raft index at which it was granted. Its log has no segment yet. */
   record Lease(long id, long index) {}
 

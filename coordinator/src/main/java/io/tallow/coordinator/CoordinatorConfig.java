@@ -1,0 +1,56 @@
+package io.tallow.coordinator;
+
+import io.tallow.wire.Address;
+import java.time.Duration;
+import io.tallow.procedure.Limits;
+import java.util.List;
+import io.tallow.wire.NodeIdentity;
+
+/**
+ * A coordinator's settings. They should be the same on all coordinators, apart from {@code self}.
+ *
+ * @param self its name is its name in the consensus group too
+ * @param coordinators all of them, this one included
+ * @param copies how many hosts hold each log segment and object
+ * @param silence how long a storage node may go unheard before it loses its lease
+ * @param defaultRegions the regions of a table that states no count, or 0 to suit the cluster
+ * @param autoBalance whether regions are moved and split without being asked
+ */
+public record CoordinatorConfig(
+    NodeIdentity self,
+    List<Address> coordinators,
+    int copies,
+    Duration silence,
+    int defaultRegions,
+    boolean autoBalance,
+    Limits limits) {
+
+  public static CoordinatorConfig of(NodeIdentity self, List<Address> coordinators, int copies) {
+    return new CoordinatorConfig(
+        self, List.copyOf(coordinators), copies, Duration.ofSeconds(2), 0, true, Limits.DEFAULT);
+  }
+
+  public CoordinatorConfig withSilence(Duration duration) {
+    return new CoordinatorConfig(
+        self, coordinators, copies, duration, defaultRegions, autoBalance, limits);
+  }
+
+  public CoordinatorConfig withDefaultRegions(int count) {
+    return new CoordinatorConfig(self, coordinators, copies, silence, count, autoBalance, limits);
+  }
+
+  public CoordinatorConfig withAutoBalance(boolean on) {
+    return new CoordinatorConfig(self, coordinators, copies, silence, defaultRegions, on, limits);
+  }
+
+  public CoordinatorConfig withKeepResults(Duration duration) {
+    Limits changed = limits.withKeepResults(duration);
+    return new CoordinatorConfig(
+        self, coordinators, copies, silence, defaultRegions, autoBalance, changed);
+  }
+
+  /** The fewest copies that anything is written with (S11). */
+  public int fewestCopies() {
+    return Math.min(copies, 2);
+  }
+}

@@ -1,0 +1,153 @@
+package io.tallow.coordinator;
+
+import io.tallow.wire.Codec;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.coordinator.leader.Leader;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallow.coordinator.health.Lookout;
+import io.tallow.wire.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.Presence;
+import io.tallow.wire.Probe;
+import io.tallow.coordinator.consensus.Replica;
+import io.tallow.wire.Request;
+import java.util.function.Supplier;
+
+import io.tallow.coordinator.replica.Committed;
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.wire.runtime.Environment;
+
+/** A coordinator. It always applies the log, and runs a {@link Leader} while it leads. */
+public final class CoordinatorNode implements Replica, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+  private final Environment environment;
+  private final CoordinatorConfig config;
+  private final Consensus consensus;
+  private final Presence presence;
+  private Committed committed = new Committed();
+  private @Nullable Leader leader;
+  private long term;
+  private boolean leaderIsKnown;
+
+  public CoordinatorNode(Environment environment, CoordinatorConfig config, Consensus consensus) {
+    this.environment = environment;
+    this.config = config;
+    this.consensus = consensus;
+    Loop loop = environment.loop();
+    Probe.Reply state = new Probe.Reply(config.self().bootId(), 0, true, List.of());
+    var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
+    presence = new Presence(loop, client, () -> state);
+  }
+
+  /** Call it on the loop. */
+  public void start() {
+    environment.network().serve(this::handle);
+    consensus.start(this);
+    presence.register(config.self());
+  }
+
+  /** What this coordinator has applied, for metrics and checks. Read it on the loop. */
+  public Committed committed() {
+    return committed;
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  @Override
+  public void apply(byte[] bytes) {
+    Entry entry = Codec.decode(bytes, Entry.class);
+    Leader current = leader;
+    if (current == null) {
+      committed.apply(entry, _ -> {});
+    } else if (committed.apply(entry, current::touched) && !current.applied(entry)) {
+      // A proposal of an earlier term got in first, so the working state is out of date.
+      lead(term);
+    }
+  }
+
+  @Override
+  public void lead(long newTerm) {
+    resign();
+    term = newTerm;
+    LOG.info(
+        "leading term {} with {} unfinished procedures",
+        term,
+        committed.ledger().unfinished().size());
+    Leader elected = new Leader(environment, config, consensus, term, committed, this::restart);
+    leader = elected;
+    elected.start();
+  }
+
+  @Override
+  public void follow(@Nullable String name) {
+    resign();
+    leaderIsKnown = name != null;
+  }
+
+  @Override
+  public Supplier<byte[]> snapshot() {
+    Committed.Snapshot snapshot = committed.snapshot();
+    return () -> Codec.encode(snapshot);
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {
+    resign();
+    committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
+  }
+
+  @Override
+  public void close() {
+    environment.loop().execute(this::resign);
+    consensus.close();
+  }
+
+  private void restart() {
+    if (leader != null && leader.hasStopped()) {
+      lead(term);
+    }
+  }
+
+  private void resign() {
+    if (leader != null) {
+      Leader former = leader;
+      leader = null;
+      former.stop();
+    }
+  }
+
+  private CompletableFuture<?> handle(Request<?> request) {
+    if (request instanceof Probe probe) {
+      return presence.answer(probe);
+    }
+    if (request instanceof CoordinatorRequest.Survey survey) {
+      return Lookout.answer(environment.network(), survey);
+    }
+    if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
+      return leader.handle(forLeader);
+    }
+    if (request instanceof CoordinatorRequest.FetchCatalog fetch && mayServeAsFollower(fetch)) {
+      return CompletableFuture.completedFuture(committed.history().since(0));
+    }
+    return CompletableFuture.failedFuture(Leader.notLeader());
+  }
+
+  /**
+   * A gateway that starts while there is no leader is better off with an old catalog than with
+   * none, since regions check every request (S5). All others should follow the leader.
+   */
+  private boolean mayServeAsFollower(CoordinatorRequest.FetchCatalog fetch) {
+    return !leaderIsKnown
+        && !fetch.linearizable()
+        && fetch.sinceIndex() == 0
+        && !committed.cluster().catalog().databases().isEmpty();
+  }
+}

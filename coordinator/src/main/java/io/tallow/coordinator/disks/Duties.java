@@ -1,0 +1,53 @@
+package io.tallow.coordinator.disks;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DiskDuties;
+import java.util.HashSet;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Tells a disk node what it should hold. */
+public final class Duties {
+  private Duties() {}
+
+  public static DiskDuties of(ClusterState state, CoordinatorRequest.FetchDuties request) {
+    Set<Long> asked = new HashSet<>(request.leases());
+    List<DiskDuties.LogDuty> logs = new ArrayList<>();
+    for (Lease lease : state.leases().all()) {
+      if (asked.contains(lease.id()) || isOn(lease, request.disk())) {
+        logs.add(new DiskDuties.LogDuty(lease.id(), state.retainedFrom(lease), lease.segments()));
+      }
+    }
+    Node disk = state.findNode(request.disk());
+    boolean draining = disk != null && disk.draining();
+    return new DiskDuties(state.clusterId(), draining, logs, regions(state, request));
+  }
+
+  private static boolean isOn(Lease lease, String disk) {
+    return lease.segments().stream()
+        .flatMap(segment -> segment.replicas().stream())
+        .anyMatch(replica -> replica.name().equals(disk));
+  }
+
+  private static List<DiskDuties.RegionDuty> regions(
+      ClusterState state, CoordinatorRequest.FetchDuties request) {
+    if (request.regionIds() == null) {
+      return List.of();
+    }
+    Set<Long> ids = new TreeSet<>(request.regionIds());
+    state.regions().placedOn(request.disk()).forEach(region -> ids.add(region.id()));
+    List<DiskDuties.RegionDuty> duties = new ArrayList<>();
+    for (long id : ids) {
+      if (state.regions().find(id) instanceof Region region) {
+        duties.add(new DiskDuties.RegionDuty(id, state.placement(region)));
+      }
+    }
+    return duties;
+  }
+}

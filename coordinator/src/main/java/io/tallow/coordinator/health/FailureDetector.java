@@ -1,0 +1,121 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.coordinator.CoordinatorConfig;
+import java.util.function.BiConsumer;
+import io.tallow.coordinator.state.ClusterState;
+import java.time.Duration;
+import java.util.HashMap;
+import io.tallow.coordinator.state.Lease;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.tallow.coordinator.state.Node;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import java.util.Set;
+import io.tallow.coordinator.consensus.Term;
+
+/** Decides when to give up on a storage node that is silent, or that answers but cannot serve. */
+public final class FailureDetector {
+  private static final Duration PERIOD = Duration.ofMillis(50);
+
+  /** A gap this long between checks means that the leader itself was stopped. */
+  private static final Duration OWN_PAUSE = Duration.ofMillis(400);
+
+  private final Term term;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final CoordinatorConfig config;
+  private final Duration silence;
+  private final BiConsumer<Lease, String> revoke;
+  private long lastCheck;
+
+  public FailureDetector(
+      Term term,
+      ClusterState state,
+      Liveness liveness,
+      CoordinatorConfig config,
+      BiConsumer<Lease, String> revoke) {
+    this.term = term;
+    this.state = state;
+    this.liveness = liveness;
+    this.config = config;
+    this.silence = config.silence();
+    this.revoke = revoke;
+  }
+
+  public void start() {
+    lastCheck = term.nanoTime();
+    term.every(PERIOD, this::check);
+  }
+
+  private void check() {
+    long now = term.nanoTime();
+    if (now - lastCheck > OWN_PAUSE.toNanos()) {
+      for (NodeWatch watch : liveness.watches.values()) {
+        watch.heardAt = Math.min(watch.heardAt + (now - lastCheck), now);
+      }
+    }
+    lastCheck = now;
+
+    List<Lease> live = state.leases().all().stream().filter(Lease::isLive).toList();
+    Set<String> shunned = shunnedByGateways(live.size());
+    Map<Lease, String> doomed = new LinkedHashMap<>();
+    for (Lease lease : live) {
+      NodeWatch watch = liveness.watches.get(lease.node().name());
+      String verdict = watch == null ? null : judge(lease, watch, shunned, now);
+      if (verdict != null) {
+        doomed.put(lease, verdict);
+      }
+    }
+    // With nowhere to put the regions, fencing could only stop a node that may still be serving.
+    if (!doomed.isEmpty() && live.stream().anyMatch(liveness::canServe)) {
+      doomed.forEach(revoke);
+    }
+  }
+
+  private @Nullable String judge(Lease lease, NodeWatch watch, Set<String> shunned, long now) {
+    if (now - watch.heardAt > silence.toNanos()) {
+      return "silent for " + Duration.ofNanos(now - watch.heardAt).toMillis() + " ms";
+    }
+    boolean unhealthy = watch.reply != null && !watch.reply.healthy();
+    if (!unhealthy && !shunned.contains(lease.node().name())) {
+      watch.uselessSince = NodeWatch.NEVER;
+      return null;
+    }
+    if (watch.uselessSince == NodeWatch.NEVER) {
+      watch.uselessSince = now;
+    }
+    // The node has already waited before it reported this, so half a period is enough.
+    if (now - watch.uselessSince < silence.toNanos() / 2
+        || state.regions().countOwnedBy(lease.id()) == 0) {
+      return null;
+    }
+    if (unhealthy && liveness.usable(Role.DISK).size() < config.fewestCopies()) {
+      // The disks themselves are missing, so no other node would do better.
+      watch.uselessSince = now;
+      return null;
+    }
+    return unhealthy ? "it cannot reach its disks" : "most gateways cannot reach it";
+  }
+
+  /** The storage nodes that most gateways cannot reach. */
+  private Set<String> shunnedByGateways(int storageNodes) {
+    Map<String, Integer> complaints = new HashMap<>();
+    int witnesses = 0;
+    for (Node gateway : state.nodes(Role.GATEWAY)) {
+      Probe.Reply reply = liveness.lastReply(gateway.name());
+      // One that misses most nodes is itself cut off, and is no witness.
+      if (reply != null
+          && liveness.isUp(gateway.name())
+          && reply.unreachable().size() * 2 <= storageNodes) {
+        witnesses++;
+        reply.unreachable().forEach(name -> complaints.merge(name, 1, Integer::sum));
+      }
+    }
+    int majority = witnesses / 2 + 1;
+    complaints.values().removeIf(count -> count < majority);
+    return complaints.keySet();
+  }
+}

@@ -1,0 +1,99 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.coordinator.state.ClusterState;
+import java.time.Duration;
+import java.util.HashMap;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import java.util.Map;
+import io.tallow.coordinator.state.Node;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import io.tallow.coordinator.consensus.Term;
+
+/** Which nodes seem to be working. */
+public final class Liveness {
+  /** Signalled when a node may have become usable. */
+  public static final Object CAPACITY = "capacity";
+
+  /** A node this late with its heartbeat may be about to fail, and is given no new work. */
+  static final Duration SUSPICION = Duration.ofMillis(750);
+
+  private static final Duration COLD_START_QUIET = Duration.ofSeconds(10);
+  private static final Duration COLD_START_LIMIT = Duration.ofSeconds(20);
+
+  final Map<String, NodeWatch> watches = new HashMap<>();
+  private final Term term;
+  private final ClusterState state;
+  private final long termStart;
+  private final long firstIdOfTerm;
+  private long lastGrant;
+  private boolean inheritedLeaseAnswered;
+
+  public Liveness(Term term, ClusterState state) {
+    this.term = term;
+    this.state = state;
+    termStart = term.nanoTime();
+    lastGrant = termStart;
+    firstIdOfTerm = state.nextId();
+  }
+
+  /** Whether the node answers probes on time. */
+  public boolean isUp(String node) {
+    NodeWatch watch = watches.get(node);
+    return watch != null && !watch.gone && term.nanoTime() - watch.heardAt < SUSPICION.toNanos();
+  }
+
+  /** Whether the node is up and reports no trouble. */
+  public boolean isHealthy(String node) {
+    Probe.Reply reply = lastReply(node);
+    return isUp(node) && (reply == null || reply.healthy());
+  }
+
+  public Probe.@Nullable Reply lastReply(String node) {
+    NodeWatch watch = watches.get(node);
+    return watch == null ? null : watch.reply;
+  }
+
+  /** How long this leader has not heard from the node. */
+  public Duration silence(String node) {
+    NodeWatch watch = watches.get(node);
+    return Duration.ofNanos(term.nanoTime() - (watch == null ? termStart : watch.heardAt));
+  }
+
+  /** Whether a lease could serve a region if it were given one now. */
+  public boolean canServe(Lease lease) {
+    String node = lease.node().name();
+    NodeWatch watch = watches.get(node);
+    return lease.isLive()
+        && !lease.segments().isEmpty()
+        && watch != null
+        && watch.uselessSince == NodeWatch.NEVER
+        && isHealthy(node);
+  }
+
+  /** The nodes of a role that are healthy and not being drained. */
+  public List<Node> usable(Role role) {
+    return state.nodes(role).stream().filter(n -> !n.draining() && isHealthy(n.name())).toList();
+  }
+
+  /**
+   * Whether the whole cluster seems to be starting. Regions then wait for their own nodes, or the
+   * first node up would be handed them all.
+   */
+  public boolean isColdStart() {
+    long now = term.nanoTime();
+    return !inheritedLeaseAnswered
+        && now - lastGrant < COLD_START_QUIET.toNanos()
+        && now - termStart < COLD_START_LIMIT.toNanos();
+  }
+
+  void leaseGranted() {
+    lastGrant = term.nanoTime();
+  }
+
+  void leaseAnswered(long lease) {
+    inheritedLeaseAnswered |= lease < firstIdOfTerm;
+  }
+}

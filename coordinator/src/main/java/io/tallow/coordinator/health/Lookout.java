@@ -1,0 +1,100 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.wire.Address;
+import io.tallow.coordinator.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.wire.CoordinatorRequest;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallow.wire.runtime.Network;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import io.tallow.coordinator.consensus.Term;
+
+/** Hands leadership to a peer when this leader hears few nodes and the peer hears more. */
+public final class Lookout {
+  private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
+  private static final Duration PERIOD = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
+  private static final int SAMPLE = 16;
+
+  private final Term term;
+  private final CoordinatorConfig config;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Consensus consensus;
+  private int surveys;
+
+  public Lookout(
+      Term term,
+      CoordinatorConfig config,
+      ClusterState state,
+      Liveness liveness,
+      Consensus consensus) {
+    this.term = term;
+    this.config = config;
+    this.state = state;
+    this.liveness = liveness;
+    this.consensus = consensus;
+  }
+
+  /** A peer's part: counts the nodes that answer it. */
+  public static CompletableFuture<CoordinatorRequest.Surveyed> answer(
+      Network network, CoordinatorRequest.Survey survey) {
+    // Index 0 is older than any lease, so that a storage node concludes nothing from this probe.
+    Probe probe = new Probe(survey.leader(), 0, 0, 0);
+    CompletableFuture<Integer> answers = CompletableFuture.completedFuture(0);
+    for (Address node : survey.nodes()) {
+      CompletableFuture<Integer> one =
+          network.call(node, probe, PROBE_TIMEOUT).handle((_, failure) -> failure == null ? 1 : 0);
+      answers = answers.thenCombine(one, Integer::sum);
+    }
+    return answers.thenApply(CoordinatorRequest.Surveyed::new);
+  }
+
+  public void start() {
+    term.every(PERIOD, this::check);
+  }
+
+  private void check() {
+    if (surveys == 0) {
+      List<Node> unheard = unheardIfMost(Role.STORAGE);
+      survey(unheard.isEmpty() ? unheardIfMost(Role.DISK) : unheard);
+    }
+  }
+
+  private List<Node> unheardIfMost(Role role) {
+    List<Node> nodes = state.nodes(role);
+    List<Node> unheard = nodes.stream().filter(node -> !liveness.isUp(node.name())).toList();
+    return unheard.size() * 2 > nodes.size() ? unheard : List.of();
+  }
+
+  private void survey(List<Node> unheard) {
+    List<Node> sample = unheard.subList(0, Math.min(SAMPLE, unheard.size()));
+    List<Address> addresses = sample.stream().map(node -> node.identity().address()).toList();
+    for (Consensus.Member member : sample.isEmpty() ? List.<Consensus.Member>of() : consensus.members()) {
+      Node peer = state.findNode(member.name());
+      if (peer == null || !member.caughtUp() || member.name().equals(config.self().name())) {
+        continue;
+      }
+      surveys++;
+      term.call(
+          peer.identity().address(),
+          new CoordinatorRequest.Survey(config.self().address(), addresses),
+          PROBE_TIMEOUT.multipliedBy(2),
+          (reply, _) -> {
+            surveys--;
+            long own = sample.stream().filter(node -> liveness.isUp(node.name())).count();
+            if (reply != null && (reply.answered() - own) * 2 > sample.size()) {
+              LOG.warn("handing leadership to {}, which hears more nodes", member.name());
+              consensus.handOver(member.name());
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.tallow.coordinator.health;
+
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.Probe;
+
+/** The leader's soft knowledge of one node. */
+final class NodeWatch {
+  static final long NEVER = Long.MIN_VALUE;
+
+  /** The last good reply, or else the start of the watch: every node gets a full period. */
+  long heardAt;
+
+  Probe.@Nullable Reply reply;
+
+  /** Whether the last probe found that nothing listens at the node's address. */
+  boolean gone;
+
+  int failuresInARow;
+
+  /** Since when a storage node has answered but been of no use, or {@link #NEVER}. */
+  long uselessSince = NEVER;
+
+  NodeWatch(long now) {
+    heardAt = now;
+  }
+}

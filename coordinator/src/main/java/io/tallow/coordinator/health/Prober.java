@@ -1,0 +1,144 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.CoordinatorConfig;
+import java.time.Duration;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import io.tallow.coordinator.consensus.Term;
+
+/** Keeps one probe outstanding to every node, and notes the answers. */
+public final class Prober {
+  /** Hears what cannot wait for the next periodic check. */
+  public interface Listener {
+    /** The process that the state knows under this name has ended. */
+    void processGone(Node node);
+
+    /** A node other than a storage node answers with a new boot id. */
+    void restarted(NodeIdentity node);
+
+    void becameUsable();
+  }
+
+  private static final int HOLD_MILLIS = 250;
+  private static final Duration QUICK_RETRY = Duration.ofMillis(2);
+  private static final int QUICK_RETRIES = 5;
+
+  private final Term term;
+  private final CoordinatorConfig config;
+  private final ClusterState committed;
+  private final Liveness liveness;
+  private final Listener listener;
+
+  /** Probes say only what is committed (S1). */
+  public Prober(
+      Term term,
+      CoordinatorConfig config,
+      ClusterState committed,
+      Liveness liveness,
+      Listener listener) {
+    this.term = term;
+    this.config = config;
+    this.committed = committed;
+    this.liveness = liveness;
+    this.listener = listener;
+  }
+
+  public void start() {
+    committed.nodes().forEach(node -> watch(node.name()));
+  }
+
+  /** Starts afresh with a node whose new life or lease has just been committed. */
+  public void watch(String name) {
+    NodeWatch watch = new NodeWatch(term.nanoTime());
+    liveness.watches.put(name, watch);
+    probe(name, watch, 0);
+  }
+
+  /** Gives a node a full period from now, while its new lease commits. */
+  public void leaseGranted(String name) {
+    liveness.watches.put(name, new NodeWatch(term.nanoTime()));
+    liveness.leaseGranted();
+  }
+
+  private void probe(String name, NodeWatch watch, int holdMillis) {
+    Node node = committed.findNode(name);
+    if (node == null) {
+      liveness.watches.remove(name, watch);
+    }
+    if (node == null || !isCurrent(name, watch)) {
+      return;
+    }
+    long lease = committed.leases().findLive(node.lease()) == null ? 0 : node.lease();
+    Probe probe = new Probe(config.self().address(), holdMillis, lease, committed.index());
+    // Long enough to outlast a pause that is forgiven, short enough for one more try in time.
+    Duration timeout = config.silence().multipliedBy(3).dividedBy(4);
+    term.call(
+        node.identity().address(),
+        probe,
+        timeout,
+        (reply, failure) -> {
+          if (!isCurrent(name, watch)) {
+            return;
+          }
+          if (reply != null) {
+            answered(node, watch, probe, reply);
+            probe(name, watch, HOLD_MILLIS);
+          } else {
+            failed(node, watch, failure);
+          }
+        });
+  }
+
+  /** An answer to a probe from before a restart or a new lease says nothing about either. */
+  private boolean isCurrent(String name, NodeWatch watch) {
+    return watch.equals(liveness.watches.get(name));
+  }
+
+  private void answered(Node node, NodeWatch watch, Probe probe, Probe.Reply reply) {
+    NodeIdentity known = node.identity();
+    if (reply.bootId() != known.bootId()) {
+      if (node.role() == Role.STORAGE) {
+        watch.gone = true;
+        listener.processGone(node);
+      } else {
+        listener.restarted(
+            new NodeIdentity(
+                known.name(), known.role(), known.host(), known.address(), reply.bootId()));
+      }
+      return;
+    }
+    if (probe.lease() != 0 && reply.lease() != probe.lease()) {
+      // It has not yet heard of its lease, or has given it up.
+      return;
+    }
+    boolean wasHealthy = liveness.isHealthy(node.name());
+    watch.heardAt = term.nanoTime();
+    watch.reply = reply;
+    watch.gone = false;
+    watch.failuresInARow = 0;
+    if (probe.lease() != 0) {
+      liveness.leaseAnswered(probe.lease());
+    }
+    if (!wasHealthy && reply.healthy()) {
+      listener.becameUsable();
+    }
+  }
+
+  private void failed(Node node, NodeWatch watch, @Nullable Throwable failure) {
+    watch.failuresInARow++;
+    if (failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED) {
+      watch.gone = true;
+      listener.processGone(node);
+    }
+    // A dying process breaks its connections a moment before its port starts to refuse.
+    boolean quick = !watch.gone && watch.failuresInARow <= QUICK_RETRIES;
+    Duration pause =
+        quick ? QUICK_RETRY.multipliedBy(watch.failuresInARow - 1) : Duration.ofMillis(HOLD_MILLIS);
+    term.schedule(pause, () -> probe(node.name(), watch, 0));
+  }
+}

@@ -1,0 +1,151 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.wire.AdminRequest;
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.state.Change;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import java.time.Duration;
+import io.tallow.model.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.Reports;
+import io.tallow.procedure.Result;
+import io.tallow.coordinator.procedures.SchemaChanges;
+import io.tallow.procedure.Status;
+import io.tallow.procedure.Submission;
+import io.tallow.model.TallowException;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.wire.Token;
+
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Hold;
+import io.tallow.procedure.Procedure;
+
+/** Answers operators. */
+final class AdminRequests {
+  private static final int LONGEST_WAIT_MILLIS = 60_000;
+  private static final int MOST_HOLDS = 100;
+
+  private final Workspace workspace;
+  private final Reporter reporter;
+  private final Executor<Task, Change> executor;
+  private final Catalog catalog;
+
+  AdminRequests(Workspace workspace, Reporter reporter) {
+    this.workspace = workspace;
+    this.reporter = reporter;
+    executor = workspace.executor();
+    catalog = workspace.state().catalog();
+  }
+
+  CompletableFuture<?> handle(AdminRequest<?> request) {
+    return switch (request) {
+      case AdminRequest.ListNodes _ -> report(reporter.nodes());
+      case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
+      case AdminRequest.ListProcedures r ->
+          report(reporter.procedures(r.database(), r.finishedLimit()));
+      case AdminRequest.StartOperation r -> {
+        Submission<Task> submission = Operations.submission(workspace.state(), r.operation());
+        long id = executor.submit(submission.withKey("operation:" + r.idempotencyKey()));
+        yield report(reporter.procedure(id));
+      }
+      case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());
+      case AdminRequest.CancelProcedure r -> cancel(r.id());
+      case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended());
+      case AdminRequest.HoldStep r -> hold(new Hold(r.step(), r.database()), r.held());
+      case AdminRequest.CreateToken r -> createToken(r);
+      case AdminRequest.DropToken r -> dropToken(r.name());
+    };
+  }
+
+  /** What was read from the working state is sent only once that state has committed. */
+  private <R> CompletableFuture<R> report(R report) {
+    return workspace.answer(() -> report);
+  }
+
+  private CompletableFuture<Reports.Procedure> await(long id, int waitMillis) {
+    if (workspace.ledger().find(id) == null) {
+      return report(reporter.procedure(id));
+    }
+    Duration limit = Duration.ofMillis(Math.clamp(waitMillis, 0, LONGEST_WAIT_MILLIS));
+    return Completion.await(workspace, id, limit).thenCompose(_ -> report(reporter.procedure(id)));
+  }
+
+  private CompletableFuture<Reports.Procedure> cancel(long id) {
+    Result result = workspace.ledger().result(id);
+    if (result != null && result.status() == Status.SUCCEEDED) {
+      throw refusal("procedure " + id + " has already succeeded");
+    }
+    if (workspace.ledger().find(id) != null && !executor.cancel(id)) {
+      throw refusal("procedure " + id + " is past its commit point and can only roll forward");
+    }
+    return report(reporter.procedure(id));
+  }
+
+  private CompletableFuture<Reports.Procedure> suspend(long id, boolean suspended) {
+    Procedure<Task> procedure = workspace.ledger().find(id);
+    if (procedure != null) {
+      if (procedure.tenant() == null) {
+        throw refusal("only schema changes can be suspended; regions may depend on this one");
+      }
+      executor.suspend(id, suspended);
+    }
+    return report(reporter.procedure(id));
+  }
+
+  private CompletableFuture<Done> hold(Hold hold, boolean held) {
+    List<Hold> holds = new ArrayList<>(workspace.ledger().holds());
+    holds.remove(hold);
+    if (held) {
+      if (!SchemaChanges.STEPS.contains(hold.step())) {
+        throw refusal("no step is named \"" + hold.step() + "\"; use " + SchemaChanges.STEPS);
+      }
+      CatalogLimits.checkCount("holds", holds.size() + 1L, MOST_HOLDS);
+      holds.add(hold);
+    }
+    executor.setHolds(List.copyOf(holds));
+    return report(Done.DONE);
+  }
+
+  private CompletableFuture<CoordinatorRequest.Changed> createToken(
+      AdminRequest.CreateToken request) {
+    CatalogLimits.checkName("token", request.name());
+    Token existing = findToken(request.name());
+    if (existing == null) {
+      CatalogLimits.checkCount("tokens", catalog.tokens().size() + 1L, CatalogLimits.TOKENS);
+      String database = request.database();
+      long databaseId = database == null ? Token.ALL_DATABASES : catalog.database(database).id();
+      long id = workspace.state().nextId();
+      workspace.change(
+          new Change.TokenAdded(
+              new Token(id, request.name(), databaseId, request.right(), request.hash())));
+    } else if (!existing.hash().equals(request.hash())) {
+      throw new TallowException(
+          ErrorCode.DUPLICATE_OBJECT, "token \"" + request.name() + "\" already exists");
+    }
+    return changed();
+  }
+
+  private CompletableFuture<CoordinatorRequest.Changed> dropToken(String name) {
+    if (findToken(name) instanceof Token token) {
+      workspace.change(new Change.TokenRemoved(token.id()));
+    }
+    return changed();
+  }
+
+  private @Nullable Token findToken(String name) {
+    return catalog.tokens().stream().filter(t -> t.name().equals(name)).findFirst().orElse(null);
+  }
+
+  private CompletableFuture<CoordinatorRequest.Changed> changed() {
+    return report(new CoordinatorRequest.Changed(0, workspace.state().index()));
+  }
+
+  private static TallowException refusal(String message) {
+    return new TallowException(ErrorCode.INVALID_VALUE, message);
+  }
+}

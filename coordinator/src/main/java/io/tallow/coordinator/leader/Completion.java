@@ -1,0 +1,31 @@
+package io.tallow.coordinator.leader;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.tallow.wire.runtime.Loop;
+import java.util.Optional;
+import io.tallow.procedure.Result;
+
+/** Waits for a procedure on a client's behalf. */
+final class Completion {
+  private Completion() {}
+
+  /** Yields the committed result, or nothing at the time limit. */
+  static CompletableFuture<Optional<Result>> await(Workspace workspace, long id, Duration limit) {
+    CompletableFuture<Optional<Result>> outcome = workspace.promise();
+    Consumer<Result> listener = result -> outcome.complete(Optional.of(result));
+    Loop.Timer expiry =
+        workspace
+            .term()
+            .schedule(
+                limit,
+                () -> {
+                  workspace.executor().stopListening(id, listener);
+                  outcome.complete(Optional.empty());
+                });
+    outcome.whenComplete((_, _) -> expiry.cancel());
+    workspace.executor().whenFinished(id, listener);
+    return outcome;
+  }
+}

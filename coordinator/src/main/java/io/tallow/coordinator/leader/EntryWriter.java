@@ -1,0 +1,151 @@
+package io.tallow.coordinator.leader;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Change;
+import io.tallow.wire.Codec;
+import io.tallow.coordinator.consensus.Consensus;
+import java.time.Duration;
+import io.tallow.procedure.Event;
+import java.util.List;
+import io.tallow.wire.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.consensus.Term;
+
+import io.tallow.coordinator.replica.Committed;
+import io.tallow.coordinator.replica.Entry;
+
+/**
+ * Gathers changes into entries. One entry is in flight at a time, and the next takes everything
+ * that happened meanwhile, so batches grow with the load and an idle leader adds no delay.
+ */
+final class EntryWriter {
+  private static final int FULL = 2000;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final class Batch {
+    final List<Change> changes = new ArrayList<>();
+    final List<Event<Task>> events = new ArrayList<>();
+    final List<Runnable> actions = new ArrayList<>();
+
+    int size() {
+      return changes.size() + events.size();
+    }
+
+    boolean isEmpty() {
+      return size() == 0 && actions.isEmpty();
+    }
+  }
+
+  private final Term term;
+  private final Consensus consensus;
+  private final long termNumber;
+  private final long author;
+  private final Runnable beforeClosing;
+  private Batch open = new Batch();
+  private @Nullable Batch inFlight;
+  private Loop.@Nullable Timer retry;
+  private long sequence;
+  private boolean closeIsDue;
+
+  EntryWriter(
+      Term term, Consensus consensus, long termNumber, long sequence, Runnable beforeClosing) {
+    this.term = term;
+    this.consensus = consensus;
+    this.termNumber = termNumber;
+    this.sequence = sequence;
+    this.beforeClosing = beforeClosing;
+    this.author = term.random().nextLong();
+  }
+
+  void add(Change change) {
+    open.changes.add(change);
+    closeSoon();
+  }
+
+  void add(Event<Task> event) {
+    open.events.add(event);
+    closeSoon();
+  }
+
+  boolean isFull() {
+    return open.size() >= FULL;
+  }
+
+  /** Runs the action once everything added so far has committed. */
+  void afterCommit(Runnable action) {
+    if (!open.isEmpty()) {
+      open.actions.add(action);
+    } else if (inFlight != null) {
+      inFlight.actions.add(action);
+    } else {
+      term.soon(action);
+    }
+  }
+
+  /**
+   * Runs the action once an entry proposed after this call has committed. That proves that nobody
+   * else has changed the state in the meantime, without any clock.
+   */
+  void afterBarrier(Runnable action) {
+    open.actions.add(action);
+    closeSoon();
+  }
+
+  boolean wrote(Entry entry) {
+    return entry.author() == author;
+  }
+
+  /** The entry in flight has committed. */
+  void committed() {
+    Batch done = Objects.requireNonNull(inFlight);
+    inFlight = null;
+    cancelRetry();
+    done.actions.forEach(term::soon);
+    closeSoon();
+  }
+
+  /** Closing is a task of its own, so that what one task adds is never split between entries. */
+  private void closeSoon() {
+    if (!closeIsDue && inFlight == null && !open.isEmpty()) {
+      closeIsDue = true;
+      term.soon(this::close);
+    }
+  }
+
+  private void close() {
+    beforeClosing.run();
+    Batch batch = open;
+    open = new Batch();
+    inFlight = batch;
+    closeIsDue = false;
+    sequence++;
+    Entry entry = new Entry(Committed.FORMAT, sequence, author, batch.changes, batch.events);
+    propose(batch, Codec.encode(entry));
+  }
+
+  private void propose(Batch batch, byte[] entry) {
+    proposeAgain(PATIENCE, batch, entry);
+    consensus
+        .propose(termNumber, entry)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && batch.equals(inFlight)) {
+                proposeAgain(RETRY_PAUSE, batch, entry);
+              }
+            });
+  }
+
+  private void proposeAgain(Duration delay, Batch batch, byte[] entry) {
+    cancelRetry();
+    retry = term.schedule(delay, () -> propose(batch, entry));
+  }
+
+  private void cancelRetry() {
+    if (retry != null) {
+      retry.cancel();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.wire.AdminRequest;
+import io.tallow.coordinator.state.Change;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.coordinator.disks.Duties;
+import io.tallow.model.ErrorCode;
+import io.tallow.coordinator.health.Lookout;
+import io.tallow.model.TallowException;
+import io.tallow.coordinator.consensus.Term;
+
+import io.tallow.coordinator.replica.Committed;
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.wire.runtime.Environment;
+
+/** One term's leader: puts its parts together, and hands each request to the right one. */
+public final class Leader {
+  private final Term term;
+  private final Workspace workspace;
+  private final Membership membership;
+  private final Lookout lookout;
+  private final Reconciler reconciler;
+  private final CatalogFeed feed;
+  private final StorageRequests storage;
+  private final SchemaRequests schemas;
+  private final AdminRequests admin;
+
+  /** {@code restart} is called if the working state can no longer be trusted. */
+  public Leader(
+      Environment environment,
+      CoordinatorConfig config,
+      Consensus consensus,
+      long termNumber,
+      Committed committed,
+      Runnable restart) {
+    term = new Term(environment, restart);
+    workspace = new Workspace(term, config, consensus, termNumber, committed);
+    membership = new Membership(workspace);
+    lookout = new Lookout(term, config, workspace.state(), workspace.liveness(), consensus);
+    reconciler = new Reconciler(workspace, membership);
+    feed = new CatalogFeed(workspace);
+    storage = new StorageRequests(workspace);
+    schemas = new SchemaRequests(workspace);
+    admin = new AdminRequests(workspace, new Reporter(workspace, consensus));
+  }
+
+  public static TallowException notLeader() {
+    return new TallowException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
+  }
+
+  public void start() {
+    if (workspace.state().clusterId().isEmpty()) {
+      workspace.change(new Change.ClusterFounded(Long.toHexString(term.random().nextLong())));
+    }
+    membership.start();
+    lookout.start();
+    reconciler.start();
+    workspace.executor().start();
+  }
+
+  public boolean hasStopped() {
+    return term.isOver();
+  }
+
+  public void stop() {
+    term.end();
+    workspace.abandon();
+  }
+
+  /** A region or a lease has changed in the committed state. */
+  public void touched(long id) {
+    reconciler.touched(id);
+  }
+
+  /** An entry has been applied. Returns false if it was not this leader's own. */
+  public boolean applied(Entry entry) {
+    if (!workspace.applied(entry)) {
+      return false;
+    }
+    // Owners hear first, so that a gateway finds a region where its new route says.
+    reconciler.sendOrders();
+    feed.applied();
+    workspace.executor().entryClosed();
+    return true;
+  }
+
+  public CompletableFuture<?> handle(CoordinatorRequest<?> request) {
+    if (term.isOver()) {
+      return CompletableFuture.failedFuture(notLeader());
+    }
+    if (workspace.isOverloaded()) {
+      return CompletableFuture.failedFuture(
+          new TallowException(ErrorCode.OVERLOADED, "the coordinator has too many requests"));
+    }
+    try {
+      return dispatch(request);
+    } catch (TallowException refusal) {
+      // A refusal is an answer too, and a deposed leader must not give it.
+      return workspace.answer(
+          () -> {
+            throw refusal;
+          });
+    }
+  }
+
+  private CompletableFuture<?> dispatch(CoordinatorRequest<?> request) {
+    return switch (request) {
+      case CoordinatorRequest.Register r -> membership.register(r.node());
+      case CoordinatorRequest.AcquireLease r -> membership.acquireLease(r);
+      case CoordinatorRequest.ChooseDisks r -> storage.chooseDisks(r);
+      case CoordinatorRequest.RollSegment r -> storage.roll(r.next());
+      case CoordinatorRequest.CommitManifest r -> storage.commitManifest(r);
+      case CoordinatorRequest.TrimLog r -> storage.trim(r);
+      case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.tableIds());
+      case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
+      case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
+      case CoordinatorRequest.FetchDuties r ->
+          workspace.answer(() -> Duties.of(workspace.committed().cluster(), r));
+      case CoordinatorRequest.Survey r -> Lookout.answer(term.environment().network(), r);
+      case AdminRequest<?> r -> admin.handle(r);
+    };
+  }
+}

@@ -1,0 +1,129 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.model.ErrorCode;
+import io.tallow.coordinator.procedures.Failover;
+import io.tallow.coordinator.health.FailureDetector;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.health.Liveness;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.coordinator.health.Prober;
+import io.tallow.model.TallowException;
+import io.tallow.coordinator.consensus.Term;
+
+/** Admits nodes, grants leases and revokes them. */
+final class Membership implements Prober.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private final Workspace workspace;
+  private final ClusterState state;
+  private final Prober prober;
+  private final FailureDetector detector;
+
+  Membership(Workspace workspace) {
+    this.workspace = workspace;
+    state = workspace.state();
+    Term term = workspace.term();
+    CoordinatorConfig config = workspace.config();
+    Liveness liveness = workspace.liveness();
+    prober = new Prober(term, config, workspace.committed().cluster(), liveness, this);
+    detector = new FailureDetector(term, state, liveness, config, this::revoke);
+  }
+
+  void start() {
+    prober.start();
+    detector.start();
+  }
+
+  CompletableFuture<Done> register(NodeIdentity identity) {
+    join(identity);
+    return workspace.answer(
+        () -> {
+          prober.watch(identity.name());
+          becameUsable();
+          return Done.DONE;
+        });
+  }
+
+  CompletableFuture<CoordinatorRequest.Lease> acquireLease(
+      CoordinatorRequest.AcquireLease request) {
+    String name = request.node().name();
+    Node known = state.findNode(name);
+    if (known != null && known.identity().equals(request.node()) && known.lease() != 0) {
+      if (request.attempt() < known.attempt()) {
+        throw new TallowException(ErrorCode.UNAVAILABLE, name + " has since asked for a new lease");
+      }
+      if (request.attempt() == known.attempt()) {
+        return granted(known.lease());
+      }
+    }
+    join(request.node());
+    if (known != null && state.leases().findLive(known.lease()) instanceof Lease old) {
+      revoke(old, "it asked for a new lease");
+    }
+    long id = state.nextId();
+    workspace.change(new Change.LeaseGranted(id, name, request.attempt()));
+    prober.leaseGranted(name);
+    return granted(id).whenComplete((_, _) -> workspace.term().soon(() -> prober.watch(name)));
+  }
+
+  /** Revokes a lease and starts its failover, in one entry, so that no region is ever orphaned. */
+  void revoke(Lease lease, String reason) {
+    if (state.leases().findLive(lease.id()) == null) {
+      return;
+    }
+    LOG.info(
+        "revoking lease {} of {}, with {} regions: {}",
+        lease.id(),
+        lease.node().name(),
+        state.regions().countOwnedBy(lease.id()),
+        reason);
+    workspace.change(new Change.LeaseRevoked(lease.id()));
+    workspace.executor().submit(Failover.of(lease));
+  }
+
+  @Override
+  public void processGone(Node node) {
+    if (state.leases().findLive(node.lease()) instanceof Lease lease) {
+      revoke(lease, "its process is gone");
+    }
+  }
+
+  @Override
+  public void restarted(NodeIdentity node) {
+    Node known = state.findNode(node.name());
+    if (known != null && !known.identity().equals(node)) {
+      register(node);
+    }
+  }
+
+  @Override
+  public void becameUsable() {
+    workspace.executor().signal(Liveness.CAPACITY);
+  }
+
+  private CompletableFuture<CoordinatorRequest.Lease> granted(long id) {
+    long index = state.index();
+    return workspace.answer(() -> new CoordinatorRequest.Lease(id, index));
+  }
+
+  private void join(NodeIdentity identity) {
+    Node known = state.findNode(identity.name());
+    if (known != null && known.role() != identity.role()) {
+      throw new TallowException(
+          ErrorCode.DUPLICATE_OBJECT,
+          "the name " + identity.name() + " belongs to a node with the role " + known.role());
+    }
+    if (known == null || !known.identity().equals(identity)) {
+      workspace.change(new Change.NodeJoined(identity));
+    }
+  }
+}

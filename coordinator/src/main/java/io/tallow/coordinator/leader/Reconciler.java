@@ -1,0 +1,173 @@
+package io.tallow.coordinator.leader;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import java.time.Duration;
+import java.util.HashMap;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Leases;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest;
+import io.tallow.coordinator.state.Tenure;
+import io.tallow.coordinator.consensus.Term;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Sends each region's whole desired state to its owner until that owner confirms it (S2, S7). It is
+ * the only sender of orders: procedures change the state, and wait for the confirmations.
+ */
+final class Reconciler {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+  /** An owner that takes longer to release a region, or to answer at all, loses its lease (S4). */
+  private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+  /** Keeps a message small, and lets a node start on the first regions while it reads the rest. */
+  private static final int SPECS_PER_CALL = 256;
+
+  private final Workspace workspace;
+  private final Membership membership;
+  private final Term term;
+  private final ClusterState committed;
+  private final NavigableSet<Long> changed = new TreeSet<>();
+
+  /** For regions and leases with orders on their way: the index of the latest. */
+  private final Map<Long, Long> sentAt = new HashMap<>();
+
+  Reconciler(Workspace workspace, Membership membership) {
+    this.workspace = workspace;
+    this.membership = membership;
+    term = workspace.term();
+    committed = workspace.committed().cluster();
+  }
+
+  void start() {
+    committed.regions().unconfirmed().forEach(region -> changed.add(region.id()));
+    committed.leases().closures().forEach(closure -> changed.add(closure.lease()));
+    sendOrders();
+  }
+
+  void touched(long id) {
+    changed.add(id);
+  }
+
+  /** Sends what has changed since the last time, in one call for each lease. */
+  void sendOrders() {
+    NavigableMap<Long, List<Region>> due = new TreeMap<>();
+    for (long id : changed) {
+      long sent = sentAt.getOrDefault(id, 0L);
+      if (committed.regions().find(id) instanceof Region region) {
+        if (!region.tenure().isConfirmed() && sent < region.tenure().changedAt()) {
+          due.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region);
+        }
+      } else if (committed.leases().closuresOf(id).stream().anyMatch(c -> sent < c.index())) {
+        due.computeIfAbsent(id, _ -> new ArrayList<>());
+      }
+    }
+    changed.clear();
+    long now = term.nanoTime();
+    due.forEach(
+        (lease, regions) -> {
+          int from = 0;
+          do {
+            int to = Math.min(regions.size(), from + SPECS_PER_CALL);
+            send(lease, regions.subList(from, to), from == 0, now);
+            from = to;
+          } while (from < regions.size());
+        });
+  }
+
+  private void send(long leaseId, List<Region> regions, boolean withClosures, long firstTry) {
+    Lease lease = committed.leases().findLive(leaseId);
+    long index = committed.index();
+    List<StorageRequest.Closure> closures =
+        committed.leases().closuresOf(withClosures ? leaseId : 0).stream()
+            .map(closure -> new StorageRequest.Closure(closure.regionId(), index))
+            .toList();
+    if (lease == null || (regions.isEmpty() && closures.isEmpty())) {
+      return;
+    }
+    regions.forEach(region -> sentAt.put(region.id(), index));
+    if (!closures.isEmpty()) {
+      sentAt.put(leaseId, index);
+    }
+    List<RegionSpec> specs = regions.stream().map(committed::spec).toList();
+    var orders = new StorageRequest.ApplyRegions(leaseId, specs, closures);
+    term.call(
+        lease.node().address(),
+        orders,
+        CALL_TIMEOUT,
+        (reply, _) -> {
+          if (reply != null) {
+            confirm(orders, index, reply);
+          }
+          term.schedule(RETRY_PAUSE, () -> followUp(lease, orders, index, reply != null, firstTry));
+        });
+  }
+
+  private void confirm(
+      StorageRequest.ApplyRegions orders, long index, StorageRequest.Applied reply) {
+    ClusterState state = workspace.state();
+    for (StorageRequest.RegionStatus status : reply.regions()) {
+      Region region = state.regions().find(status.regionId());
+      if (region != null && region.lease() == orders.lease() && settles(region.tenure(), status)) {
+        workspace.change(new Change.RegionConfirmed(status));
+      }
+    }
+    for (Leases.Closure closure : state.leases().closuresOf(orders.lease())) {
+      if (!orders.closures().isEmpty() && closure.index() <= index) {
+        workspace.change(new Change.ClosureConfirmed(closure.lease(), closure.regionId()));
+      }
+    }
+  }
+
+  /** Only the current epoch's word counts, and only on the current orders (S7). */
+  private static boolean settles(Tenure tenure, StorageRequest.RegionStatus status) {
+    StorageRequest.RegionState wanted =
+        switch (tenure.goal()) {
+          case SERVE -> StorageRequest.RegionState.SERVING;
+          case RELEASE -> StorageRequest.RegionState.RELEASED;
+        };
+    return !tenure.isConfirmed()
+        && status.epoch() == tenure.epoch()
+        && status.index() >= tenure.changedAt()
+        && status.state() == wanted;
+  }
+
+  /** Sends afresh whatever is still unconfirmed, unless newer orders are already on their way. */
+  private void followUp(
+      Lease lease, StorageRequest.ApplyRegions orders, long index, boolean answered, long firstTry) {
+    List<Region> open = new ArrayList<>();
+    for (RegionSpec spec : orders.specs()) {
+      Region working = workspace.state().regions().find(spec.regionId());
+      if (sentAt.remove(spec.regionId(), index)
+          && working != null
+          && !working.tenure().isConfirmed()
+          && committed.regions().find(spec.regionId()) instanceof Region region
+          && region.lease() == lease.id()) {
+        open.add(region);
+      }
+    }
+    boolean closuresOpen =
+        !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
+    boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
+    long since = answered && !releasing ? term.nanoTime() : firstTry;
+    if (term.nanoTime() - since > DEADLINE.toNanos() && isHeard(lease)) {
+      membership.revoke(lease, answered ? "it did not release a region" : "it ignores its orders");
+    }
+    send(lease.id(), open, closuresOpen, since);
+  }
+
+  /** A node that is not heard at all is the failure detector's business. */
+  private boolean isHeard(Lease lease) {
+    return workspace.liveness().isUp(lease.node().name());
+  }
+}

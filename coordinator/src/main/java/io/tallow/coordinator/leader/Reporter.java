@@ -1,0 +1,193 @@
+package io.tallow.coordinator.leader;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import io.tallow.coordinator.health.Liveness;
+import java.util.Locale;
+import io.tallow.coordinator.state.Node;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.tallow.wire.Probe;
+import io.tallow.procedure.Progress;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Reports;
+import io.tallow.procedure.Result;
+import io.tallow.wire.Role;
+import io.tallow.procedure.StepStart;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.TallowException;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Tenure;
+
+import io.tallow.procedure.Lock;
+import io.tallow.procedure.Procedure;
+
+/** Builds the rows of the system tables from the leader's working state. */
+final class Reporter {
+  private final Workspace workspace;
+  private final Consensus consensus;
+  private final ClusterState state;
+  private final Liveness liveness;
+
+  Reporter(Workspace workspace, Consensus consensus) {
+    this.workspace = workspace;
+    this.consensus = consensus;
+    state = workspace.state();
+    liveness = workspace.liveness();
+  }
+
+  Reports.Nodes nodes() {
+    return new Reports.Nodes(state.nodes().stream().map(this::describe).toList());
+  }
+
+  Reports.Regions regions(@Nullable String database) {
+    List<Reports.Region> rows = new ArrayList<>();
+    for (Database candidate : state.catalog().databases()) {
+      if (database != null && !database.equals(candidate.name())) {
+        continue;
+      }
+      for (Table table : state.catalog().tablesOf(candidate.id())) {
+        state.regions().ofTable(table.id()).stream()
+            .filter(region -> !region.hidden())
+            .forEach(region -> rows.add(describe(candidate, table, region)));
+      }
+    }
+    return new Reports.Regions(rows);
+  }
+
+  Reports.Procedures procedures(@Nullable String database, int finishedLimit) {
+    Predicate<@Nullable String> shown = tenant -> database == null || database.equals(tenant);
+    List<Reports.Procedure> rows = new ArrayList<>();
+    List<Reports.Lock> locks = new ArrayList<>();
+    for (Procedure<Task> procedure : workspace.ledger().unfinished()) {
+      if (shown.test(procedure.tenant())) {
+        Progress progress = workspace.executor().progress(procedure);
+        rows.add(describe(procedure, progress));
+        for (Lock lock : procedure.locks()) {
+          String mode = lock.exclusive() ? "exclusive" : "shared";
+          locks.add(new Reports.Lock(lock.name(), mode, procedure.id(), progress.holdsLocks()));
+        }
+      }
+    }
+    workspace.ledger().results().stream()
+        .filter(result -> shown.test(result.tenant()))
+        .limit(Math.max(0, finishedLimit))
+        .forEach(result -> rows.add(describe(result)));
+    List<Reports.Hold> holds =
+        workspace.ledger().holds().stream()
+            .filter(hold -> hold.tenant() == null || shown.test(hold.tenant()))
+            .map(hold -> new Reports.Hold(hold.step(), hold.tenant()))
+            .toList();
+    return new Reports.Procedures(rows, locks, holds);
+  }
+
+  Reports.Procedure procedure(long id) {
+    if (workspace.ledger().find(id) instanceof Procedure<Task> procedure) {
+      return describe(procedure, workspace.executor().progress(procedure));
+    }
+    if (workspace.ledger().result(id) instanceof Result result) {
+      return describe(result);
+    }
+    throw new TallowException(
+        ErrorCode.UNKNOWN_OBJECT, "procedure " + id + " does not exist, or its result has expired");
+  }
+
+  private Reports.Node describe(Node node) {
+    Lease lease = state.leases().findLive(node.lease());
+    int regions =
+        lease != null
+            ? state.regions().countOwnedBy(lease.id())
+            : state.regions().countPlacedOn(node.name());
+    return new Reports.Node(
+        node.name(),
+        node.role(),
+        node.identity().host(),
+        node.identity().address(),
+        stateOf(node, lease, regions),
+        node.name().equals(workspace.config().self().name()),
+        regions,
+        lease == null ? 0 : lease.id(),
+        liveness.silence(node.name()).toMillis());
+  }
+
+  private String stateOf(Node node, @Nullable Lease lease, int regions) {
+    Probe.Reply reply = liveness.lastReply(node.name());
+    if (!liveness.isUp(node.name()) || (node.role() == Role.STORAGE && lease == null)) {
+      return "down";
+    }
+    if (node.draining()) {
+      return regions == 0 ? "drained" : "draining";
+    }
+    if (reply != null && !reply.healthy()) {
+      return "unhealthy";
+    }
+    boolean caughtUp =
+        reply != null
+            && switch (node.role()) {
+              case COORDINATOR ->
+                  consensus.members().contains(new Consensus.Member(node.name(), true));
+              case STORAGE -> lease != null && liveness.canServe(lease);
+              case DISK -> reply.disk() != null && reply.disk().caughtUp();
+              case GATEWAY -> true;
+            };
+    return caughtUp ? "up" : "catching_up";
+  }
+
+  private Reports.Region describe(Database database, Table table, Region region) {
+    Lease lease = state.leases().get(region.lease());
+    Tenure tenure = region.tenure();
+    String serving = tenure.confirmedAt() > 0 ? "open" : "opening";
+    String live = tenure.goal() == RegionSpec.Goal.RELEASE ? "releasing" : serving;
+    return new Reports.Region(
+        database.name(),
+        table.schema().name(),
+        region.id(),
+        lease.isLive() ? lease.node().name() : null,
+        region.epoch(),
+        lease.isLive() ? live : "failing_over",
+        region.range(),
+        table.schema().version(),
+        table.mark() != RegionSpec.Mark.NONE || !tenure.isConfirmed(),
+        region.contents().disks());
+  }
+
+  private static Reports.Procedure describe(Procedure<Task> procedure, Progress progress) {
+    return new Reports.Procedure(
+        procedure.id(),
+        procedure.type(),
+        procedure.tenant(),
+        procedure.subject(),
+        progress.status().name().toLowerCase(Locale.ROOT),
+        procedure.step().name(),
+        progress.waitingFor(),
+        progress.error(),
+        procedure.parent(),
+        steps(procedure.history()),
+        0);
+  }
+
+  private static Reports.Procedure describe(Result result) {
+    return new Reports.Procedure(
+        result.id(),
+        result.type(),
+        result.tenant(),
+        result.subject(),
+        result.status().name().toLowerCase(Locale.ROOT),
+        result.history().getLast().step(),
+        null,
+        result.failure() == null ? null : result.failure().message(),
+        Procedure.NO_PARENT,
+        steps(result.history()),
+        result.finishedAtMillis());
+  }
+
+  private static List<Reports.Step> steps(List<StepStart> history) {
+    return history.stream().map(start -> new Reports.Step(start.step(), start.atMillis())).toList();
+  }
+}

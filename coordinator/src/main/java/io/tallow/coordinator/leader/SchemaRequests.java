@@ -1,0 +1,102 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.ColumnDefinition;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.wire.CoordinatorRequest;
+import java.time.Duration;
+import io.tallow.coordinator.procedures.EnsureTable;
+import io.tallow.model.ErrorCode;
+import io.tallow.procedure.Failure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.SchemaChange;
+import io.tallow.coordinator.procedures.SchemaChanges;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.TallowException;
+import io.tallow.coordinator.procedures.Task;
+
+import io.tallow.procedure.Executor;
+
+/** Turns schema changes into procedures, and their results into replies. */
+final class SchemaRequests {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+
+  private final Workspace workspace;
+  private final Executor<Task, Change> executor;
+
+  /** Unfinished procedures for writes, by what they add, so that equal requests share one. */
+  private final Map<SchemaChange.EnsureTable, Long> ensuring = new HashMap<>();
+
+  SchemaRequests(Workspace workspace) {
+    this.workspace = workspace;
+    executor = workspace.executor();
+  }
+
+  CompletableFuture<CoordinatorRequest.Changed> change(CoordinatorRequest.ChangeSchema request) {
+    SchemaChange change = request.change();
+    if (change instanceof SchemaChange.EnsureTable ensure) {
+      return ensure(ensure);
+    }
+    CatalogLimits.checkName("database", change.database());
+    CatalogLimits.checkCount(
+        "characters in an idempotency key",
+        request.idempotencyKey().length(),
+        CatalogLimits.NAME_LENGTH);
+    // Scoped by database, so that one tenant can neither see nor pre-empt another's outcome.
+    String database = change.database();
+    String key = database.length() + ":" + database + request.idempotencyKey();
+    Long known = workspace.ledger().idOf(key);
+    return outcome(known != null ? known : submit(change, key));
+  }
+
+  private CompletableFuture<CoordinatorRequest.Changed> ensure(SchemaChange.EnsureTable request) {
+    Catalog catalog = workspace.state().catalog();
+    Table table = catalog.findTable(catalog.database(request.database()).id(), request.table());
+    List<ColumnDefinition> missing =
+        table == null ? request.columns() : EnsureTable.missing(table.schema(), request.columns());
+    if (table != null && missing.isEmpty()) {
+      return workspace.answer(() -> changed(0));
+    }
+    var need = new SchemaChange.EnsureTable(request.database(), request.table(), missing);
+    Long id = ensuring.get(need);
+    if (id == null) {
+      id = submit(request, null);
+      ensuring.put(need, id);
+      executor.whenFinished(id, _ -> ensuring.remove(need));
+    }
+    return outcome(id);
+  }
+
+  private long submit(SchemaChange change, @Nullable String key) {
+    if (!executor.hasRoomFor(change.database())) {
+      throw new TallowException(
+          ErrorCode.OVERLOADED, "too many schema changes are queued; try again later");
+    }
+    return executor.submit(SchemaChanges.submission(change).withKey(key));
+  }
+
+  private CompletableFuture<CoordinatorRequest.Changed> outcome(long id) {
+    return Completion.await(workspace, id, LONGEST_WAIT)
+        .thenApply(
+            result -> {
+              if (result.isEmpty()) {
+                throw new TallowException(
+                    ErrorCode.UNAVAILABLE, "procedure " + id + " is still running");
+              }
+              Failure failure = result.get().failure();
+              if (failure != null) {
+                throw new TallowException(ErrorCode.valueOf(failure.code()), failure.message());
+              }
+              return changed(id);
+            });
+  }
+
+  private CoordinatorRequest.Changed changed(long id) {
+    return new CoordinatorRequest.Changed(id, workspace.committed().cluster().index());
+  }
+}

@@ -1,0 +1,111 @@
+package io.tallow.coordinator.leader;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.state.Contents;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.coordinator.placement.DiskChooser;
+import io.tallow.wire.Done;
+import io.tallow.model.ErrorCode;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
+import java.util.Objects;
+import io.tallow.wire.Placement;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+
+/** Answers what storage nodes ask about their logs, manifests and schemas. */
+final class StorageRequests {
+  private final Workspace workspace;
+  private final ClusterState state;
+
+  StorageRequests(Workspace workspace) {
+    this.workspace = workspace;
+    state = workspace.state();
+  }
+
+  CompletableFuture<CoordinatorRequest.Disks> chooseDisks(CoordinatorRequest.ChooseDisks request) {
+    CoordinatorConfig config = workspace.config();
+    List<Node> candidates =
+        workspace.liveness().usable(Role.DISK).stream()
+            .filter(disk -> !request.avoid().contains(disk.name()))
+            .toList();
+    List<NodeIdentity> disks =
+        DiskChooser.forLogs(state, candidates, config.copies(), workspace.term().random())
+            .choose(request.keep());
+    if (disks.size() < config.fewestCopies()) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE, "disk nodes on " + config.fewestCopies() + " hosts must be up");
+    }
+    return CompletableFuture.completedFuture(new CoordinatorRequest.Disks(disks, config.copies()));
+  }
+
+  /** A revoked lease can open no further segment, so fencing its last one is enough (S11). */
+  CompletableFuture<CoordinatorRequest.Rolled> roll(Segment next) {
+    Lease lease = state.leases().findLive(next.lease());
+    if (lease != null) {
+      Segment last = lease.lastSegment();
+      if (last == null || last.id() < next.id()) {
+        workspace.change(new Change.SegmentOpened(next));
+        workspace.executor().signal(Liveness.CAPACITY);
+      }
+    }
+    return workspace.answer(() -> new CoordinatorRequest.Rolled(lease != null));
+  }
+
+  /** Compares and sets: the owner, the last manifest and the placement must all be as named (S14). */
+  CompletableFuture<CoordinatorRequest.Committed> commitManifest(
+      CoordinatorRequest.CommitManifest request) {
+    Region region = state.regions().find(request.regionId());
+    if (region == null) {
+      return workspace.answer(() -> new CoordinatorRequest.Committed(false, null));
+    }
+    Contents contents = region.contents();
+    boolean repeated = request.manifest().equals(contents.manifest());
+    boolean valid =
+        region.lease() == request.lease()
+            && region.epoch() == request.epoch()
+            && state.leases().findLive(request.lease()) != null
+            && contents.placementVersion() == request.placementVersion()
+            && Objects.equals(contents.manifest(), request.previous());
+    if (valid && !repeated) {
+      workspace.change(
+          new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()));
+    }
+    Placement placement = state.placement(region);
+    return workspace.answer(() -> new CoordinatorRequest.Committed(valid || repeated, placement));
+  }
+
+  CompletableFuture<Done> trim(CoordinatorRequest.TrimLog request) {
+    Lease lease = state.leases().findLive(request.lease());
+    if (lease != null && lease.flushedBefore() < request.beforeEntry()) {
+      workspace.change(new Change.LogFlushed(lease.id(), request.beforeEntry()));
+    }
+    return workspace.answer(() -> Done.DONE);
+  }
+
+  CompletableFuture<CoordinatorRequest.Versions> checkVersions(List<Long> tableIds) {
+    Catalog catalog = workspace.committed().cluster().catalog();
+    return workspace.answer(
+        () -> {
+          List<TableSchema> schemas = new ArrayList<>();
+          for (long id : tableIds) {
+            if (catalog.findTable(id) instanceof Table table) {
+              schemas.add(table.schema());
+            }
+          }
+          return new CoordinatorRequest.Versions(schemas);
+        });
+  }
+}

@@ -1,0 +1,184 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.CoordinatorConfig;
+import java.time.Duration;
+import io.tallow.procedure.Event;
+import io.tallow.procedure.Host;
+import io.tallow.procedure.Ledger;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.state.Observer;
+import io.tallow.procedure.Outcome;
+import java.util.Set;
+import java.util.function.Supplier;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.consensus.Term;
+import java.util.concurrent.TimeUnit;
+
+import io.tallow.coordinator.replica.Committed;
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Procedure;
+
+/**
+ * The leader's working copy of the state, which runs ahead of the log. Decisions are made against
+ * it and applied to it at once. Nothing that follows from them leaves the node before they commit
+ * (S1), and the copy is thrown away when the term ends.
+ */
+public final class Workspace implements Host<Task, Change> {
+  private static final int MOST_UNANSWERED = 200_000;
+
+  private final Term term;
+  private final Committed committed;
+  private final ClusterState state;
+  private final Ledger<Task> ledger;
+  private final Liveness liveness;
+  private final Context context;
+  private final Executor<Task, Change> executor;
+  private final EntryWriter writer;
+  private final Observer observer;
+  private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
+
+  Workspace(
+      Term term,
+      CoordinatorConfig config,
+      Consensus consensus,
+      long termNumber,
+      Committed committed) {
+    this.term = term;
+    this.committed = committed;
+    state = new ClusterState(committed.cluster().image());
+    ledger = new Ledger<>(committed.ledger().image());
+    liveness = new Liveness(term, state);
+    context = new Context(state, liveness, config, term.environment());
+    executor = new Executor<>(ledger, this, config.limits());
+    writer =
+        new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
+    observer = new Observer(executor::signal, _ -> {});
+  }
+
+  public Term term() {
+    return term;
+  }
+
+  public ClusterState state() {
+    return state;
+  }
+
+  /** The only state that other nodes may be told of. */
+  public Committed committed() {
+    return committed;
+  }
+
+  public Ledger<Task> ledger() {
+    return ledger;
+  }
+
+  public Liveness liveness() {
+    return liveness;
+  }
+
+  public Context context() {
+    return context;
+  }
+
+  public CoordinatorConfig config() {
+    return context.config();
+  }
+
+  public Executor<Task, Change> executor() {
+    return executor;
+  }
+
+  /** Answers once all changes so far have committed and this node has proved that it still leads. */
+  public <R> CompletableFuture<R> answer(Supplier<R> reply) {
+    CompletableFuture<R> future = promise();
+    writer.afterBarrier(
+        () -> {
+          try {
+            future.complete(reply.get());
+          } catch (RuntimeException failure) {
+            future.completeExceptionally(failure);
+          }
+        });
+    return future;
+  }
+
+  /** A reply to be given later. It fails by itself if the term ends first. */
+  public <R> CompletableFuture<R> promise() {
+    CompletableFuture<R> future = new CompletableFuture<>();
+    unanswered.add(future);
+    future.whenComplete((_, _) -> unanswered.remove(future));
+    return future;
+  }
+
+  boolean isOverloaded() {
+    return unanswered.size() >= MOST_UNANSWERED;
+  }
+
+  /** Returns false if the entry is not this leader's own. */
+  boolean applied(Entry entry) {
+    if (!writer.wrote(entry)) {
+      return false;
+    }
+    writer.committed();
+    return true;
+  }
+
+  void abandon() {
+    List.copyOf(unanswered).forEach(future -> future.completeExceptionally(Leader.notLeader()));
+  }
+
+  @Override
+  public Outcome<Task, Change> run(Procedure<Task> procedure) {
+    return context.attempt(() -> procedure.step().run(context));
+  }
+
+  @Override
+  public void change(Change change) {
+    try {
+      state.apply(change, observer);
+    } catch (RuntimeException bug) {
+      // The copy may be half changed, so nothing gathered from it may reach the log.
+      term.abort();
+      throw bug;
+    }
+    writer.add(change);
+  }
+
+  @Override
+  public void record(Event<Task> event) {
+    ledger.apply(event);
+    writer.add(event);
+  }
+
+  @Override
+  public boolean entryIsFull() {
+    return writer.isFull();
+  }
+
+  @Override
+  public void afterCommit(Runnable action) {
+    writer.afterCommit(action);
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    if (delay.isZero()) {
+      term.soon(action);
+    } else {
+      term.schedule(delay, action);
+    }
+  }
+
+  @Override
+  public long wallClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(context.wallNanos());
+  }
+}

@@ -1,0 +1,19 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.Database;
+import io.tallow.procedure.Outcome;
+import io.tallow.model.SchemaChange;
+
+/** Replaces a database's options. Only gateways and later schema changes read them. */
+sealed interface AlterDatabase extends Task {
+  record Plan(SchemaChange.AlterDatabase request) implements AlterDatabase, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Database old = context.catalog().database(request.database());
+      CatalogLimits.check(request.options());
+      return context.done(
+          new Change.DatabaseSet(new Database(old.id(), old.name(), request.options())));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.model.AlterAction;
+import io.tallow.coordinator.state.Change;
+import java.util.List;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.RegionSpec;
+import io.tallow.model.SchemaChange;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.TableSchema;
+
+/**
+ * Alters or renames a table, as mark, commit, publish (S6). The table's lock keeps its schema still
+ * from the first step to the last. Regions keep serving throughout, and may fail over or move.
+ */
+sealed interface AlterTable extends Task {
+  /** Checks the whole statement, and marks the table. */
+  record Plan(SchemaChange.AlterTable request) implements AlterTable, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Table table =
+          SchemaChanges.find(
+              context.catalog(), request.database(), request.table(), request.ifExists());
+      return table == null ? context.done() : mark(context, table.schema(), request.actions());
+    }
+  }
+
+  /** Once this has passed, no region serves the old version without asking the coordinator. */
+  record AwaitMarks(long tableId, List<AlterAction> actions) implements AlterTable, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.whenConfirmed(
+          context.regions().ofTable(tableId), () -> context.next(new Commit(tableId, actions)));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(tableId);
+    }
+  }
+
+  /** The commit point: one change makes the new version the only current one. */
+  record Commit(long tableId, List<AlterAction> actions) implements AlterTable, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      TableSchema old = context.catalog().table(tableId).schema();
+      TableSchema altered = SchemaEditor.alter(old, actions, context.wallNanos());
+      return context.next(new Publish(tableId), new Change.TableAltered(altered));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(tableId);
+    }
+  }
+
+  /** The client is answered once every region has the new version. */
+  record Publish(long tableId) implements AlterTable, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.whenConfirmed(context.regions().ofTable(tableId), context::done);
+    }
+  }
+
+  /** Removes the mark. A region that has not heard yet merely goes on asking. */
+  record Rollback(long tableId) implements AlterTable, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.done(new Change.TableMarked(tableId, RegionSpec.Mark.NONE));
+    }
+  }
+
+  static Outcome<Task, Change> mark(Context context, TableSchema old, List<AlterAction> actions) {
+    TableSchema altered = SchemaEditor.alter(old, actions, context.wallNanos());
+    if (altered.version() == old.version()) {
+      return context.done();
+    }
+    if (!altered.name().equals(old.name())
+        && context.catalog().findTable(old.databaseId(), altered.name()) != null) {
+      throw SchemaChanges.duplicateTable(altered.name());
+    }
+    boolean additive = altered.additiveSince() == old.additiveSince();
+    RegionSpec.Mark mark = additive ? RegionSpec.Mark.ADDITIVE : RegionSpec.Mark.FULL;
+    return context.next(new AwaitMarks(old.id(), actions), new Change.TableMarked(old.id(), mark));
+  }
+}

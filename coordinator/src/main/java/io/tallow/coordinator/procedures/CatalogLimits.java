@@ -1,0 +1,46 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+
+/** What the catalog refuses to hold. */
+public final class CatalogLimits {
+  public static final int NAME_LENGTH = 1024;
+  public static final int COLUMNS = 4096;
+  public static final int REGIONS = 4096;
+  public static final int TABLES = 20_000;
+  public static final int DATABASES = 10_000;
+  public static final int TOKENS = 100_000;
+
+  private CatalogLimits() {}
+
+  public static void checkName(String kind, String name) {
+    if (name.isEmpty()) {
+      throw new TallowException(ErrorCode.INVALID_DEFINITION, "a " + kind + " needs a name");
+    }
+    checkCount("characters in a " + kind + " name", name.length(), NAME_LENGTH);
+  }
+
+  public static void checkCount(String what, long count, int limit) {
+    if (count > limit) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED, "too many " + what + ": " + count + ", limit " + limit);
+    }
+  }
+
+  static void checkNotNegative(String option, long value) {
+    if (value < 0) {
+      throw new TallowException(ErrorCode.INVALID_VALUE, option + " cannot be negative");
+    }
+  }
+
+  static void check(Database.Options options) {
+    checkNotNegative("ttl", options.ttlNanos());
+    checkNotNegative("regions", options.regions());
+    checkCount("regions in a table", options.regions(), REGIONS);
+    checkNotNegative("a quota", options.maxSeries());
+    checkNotNegative("a quota", options.maxSamplesPerSecond());
+    checkNotNegative("a quota", options.maxConcurrentQueries());
+  }
+}

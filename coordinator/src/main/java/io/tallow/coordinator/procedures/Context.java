@@ -1,0 +1,136 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.procedure.Failure;
+import java.util.function.Function;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.procedure.Outcome;
+import java.util.random.RandomGenerator;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Regions;
+import io.tallow.procedure.Submission;
+import java.util.function.Supplier;
+import io.tallow.model.TallowException;
+
+import io.tallow.wire.runtime.Environment;
+
+/** What a step may read, and the outcomes that it can return. */
+public final class Context {
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final CoordinatorConfig config;
+  private final Environment environment;
+
+  public Context(
+      ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
+    this.state = state;
+    this.liveness = liveness;
+    this.config = config;
+    this.environment = environment;
+  }
+
+  /** The leader's working state: all that is committed, and all that is on its way to be. */
+  public ClusterState state() {
+    return state;
+  }
+
+  public Catalog catalog() {
+    return state.catalog();
+  }
+
+  public Regions regions() {
+    return state.regions();
+  }
+
+  public Liveness liveness() {
+    return liveness;
+  }
+
+  public CoordinatorConfig config() {
+    return config;
+  }
+
+  /** Safe to use, since followers replay a step's changes and never its code. */
+  public RandomGenerator random() {
+    return environment.loop().random();
+  }
+
+  public long wallNanos() {
+    return environment.loop().wallNanos();
+  }
+
+  public Outcome<Task, Change> next(Task step, Change... changes) {
+    return next(step, List.of(changes));
+  }
+
+  public Outcome<Task, Change> next(Task step, List<Change> changes) {
+    return new Outcome.Next<>(changes, step, List.of());
+  }
+
+  /** Starts the children, and goes on at the step once they have all finished, however. */
+  public Outcome<Task, Change> after(List<Submission<Task>> children, Task step) {
+    return new Outcome.Next<>(List.of(), step, children);
+  }
+
+  public Outcome<Task, Change> done(Change... changes) {
+    return done(List.of(changes));
+  }
+
+  public Outcome<Task, Change> done(List<Change> changes) {
+    return new Outcome.Done<>(changes, List.of());
+  }
+
+  /** Runs the step again when the region or lease with this id changes, and on a timer. */
+  public Outcome<Task, Change> waitOn(long id, String reason) {
+    return new Outcome.Wait<>(id, reason);
+  }
+
+  /** Runs the step again when a node becomes usable, and on a timer. */
+  public Outcome<Task, Change> waitForNodes(String reason) {
+    return new Outcome.Wait<>(Liveness.CAPACITY, reason);
+  }
+
+  /**
+   * Yields {@code then} once the current owner of each region has confirmed its orders (S7). If an
+   * owner has died, this waits for the next, whose orders say the same.
+   */
+  public Outcome<Task, Change> whenConfirmed(
+      List<Region> regions, Supplier<Outcome<Task, Change>> then) {
+    for (Region region : regions) {
+      if (!region.tenure().isConfirmed()) {
+        Lease lease = state.leases().get(region.lease());
+        String node = lease.node().name();
+        String where = lease.isLive() ? " on " + node : " (failing over from " + node + ")";
+        return waitOn(region.id(), "region " + region.id() + where);
+      }
+    }
+    return then.get();
+  }
+
+  /**
+   * Talks to other nodes once the checkpoint has committed, and goes on with their reply. The step
+   * runs again if that fails. {@code then} must read the state afresh.
+   */
+  public <R> Outcome<Task, Change> call(
+      String reason,
+      Function<Environment, CompletableFuture<R>> call,
+      Function<R, Outcome<Task, Change>> then) {
+    return new Outcome.Call<>(
+        reason, () -> call.apply(environment).thenApply(reply -> () -> attempt(() -> then.apply(reply))));
+  }
+
+  /** Runs part of a step, and turns a coded error into the procedure's failure. */
+  public Outcome<Task, Change> attempt(Supplier<Outcome<Task, Change>> step) {
+    try {
+      return step.get();
+    } catch (TallowException refusal) {
+      return new Outcome.Fail<>(new Failure(refusal.code().name(), refusal.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.procedure.Outcome;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
+
+/** Creates a database. No region is involved, so one step does it. */
+sealed interface CreateDatabase extends Task {
+  record Plan(SchemaChange.CreateDatabase request) implements CreateDatabase, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      String name = request.database();
+      if (context.catalog().findDatabase(name) != null) {
+        if (request.ifNotExists()) {
+          return context.done();
+        }
+        throw new TallowException(
+            ErrorCode.DUPLICATE_DATABASE, "database \"" + name + "\" already exists");
+      }
+      if (name.equals("system")) {
+        throw new TallowException(ErrorCode.INVALID_DEFINITION, "the name \"system\" is reserved");
+      }
+      CatalogLimits.checkName("database", name);
+      CatalogLimits.check(request.options());
+      CatalogLimits.checkCount(
+          "databases", context.catalog().databases().size() + 1L, CatalogLimits.DATABASES);
+      Database database = new Database(context.state().nextId(), name, request.options());
+      return context.done(new Change.DatabaseSet(database));
+    }
+  }
+}

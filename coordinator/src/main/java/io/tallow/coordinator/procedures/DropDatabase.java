@@ -1,0 +1,63 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import java.util.List;
+import io.tallow.procedure.Outcome;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.RegionSpec;
+import io.tallow.model.SchemaChange;
+
+/** Drops a database and all its tables at once, in the way that {@link DropTable} drops one. */
+sealed interface DropDatabase extends Task {
+  record Plan(SchemaChange.DropDatabase request) implements DropDatabase, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      if (request.ifExists() && context.catalog().findDatabase(request.database()) == null) {
+        return context.done();
+      }
+      long id = context.catalog().database(request.database()).id();
+      return context.next(new AwaitMarks(id), markAll(context, id, RegionSpec.Mark.FULL));
+    }
+  }
+
+  record AwaitMarks(long databaseId) implements DropDatabase, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Region> regions =
+          context.catalog().tablesOf(databaseId).stream()
+              .flatMap(table -> context.regions().ofTable(table.id()).stream())
+              .toList();
+      return context.whenConfirmed(regions, () -> context.next(new Commit(databaseId)));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(databaseId);
+    }
+  }
+
+  record Commit(long databaseId) implements DropDatabase, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.done(new Change.DatabaseRemoved(databaseId));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(databaseId);
+    }
+  }
+
+  record Rollback(long databaseId) implements DropDatabase, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.done(markAll(context, databaseId, RegionSpec.Mark.NONE));
+    }
+  }
+
+  private static List<Change> markAll(Context context, long databaseId, RegionSpec.Mark mark) {
+    return context.catalog().tablesOf(databaseId).stream()
+        .<Change>map(table -> new Change.TableMarked(table.id(), mark))
+        .toList();
+  }
+}

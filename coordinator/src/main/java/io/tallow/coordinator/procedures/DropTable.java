@@ -1,0 +1,52 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.RegionSpec;
+import io.tallow.model.SchemaChange;
+import io.tallow.coordinator.state.Table;
+
+/**
+ * Drops a table. There is nothing to publish: a marked region asks the coordinator before each
+ * request until it is closed (S6). Disk nodes delete the data once they find that no region has it.
+ */
+sealed interface DropTable extends Task {
+  record Plan(SchemaChange.DropTable request) implements DropTable, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Table table =
+          SchemaChanges.find(
+              context.catalog(), request.database(), request.table(), request.ifExists());
+      if (table == null) {
+        return context.done();
+      }
+      return context.next(
+          new AwaitMarks(table.id()), new Change.TableMarked(table.id(), RegionSpec.Mark.FULL));
+    }
+  }
+
+  record AwaitMarks(long tableId) implements DropTable, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.whenConfirmed(
+          context.regions().ofTable(tableId), () -> context.next(new Commit(tableId)));
+    }
+
+    @Override
+    public Task rollback() {
+      return new AlterTable.Rollback(tableId);
+    }
+  }
+
+  record Commit(long tableId) implements DropTable, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.done(new Change.TableRemoved(tableId));
+    }
+
+    @Override
+    public Task rollback() {
+      return new AlterTable.Rollback(tableId);
+    }
+  }
+}

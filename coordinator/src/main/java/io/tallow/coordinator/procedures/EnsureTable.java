@@ -1,0 +1,75 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.model.AlterAction;
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Change;
+import java.util.stream.Collectors;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import java.util.Comparator;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import java.util.List;
+import io.tallow.procedure.Outcome;
+import io.tallow.model.SchemaChange;
+import java.util.Set;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+
+/** Makes room for a write, by going on as {@link CreateTable} or as {@link AlterTable}. */
+public sealed interface EnsureTable extends Task {
+  String TIME_COLUMN = "time";
+
+  record Plan(SchemaChange.EnsureTable request) implements EnsureTable, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Database database = context.catalog().database(request.database());
+      Table table = context.catalog().findTable(database.id(), request.table());
+      if (table == null) {
+        requireAutoCreate(database, ErrorCode.UNKNOWN_TABLE, "table", request.table());
+        return CreateTable.prepare(context, database, definition(database));
+      }
+      List<AlterAction> additions = new ArrayList<>();
+      for (ColumnDefinition column : missing(table.schema(), request.columns())) {
+        requireAutoCreate(database, ErrorCode.UNKNOWN_COLUMN, "column", column.name());
+        additions.add(new AlterAction.AddColumn(column, true));
+      }
+      return AlterTable.mark(context, table.schema(), additions);
+    }
+
+    private SchemaChange.CreateTable definition(Database database) {
+      List<ColumnDefinition> columns = new ArrayList<>(request.columns());
+      if (columns.stream().noneMatch(column -> column.role() == ColumnRole.TIME)) {
+        columns.addFirst(new ColumnDefinition(TIME_COLUMN, ColumnType.TIMESTAMP, ColumnRole.TIME));
+      }
+      String firstTag =
+          columns.stream()
+              .filter(column -> column.role() == ColumnRole.TAG)
+              .map(ColumnDefinition::name)
+              .min(Comparator.naturalOrder())
+              .orElse(null);
+      long ttlNanos = database.options().ttlNanos();
+      return new SchemaChange.CreateTable(
+          database.name(), request.table(), columns, firstTag, 0, ttlNanos, false);
+    }
+  }
+
+  /** The wanted columns whose names the table lacks. A table has its time column under any name. */
+  static List<ColumnDefinition> missing(TableSchema table, List<ColumnDefinition> wanted) {
+    Set<String> names = table.columns().stream().map(Column::name).collect(Collectors.toSet());
+    return wanted.stream()
+        .filter(column -> column.role() != ColumnRole.TIME && !names.contains(column.name()))
+        .toList();
+  }
+
+  private static void requireAutoCreate(
+      Database database, ErrorCode code, String kind, String name) {
+    if (!database.options().autoCreate()) {
+      throw new TallowException(
+          code, kind + " \"" + name + "\" does not exist, and the database has auto_create off");
+    }
+  }
+}

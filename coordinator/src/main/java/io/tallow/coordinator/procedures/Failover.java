@@ -1,0 +1,82 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+import io.tallow.procedure.Outcome;
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import io.tallow.procedure.Submission;
+
+import io.tallow.disk.client.LogSealer;
+
+/**
+ * Fences a revoked lease's log and gives its regions new owners. It takes no lock, so nothing can
+ * hold it up (S3, S4); whoever holds a region's lock checks the epoch at each step instead. It is
+ * submitted in the entry that revokes the lease, so there is exactly one for each.
+ */
+public sealed interface Failover extends Task {
+  String TYPE = "failover";
+
+  static Submission<Task> of(Lease lease) {
+    String subject = lease.node().name() + " (lease " + lease.id() + ")";
+    return Submission.system(TYPE, subject, List.of(), new Fence(lease.id()));
+  }
+
+  record Fence(long leaseId) implements Failover, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Lease lease = context.state().leases().find(leaseId);
+      Segment open = lease == null ? null : lease.lastSegment();
+      if (lease == null || open == null || lease.phase() == Lease.Phase.SEALED) {
+        return sealed(context, null);
+      }
+      long retainedFrom = context.state().retainedFrom(lease);
+      List<NodeIdentity> spares =
+          context.liveness().usable(Role.DISK).stream().map(Node::identity).toList();
+      return context.call(
+          "fence on " + open.replicas().stream().map(NodeIdentity::name).toList(),
+          io -> new LogSealer(io.loop(), io.network()).seal(open, retainedFrom, spares),
+          segment -> sealed(context, segment));
+    }
+
+    /** An operator may have sealed the log by force in the meantime. */
+    private Outcome<Task, Change> sealed(Context context, @Nullable Segment last) {
+      Lease lease = context.state().leases().find(leaseId);
+      return lease == null || lease.phase() == Lease.Phase.SEALED
+          ? context.next(new Reassign(leaseId))
+          : context.next(new Reassign(leaseId), new Change.LeaseSealed(leaseId, last));
+    }
+  }
+
+  /** Each region goes live on its own. If its new owner dies too, that failover takes it on. */
+  record Reassign(long leaseId) implements Failover, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      ClusterState state = context.state();
+      List<Region> regions = state.regions().ownedBy(leaseId);
+      if (regions.isEmpty()) {
+        return context.done();
+      }
+      List<Lease> targets = OwnerChooser.eligible(state, context.liveness());
+      if (context.liveness().isColdStart()) {
+        String node = state.leases().get(leaseId).node().name();
+        targets = targets.stream().filter(lease -> lease.node().name().equals(node)).toList();
+      }
+      if (targets.isEmpty()) {
+        return context.waitForNodes("a storage node");
+      }
+      OwnerChooser owners = new OwnerChooser(state.regions(), targets, regions.size());
+      return context.done(
+          regions.stream()
+              .<Change>map(r -> new Change.RegionAssigned(r.id(), owners.choose(r.group())))
+              .toList());
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.tallow.coordinator.procedures;
+
+import java.util.ArrayList;
+import java.util.List;
+import io.tallow.procedure.Lock;
+
+/** The names of locks. Schema changes lock databases and tables; moves and splits lock regions. */
+public final class Locks {
+  private Locks() {}
+
+  static List<Lock> database(String database) {
+    return List.of(Lock.exclusive("database/" + database));
+  }
+
+  static List<Lock> tables(String database, List<String> tables) {
+    List<Lock> locks = new ArrayList<>();
+    locks.add(Lock.shared("database/" + database));
+    tables.stream().distinct().forEach(t -> locks.add(Lock.exclusive("table/" + database + "." + t)));
+    return List.copyOf(locks);
+  }
+
+  public static List<Lock> region(long id) {
+    return List.of(Lock.exclusive("region/" + id));
+  }
+
+  public static List<Lock> node(String name) {
+    return List.of(Lock.exclusive("node/" + name));
+  }
+}

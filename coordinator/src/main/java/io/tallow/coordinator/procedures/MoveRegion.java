@@ -1,0 +1,114 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.ErrorCode;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallow.procedure.Outcome;
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Submission;
+import io.tallow.model.TallowException;
+
+/**
+ * Moves a region off a live node (S8). Either end may die at any step: a failover then takes the
+ * region, and the move looks at where it has ended up.
+ */
+public sealed interface MoveRegion extends Task {
+  String TYPE = "move_region";
+
+  /**
+   * What to move.
+   *
+   * @param target a storage node's name, or null for any but the present one
+   */
+  record Move(long regionId, @Nullable String target) {
+    Region region(Context context) {
+      return RegionSteps.visible(context, regionId);
+    }
+
+    /** The leases that the region could go to now. */
+    List<Lease> targets(Context context, Region region) {
+      return OwnerChooser.eligible(context.state(), context.liveness()).stream()
+          .filter(lease -> lease.id() != region.lease())
+          .filter(lease -> target == null || lease.node().name().equals(target))
+          .toList();
+    }
+
+    void requireTarget(Context context, Region region) {
+      if (targets(context, region).isEmpty()) {
+        String which = target == null ? "no other storage node is" : target + " is not";
+        throw new TallowException(ErrorCode.INVALID_VALUE, which + " a usable storage node");
+      }
+    }
+  }
+
+  static Submission<Task> of(long regionId, @Nullable String target) {
+    String subject = "region " + regionId + (target == null ? "" : " to " + target);
+    Task first = new Flush(new Move(regionId, target));
+    return Submission.system(TYPE, subject, Locks.region(regionId), first);
+  }
+
+  /** A flush first leaves the next owner little to replay. */
+  record Flush(Move move) implements MoveRegion, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = move.region(context);
+      Lease owner = context.state().leases().get(region.lease());
+      if (owner.isLive() && owner.node().name().equals(move.target())) {
+        return context.done();
+      }
+      move.requireTarget(context, region);
+      return RegionSteps.flush(
+          context, region, _ -> context.next(new Release(move, region.epoch())));
+    }
+  }
+
+  /** The commit point: an order to release cannot be taken back. */
+  record Release(Move move, long epoch) implements MoveRegion, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = move.region(context);
+      if (region.epoch() != epoch) {
+        return afterFailover(context, move);
+      }
+      move.requireTarget(context, region);
+      return context.next(new Reassign(move, epoch), new Change.RegionReleasing(region.id()));
+    }
+  }
+
+  record Reassign(Move move, long epoch) implements MoveRegion, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = context.regions().find(move.regionId());
+      if (region == null) {
+        return context.done();
+      }
+      if (region.epoch() != epoch) {
+        return afterFailover(context, move);
+      }
+      if (region.tenure().releasedAt() == null) {
+        return context.waitOn(region.id(), "release of region " + region.id());
+      }
+      List<Lease> targets = move.targets(context, region);
+      if (!targets.isEmpty()) {
+        return RegionSteps.assign(context, region, targets, new AwaitOpen(region.id()));
+      }
+      // The target has gone. Serving comes first; the next step then reports the failure.
+      return RegionSteps.reopen(context, region, new Flush(move));
+    }
+  }
+
+  record AwaitOpen(long regionId) implements MoveRegion, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = context.regions().find(regionId);
+      return context.whenConfirmed(region == null ? List.of() : List.of(region), context::done);
+    }
+  }
+
+  private static Outcome<Task, Change> afterFailover(Context context, Move move) {
+    return context.next(move.target() == null ? new AwaitOpen(move.regionId()) : new Flush(move));
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallow.coordinator.procedures;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.placement.DiskChooser;
+import java.util.function.Function;
+import io.tallow.model.KeyRange;
+import io.tallow.coordinator.state.Lease;
+import java.util.List;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.procedure.Outcome;
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Role;
+import io.tallow.model.TableSchema;
+
+/** Places a table's new, hidden regions on storage nodes and disk nodes. */
+final class NewRegions {
+  private NewRegions() {}
+
+  /**
+   * Yields {@code then} with the changes that prepare one region for each range, numbered from
+   * {@code firstId}, or waits until there are nodes to put them on.
+   */
+  static Outcome<Task, Change> prepare(
+      Context context,
+      TableSchema table,
+      List<KeyRange> ranges,
+      long firstId,
+      Function<List<Change>, Outcome<Task, Change>> then) {
+    ClusterState state = context.state();
+    List<Lease> leases = OwnerChooser.eligible(state, context.liveness());
+    if (leases.isEmpty()) {
+      return context.waitForNodes("a storage node");
+    }
+    OwnerChooser owners = new OwnerChooser(state.regions(), leases, ranges.size());
+    DiskChooser disks =
+        DiskChooser.forRegions(
+            state,
+            context.liveness().usable(Role.DISK),
+            context.config().copies(),
+            context.random());
+    List<Change> changes = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      List<String> names = disks.choose(List.of()).stream().map(NodeIdentity::name).toList();
+      if (names.size() < context.config().fewestCopies()) {
+        return context.waitForNodes("disk nodes on " + context.config().fewestCopies() + " hosts");
+      }
+      long owner = owners.choose(new Region.Group(table.databaseId(), range.first()));
+      changes.add(
+          new Change.RegionPrepared(firstId + changes.size(), table.id(), range, owner, names));
+    }
+    return then.apply(changes);
+  }
+}

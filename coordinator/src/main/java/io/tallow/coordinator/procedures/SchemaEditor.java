@@ -1,0 +1,186 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.model.AlterAction;
+import java.util.ArrayList;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
+import java.util.List;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+
+/** Works out a table's first or next version, or throws the error that a user should see. */
+final class SchemaEditor {
+  private final List<Column> columns;
+  private String name;
+  private int nextColumnId;
+  private long ttlNanos;
+  private boolean onlyAdded = true;
+
+  private SchemaEditor(String name, List<Column> columns, int nextColumnId, long ttlNanos) {
+    this.name = name;
+    this.columns = new ArrayList<>(columns);
+    this.nextColumnId = nextColumnId;
+    this.ttlNanos = ttlNanos;
+  }
+
+  static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
+    CatalogLimits.checkName("table", request.table());
+    CatalogLimits.checkNotNegative("ttl", request.ttlNanos());
+    SchemaEditor editor = new SchemaEditor(request.table(), List.of(), 0, request.ttlNanos());
+    request.columns().forEach(editor::add);
+    if (!editor.hasTimeColumn()) {
+      throw invalid("a table needs a time column");
+    }
+    int firstTagId = TableSchema.NO_TAG;
+    if (request.firstTag() != null) {
+      Column tag = editor.columns.get(editor.require(request.firstTag()));
+      if (tag.role() != ColumnRole.TAG) {
+        throw invalid("column \"" + tag.name() + "\" is not a tag");
+      }
+      firstTagId = tag.id();
+    }
+    return new TableSchema(
+        id,
+        databaseId,
+        editor.name,
+        1,
+        1,
+        editor.columns,
+        firstTagId,
+        editor.nextColumnId,
+        editor.ttlNanos,
+        Long.MIN_VALUE);
+  }
+
+  /** Returns {@code old} itself if the actions change nothing. */
+  static TableSchema alter(TableSchema old, List<AlterAction> actions, long nowNanos) {
+    SchemaEditor editor =
+        new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
+    actions.forEach(editor::apply);
+    boolean same =
+        editor.name.equals(old.name())
+            && editor.columns.equals(old.columns())
+            && editor.ttlNanos == old.ttlNanos();
+    return same ? old : editor.successorOf(old, nowNanos);
+  }
+
+  /** A version with the same columns, that no request planned against an older one may use. */
+  static TableSchema supersede(TableSchema old) {
+    SchemaEditor editor =
+        new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
+    editor.onlyAdded = false;
+    return editor.successorOf(old, 0);
+  }
+
+  private TableSchema successorOf(TableSchema old, long nowNanos) {
+    long version = old.version() + 1;
+    return new TableSchema(
+        old.id(),
+        old.databaseId(),
+        name,
+        version,
+        onlyAdded ? old.additiveSince() : version,
+        columns,
+        old.firstTagId(),
+        nextColumnId,
+        ttlNanos,
+        ttlNanos == old.ttlNanos() ? old.expiredBefore() : old.oldestLiveTime(nowNanos));
+  }
+
+  private void apply(AlterAction action) {
+    switch (action) {
+      case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
+        if (!ifNotExists || indexOf(column.name()) < 0) {
+          add(column);
+        }
+      }
+      case AlterAction.DropColumn(String column, boolean ifExists) -> {
+        if (!ifExists || indexOf(column) >= 0) {
+          drop(column);
+        }
+      }
+      case AlterAction.RenameColumn(String column, String newName) -> {
+        int index = require(column);
+        requireFree(newName);
+        Column old = columns.get(index);
+        columns.set(index, new Column(old.id(), newName, old.type(), old.role()));
+        onlyAdded = false;
+      }
+      case AlterAction.RenameTable(String newName) -> {
+        CatalogLimits.checkName("table", newName);
+        if (newName.equals(name)) {
+          throw SchemaChanges.duplicateTable(newName);
+        }
+        name = newName;
+        onlyAdded = false;
+      }
+      case AlterAction.SetTtl(long newTtlNanos) -> {
+        CatalogLimits.checkNotNegative("ttl", newTtlNanos);
+        ttlNanos = newTtlNanos;
+        onlyAdded = false;
+      }
+    }
+  }
+
+  private void add(ColumnDefinition column) {
+    requireFree(column.name());
+    CatalogLimits.checkCount("columns in a table", columns.size() + 1L, CatalogLimits.COLUMNS);
+    boolean isTime = column.role() == ColumnRole.TIME;
+    if (isTime != (column.type() == ColumnType.TIMESTAMP) || (isTime && hasTimeColumn())) {
+      throw invalid("column \"" + column.name() + "\": a table has exactly one timestamp column");
+    }
+    if (column.role() == ColumnRole.TAG && column.type() != ColumnType.TEXT) {
+      throw invalid("tag \"" + column.name() + "\" must be TEXT");
+    }
+    columns.add(new Column(nextColumnId++, column.name(), column.type(), column.role()));
+  }
+
+  private void drop(String column) {
+    int index = require(column);
+    if (columns.get(index).role() != ColumnRole.FIELD) {
+      throw invalid("column \"" + column + "\" is part of the primary key and cannot be dropped");
+    }
+    columns.remove(index);
+    onlyAdded = false;
+  }
+
+  private boolean hasTimeColumn() {
+    return columns.stream().anyMatch(column -> column.role() == ColumnRole.TIME);
+  }
+
+  private int require(String column) {
+    int index = indexOf(column);
+    if (index < 0) {
+      throw new TallowException(ErrorCode.UNKNOWN_COLUMN, describe(column) + " does not exist");
+    }
+    return index;
+  }
+
+  private void requireFree(String column) {
+    CatalogLimits.checkName("column", column);
+    if (indexOf(column) >= 0) {
+      throw new TallowException(ErrorCode.DUPLICATE_COLUMN, describe(column) + " already exists");
+    }
+  }
+
+  private int indexOf(String column) {
+    for (int i = 0; i < columns.size(); i++) {
+      if (columns.get(i).name().equals(column)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private String describe(String column) {
+    return "column \"" + column + "\" of table \"" + name + "\"";
+  }
+
+  private static TallowException invalid(String message) {
+    return new TallowException(ErrorCode.INVALID_DEFINITION, message);
+  }
+}

@@ -1,0 +1,50 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Step;
+import io.tallow.procedure.Undo;
+
+/**
+ * A step of one of the coordinator's procedures. It is stored under its class's name, so renaming
+ * one changes the stored format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public interface Task extends Step<Task> {
+  /** Only reads. A {@code TallowException} is the same as a failed outcome. */
+  Outcome<Task, Change> run(Context context);
+
+  /** The record's name in snake case. */
+  @Override
+  default String name() {
+    return StepNames.of(getClass());
+  }
+
+  /** A step that has changed nothing, so that the procedure can simply be dropped. */
+  interface First extends Task {
+    @Override
+    default Undo<Task> undo() {
+      return new Undo.Nothing<>();
+    }
+  }
+
+  /** A step before the commit point, after some changes. */
+  interface Reversible extends Task {
+    /** The step that takes those changes back. */
+    Task rollback();
+
+    @Override
+    default Undo<Task> undo() {
+      return new Undo.From<>(rollback());
+    }
+  }
+
+  /** A step after the commit point, or of a rollback. It is tried until it succeeds. */
+  interface Final extends Task {
+    @Override
+    default Undo<Task> undo() {
+      return new Undo.Impossible<>();
+    }
+  }
+}

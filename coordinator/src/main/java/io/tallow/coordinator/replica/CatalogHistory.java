@@ -1,0 +1,92 @@
+package io.tallow.coordinator.replica;
+
+import java.util.ArrayList;
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.model.Database;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.tallow.coordinator.state.Region;
+import java.util.SequencedMap;
+import io.tallow.coordinator.state.Table;
+import io.tallow.wire.Token;
+
+/** Remembers what changed when, so that a gateway is sent only what it has not seen. */
+public final class CatalogHistory {
+  /** A gateway that is further behind than this many changed entries gets the whole catalog. */
+  private static final int CAPACITY = 200_000;
+
+  private final ClusterState state;
+  private final SequencedMap<Long, Long> lastChangeById = new LinkedHashMap<>();
+  private long knownSince;
+  private long latest;
+
+  CatalogHistory(ClusterState state) {
+    this.state = state;
+    knownSince = state.index();
+    latest = state.index();
+  }
+
+  /** The index of the last change that gateways can see. */
+  public long latest() {
+    return latest;
+  }
+
+  public CatalogDelta since(long index) {
+    boolean complete = index == 0 || index < knownSince;
+    CatalogDelta delta =
+        new CatalogDelta(
+            Math.max(index, state.index()),
+            complete,
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
+    if (complete) {
+      addEverything(delta);
+      return delta;
+    }
+    for (Map.Entry<Long, Long> change : lastChangeById.sequencedEntrySet().reversed()) {
+      if (change.getValue() <= index) {
+        break;
+      }
+      add(delta, change.getKey());
+    }
+    return delta;
+  }
+
+  void changed(long id) {
+    latest = state.index();
+    lastChangeById.putLast(id, latest);
+    if (lastChangeById.size() > CAPACITY) {
+      knownSince = lastChangeById.pollFirstEntry().getValue();
+    }
+  }
+
+  private void addEverything(CatalogDelta delta) {
+    Catalog catalog = state.catalog();
+    delta.databases().addAll(catalog.databases());
+    delta.tokens().addAll(catalog.tokens());
+    catalog.tables().stream().filter(Table::visible).forEach(t -> delta.tables().add(t.schema()));
+    state.regions().all().stream()
+        .filter(region -> !region.hidden())
+        .forEach(region -> delta.routes().add(state.route(region)));
+  }
+
+  private void add(CatalogDelta delta, long id) {
+    Catalog catalog = state.catalog();
+    if (state.regions().find(id) instanceof Region region) {
+      delta.routes().add(state.route(region));
+    } else if (catalog.findTable(id) instanceof Table table) {
+      delta.tables().add(table.schema());
+    } else if (catalog.findDatabase(id) instanceof Database database) {
+      delta.databases().add(database);
+    } else if (catalog.findToken(id) instanceof Token token) {
+      delta.tokens().add(token);
+    } else {
+      delta.removed().add(id);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.tallow.coordinator.replica;
+
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.procedure.Ledger;
+import java.util.function.LongConsumer;
+import io.tallow.coordinator.state.Observer;
+import io.tallow.coordinator.procedures.Task;
+
+/** The state that the coordinators have agreed on. It changes only by applying entries. */
+public final class Committed {
+  /** The version of entries and snapshots. */
+  public static final int FORMAT = 1;
+
+  /** All of it, as immutable values. */
+  public record Snapshot(
+      int format, long sequence, ClusterState.Image cluster, Ledger.Image<Task> ledger) {}
+
+  private final ClusterState cluster;
+  private final Ledger<Task> ledger;
+  private final CatalogHistory history;
+  private long sequence;
+
+  public Committed() {
+    this(new Snapshot(FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image()));
+  }
+
+  public Committed(Snapshot snapshot) {
+    checkFormat(snapshot.format());
+    sequence = snapshot.sequence();
+    cluster = new ClusterState(snapshot.cluster());
+    ledger = new Ledger<>(snapshot.ledger());
+    history = new CatalogHistory(cluster);
+  }
+
+  /** Returns false, and changes nothing, for an entry that is repeated or comes too late. */
+  public boolean apply(Entry entry, LongConsumer touched) {
+    checkFormat(entry.format());
+    if (entry.sequence() != sequence + 1) {
+      return false;
+    }
+    sequence++;
+    Observer observer = new Observer(touched, history::changed);
+    entry.changes().forEach(change -> cluster.apply(change, observer));
+    entry.events().forEach(ledger::apply);
+    return true;
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(FORMAT, sequence, cluster.image(), ledger.image());
+  }
+
+  public ClusterState cluster() {
+    return cluster;
+  }
+
+  public Ledger<Task> ledger() {
+    return ledger;
+  }
+
+  public CatalogHistory history() {
+    return history;
+  }
+
+  public long sequence() {
+    return sequence;
+  }
+
+  private static void checkFormat(int format) {
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          "the coordinator's state has format " + format + "; this version reads " + FORMAT);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.tallow.coordinator.state;
+
+import java.util.Collection;
+import java.util.Collections;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Token;
+
+/** Databases, tables and tokens. */
+public final class Catalog {
+  private record TableName(long databaseId, String name) {
+    static TableName of(Table table) {
+      return new TableName(table.schema().databaseId(), table.schema().name());
+    }
+  }
+
+  private final Map<Long, Database> databases = new LinkedHashMap<>();
+  private final Map<String, Database> databasesByName = new HashMap<>();
+  private final Map<Long, Table> tables = new LinkedHashMap<>();
+  private final Map<TableName, Table> tablesByName = new HashMap<>();
+  private final IdIndex<Long> tablesByDatabase = new IdIndex<>();
+  private final Map<Long, Token> tokens = new LinkedHashMap<>();
+
+  public Collection<Database> databases() {
+    return Collections.unmodifiableCollection(databases.values());
+  }
+
+  public @Nullable Database findDatabase(long id) {
+    return databases.get(id);
+  }
+
+  public @Nullable Database findDatabase(String name) {
+    return databasesByName.get(name);
+  }
+
+  /** Throws the error that a user should see if there is none of that name. */
+  public Database database(String name) {
+    Database database = databasesByName.get(name);
+    if (database == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\"");
+    }
+    return database;
+  }
+
+  public Database database(long id) {
+    return Objects.requireNonNull(databases.get(id), "no such database");
+  }
+
+  /** Hidden ones included. */
+  public Collection<Table> tables() {
+    return Collections.unmodifiableCollection(tables.values());
+  }
+
+  public List<Table> tablesOf(long databaseId) {
+    return tablesByDatabase.get(databaseId).stream().map(this::table).toList();
+  }
+
+  public int countTablesOf(long databaseId) {
+    return tablesByDatabase.count(databaseId);
+  }
+
+  public @Nullable Table findTable(long id) {
+    return tables.get(id);
+  }
+
+  /** Finds visible tables only. */
+  public @Nullable Table findTable(long databaseId, String name) {
+    Table table = tablesByName.get(new TableName(databaseId, name));
+    return table != null && table.visible() ? table : null;
+  }
+
+  public Table table(long id) {
+    return Objects.requireNonNull(tables.get(id), "no such table");
+  }
+
+  public Collection<Token> tokens() {
+    return Collections.unmodifiableCollection(tokens.values());
+  }
+
+  public @Nullable Token findToken(long id) {
+    return tokens.get(id);
+  }
+
+  void put(Database database) {
+    databases.put(database.id(), database);
+    databasesByName.put(database.name(), database);
+  }
+
+  void put(Table table) {
+    Table old = tables.put(table.id(), table);
+    if (old != null) {
+      tablesByName.remove(TableName.of(old));
+    }
+    tablesByName.put(TableName.of(table), table);
+    tablesByDatabase.add(table.schema().databaseId(), table.id());
+  }
+
+  void put(Token token) {
+    tokens.put(token.id(), token);
+  }
+
+  void remove(Database database) {
+    databases.remove(database.id());
+    databasesByName.remove(database.name());
+  }
+
+  void remove(Table table) {
+    tables.remove(table.id());
+    tablesByName.remove(TableName.of(table));
+    tablesByDatabase.remove(table.schema().databaseId(), table.id());
+  }
+
+  void removeToken(long id) {
+    tokens.remove(id);
+  }
+}

@@ -1,0 +1,91 @@
+package io.tallow.coordinator.state;
+
+import io.tallow.model.Database;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.KeyRange;
+import java.util.List;
+import io.tallow.wire.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.ObjectName;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Segment;
+import io.tallow.wire.StorageRequest;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.Token;
+
+/**
+ * A change to the {@link ClusterState}, as it is stored in the Raft log. The leader has checked it,
+ * so applying it never fails.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Change {
+  record ClusterFounded(String clusterId) implements Change {}
+
+  /** A node has started, for the first time or again. */
+  record NodeJoined(NodeIdentity node) implements Change {}
+
+  record NodeDraining(String node, boolean draining) implements Change {}
+
+  record NodeRemoved(String node) implements Change {}
+
+  record LeaseGranted(long id, String node, long attempt) implements Change {}
+
+  record LeaseRevoked(long id) implements Change {}
+
+  /** The log is fenced. {@code last} replaces its open segment, if it had one (S12). */
+  record LeaseSealed(long id, @Nullable Segment last) implements Change {}
+
+  /** Seals the open segment where this one begins (S11). */
+  record SegmentOpened(Segment segment) implements Change {}
+
+  record SegmentReplicasSet(long lease, long segmentId, List<NodeIdentity> replicas)
+      implements Change {}
+
+  record LogFlushed(long lease, long beforeEntry) implements Change {}
+
+  record DatabaseSet(Database database) implements Change {}
+
+  /** Takes the database's tables and tokens with it. */
+  record DatabaseRemoved(long id) implements Change {}
+
+  record TokenAdded(Token token) implements Change {}
+
+  record TokenRemoved(long id) implements Change {}
+
+  /** Adds a hidden table. */
+  record TablePrepared(TableSchema schema) implements Change {}
+
+  record TableShown(long id) implements Change {}
+
+  record TableMarked(long id, RegionSpec.Mark mark) implements Change {}
+
+  /** Commits a table's next version, and removes its mark. */
+  record TableAltered(TableSchema schema) implements Change {}
+
+  /** Takes the table's regions with it. */
+  record TableRemoved(long id) implements Change {}
+
+  /** Adds an empty, hidden region. */
+  record RegionPrepared(long id, long tableId, KeyRange range, long lease, List<String> disks)
+      implements Change {}
+
+  record RegionShown(long id) implements Change {}
+
+  record RegionRemoved(long id) implements Change {}
+
+  /** Orders the owner to release the region. */
+  record RegionReleasing(long id) implements Change {}
+
+  /** Gives a region to a lease, under the next epoch. Its last owner has let go of it (S8). */
+  record RegionAssigned(long id, long lease) implements Change {}
+
+  record RegionPlaced(long id, List<String> disks) implements Change {}
+
+  /** A flush, or a compaction if {@code flushedBefore} is null (S14). */
+  record ManifestCommitted(long regionId, ObjectName manifest, @Nullable Long flushedBefore)
+      implements Change {}
+
+  record RegionConfirmed(StorageRequest.RegionStatus status) implements Change {}
+
+  record ClosureConfirmed(long lease, long regionId) implements Change {}
+}

@@ -1,0 +1,176 @@
+package io.tallow.coordinator.state;
+
+import java.util.Collection;
+import java.util.Collections;
+import io.tallow.model.Database;
+import java.util.List;
+import io.tallow.wire.LogSpan;
+import java.util.NavigableMap;
+import io.tallow.wire.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Role;
+import io.tallow.wire.Route;
+import io.tallow.wire.Segment;
+import io.tallow.wire.Token;
+import java.util.TreeMap;
+
+/** Everything that the coordinators agree on, apart from procedures. */
+public final class ClusterState {
+  /** The state as immutable values, for a snapshot or a copy. */
+  public record Image(
+      String clusterId,
+      long index,
+      long nextId,
+      List<Node> nodes,
+      List<Lease> leases,
+      List<Leases.Closure> closures,
+      List<Database> databases,
+      List<Table> tables,
+      List<Token> tokens,
+      List<Region> regions) {
+    public static final Image EMPTY =
+        new Image(
+            "", 0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+  }
+
+  final NavigableMap<String, Node> nodes = new TreeMap<>();
+  String clusterId;
+  private final Catalog catalog = new Catalog();
+  private final Leases leases = new Leases();
+  private final Regions regions = new Regions();
+  private long index;
+  private long nextId;
+
+  public ClusterState(Image image) {
+    clusterId = image.clusterId();
+    index = image.index();
+    nextId = image.nextId();
+    image.nodes().forEach(node -> nodes.put(node.name(), node));
+    image.leases().forEach(leases::put);
+    image.closures().forEach(leases::put);
+    image.databases().forEach(catalog::put);
+    image.tables().forEach(catalog::put);
+    image.tokens().forEach(catalog::put);
+    image.regions().forEach(regions::put);
+  }
+
+  public Image image() {
+    return new Image(
+        clusterId,
+        index,
+        nextId,
+        List.copyOf(nodes.values()),
+        List.copyOf(leases.all()),
+        leases.closures(),
+        List.copyOf(catalog.databases()),
+        List.copyOf(catalog.tables()),
+        List.copyOf(catalog.tokens()),
+        List.copyOf(regions.all()));
+  }
+
+  public void apply(Change change, Observer observer) {
+    index++;
+    new Transition(this, observer).apply(change);
+  }
+
+  /** Random, and empty until the first leader has chosen it. */
+  public String clusterId() {
+    return clusterId;
+  }
+
+  /** How many changes have been applied. It orders commands and catalogs (S2). */
+  public long index() {
+    return index;
+  }
+
+  /** The lowest id never given to a database, table, region, lease or token. */
+  public long nextId() {
+    return nextId;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Leases leases() {
+    return leases;
+  }
+
+  public Regions regions() {
+    return regions;
+  }
+
+  public Collection<Node> nodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public List<Node> nodes(Role role) {
+    return nodes.values().stream().filter(node -> node.role() == role).toList();
+  }
+
+  public @Nullable Node findNode(String name) {
+    return nodes.get(name);
+  }
+
+  public Node node(String name) {
+    return Objects.requireNonNull(nodes.get(name), "no such node");
+  }
+
+  /** The first entry of a lease's log that anyone may still read. It never goes down. */
+  public long retainedFrom(Lease lease) {
+    boolean ownsNothing = regions.countOwnedBy(lease.id()) == 0;
+    boolean spent = lease.phase() == Lease.Phase.SEALED && ownsNothing;
+    long first = spent ? Math.max(lease.endEntry(), lease.flushedBefore()) : lease.flushedBefore();
+    for (Region region : regions.replaying(lease.id())) {
+      for (Span span : region.contents().replay()) {
+        if (span.lease() == lease.id()) {
+          first = Math.min(first, span.firstEntry());
+        }
+      }
+    }
+    return first;
+  }
+
+  public Placement placement(Region region) {
+    Contents contents = region.contents();
+    List<NodeIdentity> disks = contents.disks().stream().map(d -> node(d).identity()).toList();
+    return new Placement(contents.placementVersion(), disks);
+  }
+
+  /** The region's whole desired state (S2), with the current version and mark (S7). */
+  public RegionSpec spec(Region region) {
+    Table table = catalog.table(region.tableId());
+    return new RegionSpec(
+        region.id(),
+        region.epoch(),
+        index,
+        region.tenure().goal(),
+        region.range(),
+        table.schema(),
+        table.mark(),
+        placement(region),
+        region.contents().manifest(),
+        region.contents().replay().stream().map(this::locate).toList());
+  }
+
+  public Route route(Region region) {
+    Lease lease = leases.findLive(region.lease());
+    NodeIdentity owner = lease == null ? null : lease.node();
+    return new Route(region.id(), region.tableId(), region.range(), region.epoch(), owner);
+  }
+
+  private LogSpan locate(Span span) {
+    List<Segment> segments =
+        leases.get(span.lease()).segments().stream()
+            .filter(s -> s.firstEntry() < span.endEntry() && span.firstEntry() < s.endEntry())
+            .toList();
+    return new LogSpan(span.epoch(), span.firstEntry(), span.endEntry(), segments);
+  }
+
+  void useId(long id) {
+    nextId = Math.max(nextId, id + 1);
+  }
+}

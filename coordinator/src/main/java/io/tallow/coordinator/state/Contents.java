@@ -1,0 +1,43 @@
+package io.tallow.coordinator.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.ObjectName;
+
+/**
+ * Where a region's rows are: in its manifest's objects, then in earlier owners' logs, then in its
+ * owner's log from {@code flushedBefore} on.
+ *
+ * @param disks the names of the disk nodes that hold its objects
+ */
+public record Contents(
+    long placementVersion,
+    List<String> disks,
+    @Nullable ObjectName manifest,
+    List<Span> replay,
+    long flushedBefore) {
+
+  public static Contents empty(List<String> disks) {
+    return new Contents(1, disks, null, List.of(), 0);
+  }
+
+  Contents placedOn(List<String> newDisks) {
+    return new Contents(placementVersion + 1, newDisks, manifest, replay, flushedBefore);
+  }
+
+  Contents commit(ObjectName newManifest, @Nullable Long newFlushedBefore) {
+    return newFlushedBefore == null
+        ? new Contents(placementVersion, disks, newManifest, replay, flushedBefore)
+        : new Contents(placementVersion, disks, newManifest, List.of(), newFlushedBefore);
+  }
+
+  /** The contents as the next owner finds them, when this one's log ended as the span says. */
+  Contents handOver(Span tail) {
+    List<Span> longer = new ArrayList<>(replay);
+    if (tail.firstEntry() < tail.endEntry()) {
+      longer.add(tail);
+    }
+    return new Contents(placementVersion, disks, manifest, List.copyOf(longer), 0);
+  }
+}

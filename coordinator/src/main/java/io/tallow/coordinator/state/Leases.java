@@ -1,0 +1,69 @@
+package io.tallow.coordinator.state;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The leases whose logs may still be needed, and the regions that each has yet to close. */
+public final class Leases {
+  /** A region that left a live lease at some index. The lease has not confirmed that yet. */
+  public record Closure(long lease, long regionId, long index) {}
+
+  private final NavigableMap<Long, Lease> byId = new TreeMap<>();
+  private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
+
+  public @Nullable Lease find(long id) {
+    return byId.get(id);
+  }
+
+  public @Nullable Lease findLive(long id) {
+    Lease lease = byId.get(id);
+    return lease != null && lease.isLive() ? lease : null;
+  }
+
+  public Lease get(long id) {
+    return Objects.requireNonNull(byId.get(id), "no such lease");
+  }
+
+  public Collection<Lease> all() {
+    return Collections.unmodifiableCollection(byId.values());
+  }
+
+  public List<Closure> closures() {
+    return closures.values().stream().flatMap(ofLease -> ofLease.values().stream()).toList();
+  }
+
+  public List<Closure> closuresOf(long lease) {
+    return List.copyOf(closures.getOrDefault(lease, Collections.emptyNavigableMap()).values());
+  }
+
+  void put(Lease lease) {
+    byId.put(lease.id(), lease);
+    if (!lease.isLive()) {
+      closures.remove(lease.id());
+    }
+  }
+
+  void remove(long id) {
+    byId.remove(id);
+  }
+
+  void put(Closure closure) {
+    if (findLive(closure.lease()) != null) {
+      closures
+          .computeIfAbsent(closure.lease(), _ -> new TreeMap<>())
+          .put(closure.regionId(), closure);
+    }
+  }
+
+  void removeClosure(long lease, long regionId) {
+    NavigableMap<Long, Closure> ofLease = closures.get(lease);
+    if (ofLease != null && ofLease.remove(regionId) != null && ofLease.isEmpty()) {
+      closures.remove(lease);
+    }
+  }
+}

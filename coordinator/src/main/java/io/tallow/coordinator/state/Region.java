@@ -1,0 +1,45 @@
+package io.tallow.coordinator.state;
+
+import io.tallow.model.KeyRange;
+
+/**
+ * A key range of one table.
+ *
+ * @param hidden true while a procedure prepares it; gateways then know nothing of it
+ */
+public record Region(
+    long id,
+    long databaseId,
+    long tableId,
+    KeyRange range,
+    boolean hidden,
+    Tenure tenure,
+    Contents contents) {
+
+  /** Regions of one group hold the same devices, so one request tends to touch them all. */
+  public record Group(long databaseId, long firstKey) {}
+
+  public long lease() {
+    return tenure.lease();
+  }
+
+  public long epoch() {
+    return tenure.epoch();
+  }
+
+  public Group group() {
+    return new Group(databaseId, range.first());
+  }
+
+  Region with(Tenure newTenure) {
+    return new Region(id, databaseId, tableId, range, hidden, newTenure, contents);
+  }
+
+  Region with(Contents newContents) {
+    return new Region(id, databaseId, tableId, range, hidden, tenure, newContents);
+  }
+
+  Region shown() {
+    return new Region(id, databaseId, tableId, range, false, tenure, contents);
+  }
+}

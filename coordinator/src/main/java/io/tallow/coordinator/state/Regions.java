@@ -1,0 +1,128 @@
+package io.tallow.coordinator.state;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** All regions, and the ways to look them up. */
+public final class Regions {
+  private final Map<Long, Region> byId = new LinkedHashMap<>();
+  private final IdIndex<Long> byTable = new IdIndex<>();
+  private final IdIndex<Long> byOwner = new IdIndex<>();
+  private final IdIndex<Long> byReplayedLease = new IdIndex<>();
+  private final IdIndex<String> byDisk = new IdIndex<>();
+  private final Map<Region.Group, NavigableMap<Long, Integer>> ownersByGroup = new HashMap<>();
+  private final NavigableSet<Long> unconfirmed = new TreeSet<>();
+
+  public @Nullable Region find(long id) {
+    return byId.get(id);
+  }
+
+  public Region get(long id) {
+    return Objects.requireNonNull(byId.get(id), "no such region");
+  }
+
+  public Collection<Region> all() {
+    return Collections.unmodifiableCollection(byId.values());
+  }
+
+  /** Hidden ones included. */
+  public List<Region> ofTable(long tableId) {
+    return resolve(byTable.get(tableId));
+  }
+
+  public List<Region> ownedBy(long lease) {
+    return resolve(byOwner.get(lease));
+  }
+
+  public int countOwnedBy(long lease) {
+    return byOwner.count(lease);
+  }
+
+  /** Those that still need part of a lease's log, having left it. */
+  public List<Region> replaying(long lease) {
+    return resolve(byReplayedLease.get(lease));
+  }
+
+  /** Hidden ones included. */
+  public List<Region> placedOn(String disk) {
+    return resolve(byDisk.get(disk));
+  }
+
+  public int countPlacedOn(String disk) {
+    return byDisk.count(disk);
+  }
+
+  /** The leases that own regions of a group. */
+  public List<Long> ownersOf(Region.Group group) {
+    return List.copyOf(ownersByGroup.getOrDefault(group, Collections.emptyNavigableMap()).keySet());
+  }
+
+  /** Those whose owners have yet to confirm their current orders. */
+  public List<Region> unconfirmed() {
+    return resolve(unconfirmed);
+  }
+
+  void put(Region region) {
+    Region old = byId.put(region.id(), region);
+    boolean refile =
+        old == null
+            || old.lease() != region.lease()
+            || !old.contents().replay().equals(region.contents().replay())
+            || !old.contents().disks().equals(region.contents().disks());
+    if (refile) {
+      if (old != null) {
+        unfile(old);
+      }
+      file(region);
+    }
+    if (region.tenure().isConfirmed()) {
+      unconfirmed.remove(region.id());
+    } else {
+      unconfirmed.add(region.id());
+    }
+  }
+
+  void remove(Region region) {
+    byId.remove(region.id());
+    unconfirmed.remove(region.id());
+    unfile(region);
+  }
+
+  private void file(Region region) {
+    long id = region.id();
+    byTable.add(region.tableId(), id);
+    byOwner.add(region.lease(), id);
+    region.contents().replay().forEach(span -> byReplayedLease.add(span.lease(), id));
+    region.contents().disks().forEach(disk -> byDisk.add(disk, id));
+    ownersByGroup
+        .computeIfAbsent(region.group(), _ -> new TreeMap<>())
+        .merge(region.lease(), 1, Integer::sum);
+  }
+
+  private void unfile(Region region) {
+    long id = region.id();
+    byTable.remove(region.tableId(), id);
+    byOwner.remove(region.lease(), id);
+    region.contents().replay().forEach(span -> byReplayedLease.remove(span.lease(), id));
+    region.contents().disks().forEach(disk -> byDisk.remove(disk, id));
+    NavigableMap<Long, Integer> owners = Objects.requireNonNull(ownersByGroup.get(region.group()));
+    owners.computeIfPresent(region.lease(), (_, count) -> count == 1 ? null : count - 1);
+    if (owners.isEmpty()) {
+      ownersByGroup.remove(region.group());
+    }
+  }
+
+  private List<Region> resolve(Collection<Long> ids) {
+    return ids.stream().map(this::get).toList();
+  }
+}

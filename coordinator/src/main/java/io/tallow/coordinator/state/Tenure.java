@@ -1,0 +1,42 @@
+package io.tallow.coordinator.state;
+
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest;
+
+/**
+ * One owner's time with a region.
+ *
+ * @param changedAt the index at which the owner's orders last changed
+ * @param confirmedAt the highest index that this owner has confirmed (S7), or 0
+ * @param releasedAt one past the region's last log entry, once its release is confirmed (S8)
+ */
+public record Tenure(
+    long lease,
+    long epoch,
+    RegionSpec.Goal goal,
+    long changedAt,
+    long confirmedAt,
+    @Nullable Long releasedAt) {
+  /** The lease of a split's child before the split commits. */
+  public static final long NO_OWNER = 0;
+
+  static Tenure begin(long lease, long epoch, long index) {
+    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null);
+  }
+
+  /** Whether the owner is known to follow its current orders. */
+  public boolean isConfirmed() {
+    return lease == NO_OWNER || confirmedAt >= changedAt;
+  }
+
+  Tenure order(RegionSpec.Goal newGoal, long index) {
+    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt);
+  }
+
+  Tenure confirm(StorageRequest.RegionStatus status) {
+    boolean released = status.state() == StorageRequest.RegionState.RELEASED;
+    return new Tenure(
+        lease, epoch, goal, changedAt, status.index(), released ? status.endEntry() : null);
+  }
+}

@@ -1,0 +1,292 @@
+package io.tallow.coordinator.state;
+
+import java.util.ArrayList;
+import io.tallow.model.Database;
+import java.util.function.Function;
+import java.util.List;
+import io.tallow.wire.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import io.tallow.wire.Token;
+
+/** Applies one change. It reads nothing but the state, so every replica does the same. */
+final class Transition {
+  private final ClusterState state;
+  private final Catalog catalog;
+  private final Leases leases;
+  private final Regions regions;
+  private final Observer observer;
+
+  Transition(ClusterState state, Observer observer) {
+    this.state = state;
+    this.catalog = state.catalog();
+    this.leases = state.leases();
+    this.regions = state.regions();
+    this.observer = observer;
+  }
+
+  void apply(Change change) {
+    switch (change) {
+      case Change.ClusterFounded c -> state.clusterId = c.clusterId();
+      case Change.NodeJoined c -> join(c.node());
+      case Change.NodeDraining c -> {
+        Node node = state.node(c.node());
+        put(new Node(node.identity(), c.draining(), node.lease(), node.attempt()));
+      }
+      case Change.NodeRemoved c -> state.nodes.remove(c.node());
+      case Change.LeaseGranted c -> grant(c);
+      case Change.LeaseRevoked c -> {
+        put(leases.get(c.id()).with(Lease.Phase.REVOKED));
+        regions.ownedBy(c.id()).forEach(this::publish);
+      }
+      case Change.LeaseSealed c -> seal(leases.get(c.id()), c.last());
+      case Change.SegmentOpened c -> roll(leases.get(c.segment().lease()), c.segment());
+      case Change.SegmentReplicasSet c ->
+          setReplicas(
+              leases.get(c.lease()), s -> s.id() == c.segmentId() ? c.replicas() : s.replicas());
+      case Change.LogFlushed c -> {
+        put(leases.get(c.lease()).flushed(c.beforeEntry()));
+        prune(c.lease());
+      }
+      case Change.DatabaseSet c -> {
+        catalog.put(c.database());
+        announce(c.database().id());
+      }
+      case Change.DatabaseRemoved c -> remove(catalog.database(c.id()));
+      case Change.TokenAdded c -> {
+        catalog.put(c.token());
+        announce(c.token().id());
+      }
+      case Change.TokenRemoved c -> removeToken(c.id());
+      case Change.TablePrepared c -> {
+        state.useId(c.schema().id());
+        catalog.put(new Table(c.schema(), RegionSpec.Mark.NONE, false));
+      }
+      case Change.TableShown c -> {
+        catalog.put(new Table(catalog.table(c.id()).schema(), RegionSpec.Mark.NONE, true));
+        announce(c.id());
+      }
+      case Change.TableMarked c -> alter(new Table(catalog.table(c.id()).schema(), c.mark(), true));
+      case Change.TableAltered c -> {
+        alter(new Table(c.schema(), RegionSpec.Mark.NONE, true));
+        announce(c.schema().id());
+      }
+      case Change.TableRemoved c -> remove(catalog.table(c.id()));
+      case Change.RegionPrepared c -> prepare(c);
+      case Change.RegionShown c -> {
+        Region region = regions.get(c.id()).shown();
+        put(region);
+        publish(region);
+      }
+      case Change.RegionRemoved c -> remove(regions.get(c.id()));
+      case Change.RegionReleasing c -> order(regions.get(c.id()), RegionSpec.Goal.RELEASE);
+      case Change.RegionAssigned c -> assign(regions.get(c.id()), c.lease());
+      case Change.RegionPlaced c -> {
+        Region region = regions.get(c.id());
+        reorder(region.with(region.contents().placedOn(c.disks())));
+      }
+      case Change.ManifestCommitted c -> {
+        Region region = regions.get(c.regionId());
+        put(region.with(region.contents().commit(c.manifest(), c.flushedBefore())));
+        region.contents().replay().forEach(span -> prune(span.lease()));
+      }
+      case Change.RegionConfirmed c -> {
+        Region region = regions.get(c.status().regionId());
+        put(region.with(region.tenure().confirm(c.status())));
+      }
+      case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
+    }
+  }
+
+  private void join(NodeIdentity identity) {
+    Node old = state.findNode(identity.name());
+    if (old == null) {
+      put(new Node(identity, false, 0, 0));
+      return;
+    }
+    put(new Node(identity, old.draining(), old.lease(), old.attempt()));
+    if (identity.role() == Role.DISK && !identity.address().equals(old.identity().address())) {
+      regions.placedOn(identity.name()).forEach(this::reorder);
+      for (Lease lease : List.copyOf(leases.all())) {
+        setReplicas(lease, s -> s.replicas().stream().map(r -> readdress(r, identity)).toList());
+      }
+    }
+  }
+
+  /** A segment must keep the boot id that its replica had when it was chosen (S12). */
+  private static NodeIdentity readdress(NodeIdentity replica, NodeIdentity moved) {
+    return replica.name().equals(moved.name())
+        ? new NodeIdentity(
+            moved.name(), moved.role(), moved.host(), moved.address(), replica.bootId())
+        : replica;
+  }
+
+  private void grant(Change.LeaseGranted grant) {
+    Node node = state.node(grant.node());
+    state.useId(grant.id());
+    put(new Node(node.identity(), node.draining(), grant.id(), grant.attempt()));
+    put(new Lease(grant.id(), node.identity(), Lease.Phase.LIVE, 0, List.of()));
+  }
+
+  private void roll(Lease lease, Segment next) {
+    List<Segment> segments = new ArrayList<>(lease.segments());
+    if (!segments.isEmpty()) {
+      Segment last = segments.removeLast();
+      segments.add(
+          new Segment(
+              last.id(), last.lease(), last.firstEntry(), next.firstEntry(), last.replicas()));
+    }
+    segments.add(next);
+    put(lease.with(segments));
+    prune(lease.id());
+  }
+
+  private void seal(Lease lease, @Nullable Segment last) {
+    List<Segment> segments = new ArrayList<>(lease.segments());
+    if (last != null) {
+      segments.set(segments.size() - 1, last);
+    }
+    put(lease.with(segments).with(Lease.Phase.SEALED));
+    prune(lease.id());
+  }
+
+  private void setReplicas(Lease lease, Function<Segment, List<NodeIdentity>> replicas) {
+    put(
+        lease.with(
+            lease.segments().stream()
+                .map(
+                    s ->
+                        new Segment(
+                            s.id(), s.lease(), s.firstEntry(), s.endEntry(), replicas.apply(s)))
+                .toList()));
+  }
+
+  /** Forgets the segments of a lease that nobody needs, and in the end the lease itself. */
+  private void prune(long leaseId) {
+    Lease lease = leases.find(leaseId);
+    if (lease == null) {
+      return;
+    }
+    if (lease.phase() == Lease.Phase.SEALED
+        && regions.countOwnedBy(leaseId) == 0
+        && regions.replaying(leaseId).isEmpty()) {
+      leases.remove(leaseId);
+      observer.touched(leaseId);
+    } else if (lease.segments().size() > 1) {
+      long first = state.retainedFrom(lease);
+      Segment last = lease.segments().getLast();
+      put(
+          lease.with(
+              lease.segments().stream()
+                  .filter(s -> s.equals(last) || s.endEntry() > Math.max(first, s.firstEntry()))
+                  .toList()));
+    }
+  }
+
+  private void alter(Table table) {
+    catalog.put(table);
+    regions.ofTable(table.id()).forEach(this::reorder);
+  }
+
+  private void prepare(Change.RegionPrepared c) {
+    state.useId(c.id());
+    long databaseId = catalog.table(c.tableId()).schema().databaseId();
+    Tenure tenure = Tenure.begin(c.lease(), 1, state.index());
+    Contents contents = Contents.empty(c.disks());
+    put(new Region(c.id(), databaseId, c.tableId(), c.range(), true, tenure, contents));
+  }
+
+  private void assign(Region region, long newLease) {
+    Contents contents = region.contents().handOver(tail(region));
+    Tenure tenure = Tenure.begin(newLease, region.epoch() + 1, state.index());
+    Region assigned = region.with(contents).with(tenure);
+    put(assigned);
+    publish(assigned);
+    leave(region);
+    // The new orders supersede a closure, and must not race with one.
+    leases.removeClosure(newLease, region.id());
+  }
+
+  /** What the region's owner has logged and not flushed, now that it can log no more (S8). */
+  private Span tail(Region region) {
+    Lease lease = leases.get(region.lease());
+    Long releasedAt = region.tenure().releasedAt();
+    if (releasedAt == null && lease.phase() != Lease.Phase.SEALED) {
+      throw new IllegalStateException("region " + region.id() + " may still have a writer");
+    }
+    long first = Math.max(region.contents().flushedBefore(), lease.flushedBefore());
+    return new Span(
+        lease.id(), region.epoch(), first, releasedAt == null ? lease.endEntry() : releasedAt);
+  }
+
+  private void leave(Region region) {
+    leases.put(new Leases.Closure(region.lease(), region.id(), state.index()));
+    observer.touched(region.lease());
+    prune(region.lease());
+  }
+
+  private void remove(Database database) {
+    catalog.tablesOf(database.id()).forEach(this::remove);
+    for (Token token : List.copyOf(catalog.tokens())) {
+      if (token.databaseId() == database.id()) {
+        removeToken(token.id());
+      }
+    }
+    catalog.remove(database);
+    observer.published(database.id());
+  }
+
+  private void remove(Table table) {
+    regions.ofTable(table.id()).forEach(this::remove);
+    catalog.remove(table);
+    observer.published(table.id());
+  }
+
+  private void remove(Region region) {
+    regions.remove(region);
+    observer.touched(region.id());
+    publish(region);
+    leave(region);
+    region.contents().replay().forEach(span -> prune(span.lease()));
+  }
+
+  private void removeToken(long id) {
+    catalog.removeToken(id);
+    observer.published(id);
+  }
+
+  private void reorder(Region region) {
+    order(region, region.tenure().goal());
+  }
+
+  private void order(Region region, RegionSpec.Goal goal) {
+    put(region.with(region.tenure().order(goal, state.index())));
+  }
+
+  private void put(Node node) {
+    state.nodes.put(node.name(), node);
+  }
+
+  private void put(Lease lease) {
+    leases.put(lease);
+    observer.touched(lease.id());
+  }
+
+  private void put(Region region) {
+    regions.put(region);
+    observer.touched(region.id());
+  }
+
+  private void publish(Region region) {
+    if (!region.hidden()) {
+      observer.published(region.id());
+    }
+  }
+
+  private void announce(long id) {
+    state.useId(id);
+    observer.published(id);
+  }
+}

@@ -1,10 +1,10 @@
 package io.tallow.coordinator;
 
-import io.tallow.wire.Address;
-import java.time.Duration;
 import io.tallow.procedure.Limits;
-import java.util.List;
+import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
+import java.time.Duration;
+import java.util.List;
 
 /**
  * A coordinator's settings. They should be the same on all coordinators, apart from {@code self}.

@@ -1,26 +1,27 @@
 package io.tallow.coordinator;
 
-import io.tallow.wire.Codec;
-import java.util.concurrent.CompletableFuture;
 import io.tallow.coordinator.consensus.Consensus;
-import io.tallow.wire.CoordinatorClient;
-import io.tallow.wire.CoordinatorRequest;
-import io.tallow.coordinator.leader.Leader;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tallow.coordinator.health.Lookout;
-import io.tallow.wire.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import io.tallow.wire.Presence;
-import io.tallow.wire.Probe;
 import io.tallow.coordinator.consensus.Replica;
-import io.tallow.wire.Request;
-import java.util.function.Supplier;
-
+import io.tallow.coordinator.health.Lookout;
+import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.wire.Codec;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Metric;
+import io.tallow.wire.Presence;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A coordinator. It always applies the log, and runs a {@link Leader} while it leads. */
 public final class CoordinatorNode implements Replica, AutoCloseable {
@@ -59,6 +60,18 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   public boolean isLeader() {
     return leader != null;
+  }
+
+  /** Whether this coordinator is part of a group that has a leader. */
+  public boolean isReady() {
+    return leader != null || leaderIsKnown;
+  }
+
+  /** Only the leader reports on the cluster, so that sums over coordinators are right. */
+  public List<Metric> metrics() {
+    List<Metric> metrics = new ArrayList<>(leader == null ? List.of() : leader.metrics());
+    metrics.add(Metric.of("tallow_is_leader", "1 on the leader", leader == null ? 0 : 1));
+    return metrics;
   }
 
   @Override

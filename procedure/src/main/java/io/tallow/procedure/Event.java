@@ -1,9 +1,11 @@
 package io.tallow.procedure;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Ledger}. Replaying events runs no step's code. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Event<P extends Step<P>> {
   record Submitted<P extends Step<P>>(Procedure<P> procedure) implements Event<P> {}
 

@@ -214,10 +214,10 @@ public final class Executor<P extends Step<P>, C> {
     if (!isCurrent(id, attempt)) {
       return;
     }
-        CompletableFuture.completedFuture(call)
-            .thenCompose(_ -> call.start().get())
-            .whenComplete((rest, error) ->
-                host.schedule(Duration.ZERO, () -> callEnded(id, attempt, rest, error)));
+    CompletableFuture.completedFuture(call)
+        .thenCompose(_ -> call.start().get())
+        .whenComplete((rest, error) ->
+            host.schedule(Duration.ZERO, () -> callEnded(id, attempt, rest, error)));
   }
 
   private void callEnded(

@@ -1,14 +1,13 @@
 package io.tallow.coordinator.consensus;
 
-import io.tallow.wire.Address;
-import java.time.Duration;
-import io.tallow.wire.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import io.tallow.wire.Request;
 import io.tallow.model.TallowException;
-
+import io.tallow.wire.Address;
+import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One spell as leader. What is scheduled or asked through it is dropped when it ends, so that no
@@ -62,12 +61,11 @@ public final class Term {
     environment
         .network()
         .call(to, request, timeout)
-        .whenComplete(
-            (reply, failure) -> {
-              Throwable cause = failure == null ? null : TallowException.unwrap(failure);
-              // As a task of its own, since a future would swallow what the callback throws.
-              soon(() -> callback.ended(reply, cause));
-            });
+        .whenComplete((reply, failure) -> {
+          Throwable cause = failure == null ? null : TallowException.unwrap(failure);
+          // As a task of its own, since a future would swallow what the callback throws.
+          soon(() -> callback.ended(reply, cause));
+        });
   }
 
   public void end() {

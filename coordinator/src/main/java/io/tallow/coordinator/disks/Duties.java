@@ -1,14 +1,14 @@
 package io.tallow.coordinator.disks;
 
-import java.util.ArrayList;
 import io.tallow.coordinator.state.ClusterState;
-import io.tallow.wire.CoordinatorRequest;
-import io.tallow.wire.DiskDuties;
-import java.util.HashSet;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DiskDuties;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -44,7 +44,8 @@ public final class Duties {
     state.regions().placedOn(request.disk()).forEach(region -> ids.add(region.id()));
     List<DiskDuties.RegionDuty> duties = new ArrayList<>();
     for (long id : ids) {
-      if (state.regions().find(id) instanceof Region region) {
+      Region region = state.regions().find(id);
+      if (region != null) {
         duties.add(new DiskDuties.RegionDuty(id, state.placement(region)));
       }
     }

@@ -1,20 +1,20 @@
 package io.tallow.coordinator.health;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import java.util.function.BiConsumer;
+import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.HashMap;
-import io.tallow.coordinator.state.Lease;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tallow.coordinator.state.Node;
-import org.jspecify.annotations.Nullable;
-import io.tallow.wire.Probe;
-import io.tallow.wire.Role;
 import java.util.Set;
-import io.tallow.coordinator.consensus.Term;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when to give up on a storage node that is silent, or that answers but cannot serve. */
 public final class FailureDetector {
@@ -28,7 +28,7 @@ public final class FailureDetector {
   private final Liveness liveness;
   private final CoordinatorConfig config;
   private final Duration silence;
-  private final BiConsumer<Lease, String> revoke;
+  private final BiConsumer<Long, String> revoke;
   private long lastCheck;
 
   public FailureDetector(
@@ -36,7 +36,7 @@ public final class FailureDetector {
       ClusterState state,
       Liveness liveness,
       CoordinatorConfig config,
-      BiConsumer<Lease, String> revoke) {
+      BiConsumer<Long, String> revoke) {
     this.term = term;
     this.state = state;
     this.liveness = liveness;
@@ -61,12 +61,12 @@ public final class FailureDetector {
 
     List<Lease> live = state.leases().all().stream().filter(Lease::isLive).toList();
     Set<String> shunned = shunnedByGateways(live.size());
-    Map<Lease, String> doomed = new LinkedHashMap<>();
+    Map<Long, String> doomed = new LinkedHashMap<>();
     for (Lease lease : live) {
       NodeWatch watch = liveness.watches.get(lease.node().name());
       String verdict = watch == null ? null : judge(lease, watch, shunned, now);
       if (verdict != null) {
-        doomed.put(lease, verdict);
+        doomed.put(lease.id(), verdict);
       }
     }
     // With nowhere to put the regions, fencing could only stop a node that may still be serving.

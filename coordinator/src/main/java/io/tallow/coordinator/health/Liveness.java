@@ -1,16 +1,16 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
-import java.time.Duration;
-import java.util.HashMap;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import java.util.Map;
 import io.tallow.coordinator.state.Node;
-import org.jspecify.annotations.Nullable;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
-import io.tallow.coordinator.consensus.Term;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Which nodes seem to be working. */
 public final class Liveness {

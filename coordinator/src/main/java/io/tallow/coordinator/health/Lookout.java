@@ -1,20 +1,20 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.wire.Address;
-import io.tallow.coordinator.state.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.wire.CoordinatorRequest;
-import java.time.Duration;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tallow.wire.runtime.Network;
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.wire.Address;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
-import io.tallow.coordinator.consensus.Term;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hands leadership to a peer when this leader hears few nodes and the peer hears more. */
 public final class Lookout {
@@ -77,7 +77,8 @@ public final class Lookout {
   private void survey(List<Node> unheard) {
     List<Node> sample = unheard.subList(0, Math.min(SAMPLE, unheard.size()));
     List<Address> addresses = sample.stream().map(node -> node.identity().address()).toList();
-    for (Consensus.Member member : sample.isEmpty() ? List.<Consensus.Member>of() : consensus.members()) {
+    for (Consensus.Member member :
+        sample.isEmpty() ? List.<Consensus.Member>of() : consensus.members()) {
       Node peer = state.findNode(member.name());
       if (peer == null || !member.caughtUp() || member.name().equals(config.self().name())) {
         continue;

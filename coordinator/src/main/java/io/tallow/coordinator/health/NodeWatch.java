@@ -1,7 +1,7 @@
 package io.tallow.coordinator.health;
 
-import org.jspecify.annotations.Nullable;
 import io.tallow.wire.Probe;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's soft knowledge of one node. */
 final class NodeWatch {

@@ -1,15 +1,15 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.wire.runtime.CallFailure;
-import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.CoordinatorConfig;
-import java.time.Duration;
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.NodeIdentity;
-import org.jspecify.annotations.Nullable;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
-import io.tallow.coordinator.consensus.Term;
+import io.tallow.wire.runtime.CallFailure;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one probe outstanding to every node, and notes the answers. */
 public final class Prober {

@@ -1,4 +1,7 @@
-/** What the leader has lately heard from each node. None of it is replicated, and no right answer depends on it. */
+/**
+ * What the leader has lately heard from each node. None of it is replicated, and no right answer
+ * depends on it.
+ */
 @NullMarked
 package io.tallow.coordinator.health;
 

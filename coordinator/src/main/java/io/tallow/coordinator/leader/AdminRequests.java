@@ -1,29 +1,28 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.wire.AdminRequest;
-import java.util.ArrayList;
-import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.procedures.CatalogLimits;
-import io.tallow.coordinator.state.Change;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.wire.CoordinatorRequest;
-import io.tallow.wire.Done;
-import java.time.Duration;
-import io.tallow.model.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tallow.wire.Reports;
-import io.tallow.procedure.Result;
 import io.tallow.coordinator.procedures.SchemaChanges;
-import io.tallow.procedure.Status;
-import io.tallow.procedure.Submission;
-import io.tallow.model.TallowException;
 import io.tallow.coordinator.procedures.Task;
-import io.tallow.wire.Token;
-
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Hold;
 import io.tallow.procedure.Procedure;
+import io.tallow.procedure.Result;
+import io.tallow.procedure.Status;
+import io.tallow.procedure.Submission;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Token;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators. */
 final class AdminRequests {
@@ -131,7 +130,8 @@ final class AdminRequests {
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> dropToken(String name) {
-    if (findToken(name) instanceof Token token) {
+    Token token = findToken(name);
+    if (token != null) {
       workspace.change(new Change.TokenRemoved(token.id()));
     }
     return changed();

@@ -1,16 +1,16 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.wire.CatalogDelta;
+import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.replica.CatalogHistory;
-import java.util.concurrent.CompletableFuture;
+import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.tallow.wire.runtime.Loop;
 import java.util.Map;
-import io.tallow.coordinator.consensus.Term;
+import java.util.concurrent.CompletableFuture;
 
 /** Answers gateways' long polls for changes to the catalog and the routes. */
 final class CatalogFeed {
@@ -19,12 +19,14 @@ final class CatalogFeed {
 
   private static final int LONGEST_WAIT_MILLIS = 60_000;
 
-  private record Poll(long since, CompletableFuture<CatalogDelta> reply, Loop.Timer expiry) {}
+  private record Poll(
+      long ticket, long since, CompletableFuture<CatalogDelta> reply, Loop.Timer expiry) {}
 
   private final Workspace workspace;
   private final Term term;
   private final CatalogHistory history;
-  private final Map<CompletableFuture<CatalogDelta>, Poll> polls = new LinkedHashMap<>();
+  private final Map<Long, Poll> polls = new LinkedHashMap<>();
+  private long tickets;
   private long nextRound;
   private long announced;
   private boolean roundIsDue;
@@ -42,15 +44,16 @@ final class CatalogFeed {
       return workspace.answer(() -> history.since(since));
     }
     CompletableFuture<CatalogDelta> reply = workspace.promise();
+    long ticket = tickets++;
     Loop.Timer expiry =
         term.schedule(
             Duration.ofMillis(Math.clamp(request.waitMillis(), 0, LONGEST_WAIT_MILLIS)),
             () -> {
-              polls.remove(reply);
+              polls.remove(ticket);
               reply.complete(history.since(since));
             });
-    Poll poll = new Poll(since, reply, expiry);
-    polls.put(reply, poll);
+    Poll poll = new Poll(ticket, since, reply, expiry);
+    polls.put(ticket, poll);
     if (hasNews(poll)) {
       requestRound();
     }
@@ -81,7 +84,7 @@ final class CatalogFeed {
     List<Poll> due = polls.values().stream().filter(this::hasNews).toList();
     nextRound = term.nanoTime() + PACE.toNanos() * due.size();
     for (Poll poll : due) {
-      polls.remove(poll.reply());
+      polls.remove(poll.ticket());
       poll.expiry().cancel();
       poll.reply().complete(deltas.computeIfAbsent(poll.since(), history::since));
     }

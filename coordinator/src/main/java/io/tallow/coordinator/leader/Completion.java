@@ -1,11 +1,11 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.procedure.Result;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.time.Duration;
-import io.tallow.wire.runtime.Loop;
-import java.util.Optional;
-import io.tallow.procedure.Result;
 
 /** Waits for a procedure on a client's behalf. */
 final class Completion {

@@ -1,20 +1,19 @@
 package io.tallow.coordinator.leader;
 
-import java.util.ArrayList;
-import io.tallow.coordinator.state.Change;
-import io.tallow.wire.Codec;
 import io.tallow.coordinator.consensus.Consensus;
-import java.time.Duration;
-import io.tallow.procedure.Event;
-import java.util.List;
-import io.tallow.wire.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.consensus.Term;
-
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Change;
+import io.tallow.procedure.Event;
+import io.tallow.wire.Codec;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers changes into entries. One entry is in flight at a time, and the next takes everything
@@ -130,12 +129,11 @@ final class EntryWriter {
     proposeAgain(PATIENCE, batch, entry);
     consensus
         .propose(termNumber, entry)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null && batch.equals(inFlight)) {
-                proposeAgain(RETRY_PAUSE, batch, entry);
-              }
-            });
+        .whenComplete((_, failure) -> {
+          if (failure != null && batch.equals(inFlight)) {
+            proposeAgain(RETRY_PAUSE, batch, entry);
+          }
+        });
   }
 
   private void proposeAgain(Duration delay, Batch batch, byte[] entry) {

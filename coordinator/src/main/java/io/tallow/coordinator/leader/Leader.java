@@ -1,20 +1,21 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.wire.AdminRequest;
-import io.tallow.coordinator.state.Change;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.wire.CoordinatorRequest;
-import io.tallow.coordinator.disks.Duties;
-import io.tallow.model.ErrorCode;
-import io.tallow.coordinator.health.Lookout;
-import io.tallow.model.TallowException;
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
-
+import io.tallow.coordinator.disks.Duties;
+import io.tallow.coordinator.health.Lookout;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Metric;
 import io.tallow.wire.runtime.Environment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One term's leader: puts its parts together, and hands each request to the right one. */
 public final class Leader {
@@ -26,6 +27,7 @@ public final class Leader {
   private final CatalogFeed feed;
   private final StorageRequests storage;
   private final SchemaRequests schemas;
+  private final Reporter reporter;
   private final AdminRequests admin;
 
   /** {@code restart} is called if the working state can no longer be trusted. */
@@ -44,7 +46,8 @@ public final class Leader {
     feed = new CatalogFeed(workspace);
     storage = new StorageRequests(workspace);
     schemas = new SchemaRequests(workspace);
-    admin = new AdminRequests(workspace, new Reporter(workspace, consensus));
+    reporter = new Reporter(workspace, consensus);
+    admin = new AdminRequests(workspace, reporter);
   }
 
   public static TallowException notLeader() {
@@ -59,6 +62,10 @@ public final class Leader {
     lookout.start();
     reconciler.start();
     workspace.executor().start();
+  }
+
+  public List<Metric> metrics() {
+    return ClusterMetrics.of(workspace, reporter);
   }
 
   public boolean hasStopped() {
@@ -99,10 +106,9 @@ public final class Leader {
       return dispatch(request);
     } catch (TallowException refusal) {
       // A refusal is an answer too, and a deposed leader must not give it.
-      return workspace.answer(
-          () -> {
-            throw refusal;
-          });
+      return workspace.answer(() -> {
+        throw refusal;
+      });
     }
   }
 

@@ -1,23 +1,23 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.FailureDetector;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Prober;
+import io.tallow.coordinator.procedures.Failover;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
-import io.tallow.model.ErrorCode;
-import io.tallow.coordinator.procedures.Failover;
-import io.tallow.coordinator.health.FailureDetector;
-import io.tallow.coordinator.state.Lease;
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.wire.NodeIdentity;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tallow.coordinator.state.Node;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.coordinator.health.Prober;
-import io.tallow.model.TallowException;
-import io.tallow.coordinator.consensus.Term;
 
 /** Admits nodes, grants leases and revokes them. */
 final class Membership implements Prober.Listener {
@@ -45,12 +45,11 @@ final class Membership implements Prober.Listener {
 
   CompletableFuture<Done> register(NodeIdentity identity) {
     join(identity);
-    return workspace.answer(
-        () -> {
-          prober.watch(identity.name());
-          becameUsable();
-          return Done.DONE;
-        });
+    return workspace.answer(() -> {
+      prober.watch(identity.name());
+      becameUsable();
+      return Done.DONE;
+    });
   }
 
   CompletableFuture<CoordinatorRequest.Lease> acquireLease(
@@ -66,8 +65,8 @@ final class Membership implements Prober.Listener {
       }
     }
     join(request.node());
-    if (known != null && state.leases().findLive(known.lease()) instanceof Lease old) {
-      revoke(old, "it asked for a new lease");
+    if (known != null) {
+      revoke(known.lease(), "it asked for a new lease");
     }
     long id = state.nextId();
     workspace.change(new Change.LeaseGranted(id, name, request.attempt()));
@@ -76,8 +75,9 @@ final class Membership implements Prober.Listener {
   }
 
   /** Revokes a lease and starts its failover, in one entry, so that no region is ever orphaned. */
-  void revoke(Lease lease, String reason) {
-    if (state.leases().findLive(lease.id()) == null) {
+  void revoke(long leaseId, String reason) {
+    Lease lease = state.leases().findLive(leaseId);
+    if (lease == null) {
       return;
     }
     LOG.info(
@@ -92,9 +92,7 @@ final class Membership implements Prober.Listener {
 
   @Override
   public void processGone(Node node) {
-    if (state.leases().findLive(node.lease()) instanceof Lease lease) {
-      revoke(lease, "its process is gone");
-    }
+    revoke(node.lease(), "its process is gone");
   }
 
   @Override

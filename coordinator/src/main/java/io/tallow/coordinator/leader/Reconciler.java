@@ -1,21 +1,21 @@
 package io.tallow.coordinator.leader;
 
-import java.util.ArrayList;
+import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import java.time.Duration;
-import java.util.HashMap;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Tenure;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import io.tallow.coordinator.state.Region;
-import io.tallow.wire.RegionSpec;
-import io.tallow.wire.StorageRequest;
-import io.tallow.coordinator.state.Tenure;
-import io.tallow.coordinator.consensus.Term;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -64,7 +64,8 @@ final class Reconciler {
     NavigableMap<Long, List<Region>> due = new TreeMap<>();
     for (long id : changed) {
       long sent = sentAt.getOrDefault(id, 0L);
-      if (committed.regions().find(id) instanceof Region region) {
+      Region region = committed.regions().find(id);
+      if (region != null) {
         if (!region.tenure().isConfirmed() && sent < region.tenure().changedAt()) {
           due.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region);
         }
@@ -74,15 +75,14 @@ final class Reconciler {
     }
     changed.clear();
     long now = term.nanoTime();
-    due.forEach(
-        (lease, regions) -> {
-          int from = 0;
-          do {
-            int to = Math.min(regions.size(), from + SPECS_PER_CALL);
-            send(lease, regions.subList(from, to), from == 0, now);
-            from = to;
-          } while (from < regions.size());
-        });
+    due.forEach((lease, regions) -> {
+      int from = 0;
+      do {
+        int to = Math.min(regions.size(), from + SPECS_PER_CALL);
+        send(lease, regions.subList(from, to), from == 0, now);
+        from = to;
+      } while (from < regions.size());
+    });
   }
 
   private void send(long leaseId, List<Region> regions, boolean withClosures, long firstTry) {
@@ -144,14 +144,19 @@ final class Reconciler {
 
   /** Sends afresh whatever is still unconfirmed, unless newer orders are already on their way. */
   private void followUp(
-      Lease lease, StorageRequest.ApplyRegions orders, long index, boolean answered, long firstTry) {
+      Lease lease,
+      StorageRequest.ApplyRegions orders,
+      long index,
+      boolean answered,
+      long firstTry) {
     List<Region> open = new ArrayList<>();
     for (RegionSpec spec : orders.specs()) {
+      Region region = committed.regions().find(spec.regionId());
       Region working = workspace.state().regions().find(spec.regionId());
       if (sentAt.remove(spec.regionId(), index)
           && working != null
           && !working.tenure().isConfirmed()
-          && committed.regions().find(spec.regionId()) instanceof Region region
+          && region != null
           && region.lease() == lease.id()) {
         open.add(region);
       }
@@ -161,7 +166,8 @@ final class Reconciler {
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
     long since = answered && !releasing ? term.nanoTime() : firstTry;
     if (term.nanoTime() - since > DEADLINE.toNanos() && isHeard(lease)) {
-      membership.revoke(lease, answered ? "it did not release a region" : "it ignores its orders");
+      membership.revoke(
+          lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
     send(lease.id(), open, closuresOpen, since);
   }

@@ -1,32 +1,31 @@
 package io.tallow.coordinator.leader;
 
-import java.util.ArrayList;
-import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
-import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import io.tallow.coordinator.health.Liveness;
-import java.util.Locale;
-import io.tallow.coordinator.state.Node;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.tallow.wire.Probe;
-import io.tallow.procedure.Progress;
-import io.tallow.coordinator.state.Region;
-import io.tallow.wire.RegionSpec;
-import io.tallow.wire.Reports;
-import io.tallow.procedure.Result;
-import io.tallow.wire.Role;
-import io.tallow.procedure.StepStart;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.TallowException;
-import io.tallow.coordinator.procedures.Task;
-import io.tallow.coordinator.state.Tenure;
-
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Procedure;
+import io.tallow.procedure.Progress;
+import io.tallow.procedure.Result;
+import io.tallow.procedure.StepStart;
+import io.tallow.wire.Probe;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the rows of the system tables from the leader's working state. */
 final class Reporter {
@@ -88,10 +87,12 @@ final class Reporter {
   }
 
   Reports.Procedure procedure(long id) {
-    if (workspace.ledger().find(id) instanceof Procedure<Task> procedure) {
+    Procedure<Task> procedure = workspace.ledger().find(id);
+    if (procedure != null) {
       return describe(procedure, workspace.executor().progress(procedure));
     }
-    if (workspace.ledger().result(id) instanceof Result result) {
+    Result result = workspace.ledger().result(id);
+    if (result != null) {
       return describe(result);
     }
     throw new TallowException(

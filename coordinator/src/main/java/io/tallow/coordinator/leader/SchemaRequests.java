@@ -1,26 +1,25 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.procedures.EnsureTable;
+import io.tallow.coordinator.procedures.SchemaChanges;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Table;
 import io.tallow.model.ColumnDefinition;
-import java.util.concurrent.CompletableFuture;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Failure;
 import io.tallow.wire.CoordinatorRequest;
 import java.time.Duration;
-import io.tallow.coordinator.procedures.EnsureTable;
-import io.tallow.model.ErrorCode;
-import io.tallow.procedure.Failure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import io.tallow.model.SchemaChange;
-import io.tallow.coordinator.procedures.SchemaChanges;
-import io.tallow.coordinator.state.Table;
-import io.tallow.model.TallowException;
-import io.tallow.coordinator.procedures.Task;
-
-import io.tallow.procedure.Executor;
 
 /** Turns schema changes into procedures, and their results into replies. */
 final class SchemaRequests {
@@ -82,18 +81,17 @@ final class SchemaRequests {
 
   private CompletableFuture<CoordinatorRequest.Changed> outcome(long id) {
     return Completion.await(workspace, id, LONGEST_WAIT)
-        .thenApply(
-            result -> {
-              if (result.isEmpty()) {
-                throw new TallowException(
-                    ErrorCode.UNAVAILABLE, "procedure " + id + " is still running");
-              }
-              Failure failure = result.get().failure();
-              if (failure != null) {
-                throw new TallowException(ErrorCode.valueOf(failure.code()), failure.message());
-              }
-              return changed(id);
-            });
+        .thenApply(result -> {
+          if (result.isEmpty()) {
+            throw new TallowException(
+                ErrorCode.UNAVAILABLE, "procedure " + id + " is still running");
+          }
+          Failure failure = result.get().failure();
+          if (failure != null) {
+            throw new TallowException(ErrorCode.valueOf(failure.code()), failure.message());
+          }
+          return changed(id);
+        });
   }
 
   private CoordinatorRequest.Changed changed(long id) {

@@ -1,29 +1,29 @@
 package io.tallow.coordinator.leader;
 
-import java.util.ArrayList;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import java.util.concurrent.CompletableFuture;
 import io.tallow.coordinator.state.Contents;
-import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.wire.CoordinatorRequest;
-import io.tallow.coordinator.placement.DiskChooser;
-import io.tallow.wire.Done;
-import io.tallow.model.ErrorCode;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Node;
-import io.tallow.wire.NodeIdentity;
-import java.util.Objects;
-import io.tallow.wire.Placement;
 import io.tallow.coordinator.state.Region;
-import io.tallow.wire.Role;
-import io.tallow.wire.Segment;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Placement;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Answers what storage nodes ask about their logs, manifests and schemas. */
 final class StorageRequests {
@@ -64,7 +64,9 @@ final class StorageRequests {
     return workspace.answer(() -> new CoordinatorRequest.Rolled(lease != null));
   }
 
-  /** Compares and sets: the owner, the last manifest and the placement must all be as named (S14). */
+  /**
+   * Compares and sets: the owner, the last manifest and the placement must all be as named (S14).
+   */
   CompletableFuture<CoordinatorRequest.Committed> commitManifest(
       CoordinatorRequest.CommitManifest request) {
     Region region = state.regions().find(request.regionId());
@@ -97,15 +99,15 @@ final class StorageRequests {
 
   CompletableFuture<CoordinatorRequest.Versions> checkVersions(List<Long> tableIds) {
     Catalog catalog = workspace.committed().cluster().catalog();
-    return workspace.answer(
-        () -> {
-          List<TableSchema> schemas = new ArrayList<>();
-          for (long id : tableIds) {
-            if (catalog.findTable(id) instanceof Table table) {
-              schemas.add(table.schema());
-            }
-          }
-          return new CoordinatorRequest.Versions(schemas);
-        });
+    return workspace.answer(() -> {
+      List<TableSchema> schemas = new ArrayList<>();
+      for (long id : tableIds) {
+        Table table = catalog.findTable(id);
+        if (table != null) {
+          schemas.add(table.schema());
+        }
+      }
+      return new CoordinatorRequest.Versions(schemas);
+    });
   }
 }

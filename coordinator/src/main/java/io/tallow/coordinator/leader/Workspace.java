@@ -1,30 +1,29 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.coordinator.consensus.Consensus;
-import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.CoordinatorConfig;
-import java.time.Duration;
-import io.tallow.procedure.Event;
-import io.tallow.procedure.Host;
-import io.tallow.procedure.Ledger;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.state.Observer;
-import io.tallow.procedure.Outcome;
-import java.util.Set;
-import java.util.function.Supplier;
-import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
-import java.util.concurrent.TimeUnit;
-
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Observer;
+import io.tallow.procedure.Event;
 import io.tallow.procedure.Executor;
+import io.tallow.procedure.Host;
+import io.tallow.procedure.Ledger;
+import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Procedure;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * The leader's working copy of the state, which runs ahead of the log. Decisions are made against
@@ -43,7 +42,8 @@ public final class Workspace implements Host<Task, Change> {
   private final Executor<Task, Change> executor;
   private final EntryWriter writer;
   private final Observer observer;
-  private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
+  private long promises;
 
   Workspace(
       Term term,
@@ -96,25 +96,27 @@ public final class Workspace implements Host<Task, Change> {
     return executor;
   }
 
-  /** Answers once all changes so far have committed and this node has proved that it still leads. */
+  /**
+   * Answers once all changes so far have committed and this node has proved that it still leads.
+   */
   public <R> CompletableFuture<R> answer(Supplier<R> reply) {
     CompletableFuture<R> future = promise();
-    writer.afterBarrier(
-        () -> {
-          try {
-            future.complete(reply.get());
-          } catch (RuntimeException failure) {
-            future.completeExceptionally(failure);
-          }
-        });
+    writer.afterBarrier(() -> {
+      try {
+        future.complete(reply.get());
+      } catch (RuntimeException failure) {
+        future.completeExceptionally(failure);
+      }
+    });
     return future;
   }
 
   /** A reply to be given later. It fails by itself if the term ends first. */
   public <R> CompletableFuture<R> promise() {
     CompletableFuture<R> future = new CompletableFuture<>();
-    unanswered.add(future);
-    future.whenComplete((_, _) -> unanswered.remove(future));
+    long ticket = promises++;
+    unanswered.put(ticket, future);
+    future.whenComplete((_, _) -> unanswered.remove(ticket));
     return future;
   }
 
@@ -132,7 +134,8 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   void abandon() {
-    List.copyOf(unanswered).forEach(future -> future.completeExceptionally(Leader.notLeader()));
+    List.copyOf(unanswered.values())
+        .forEach(future -> future.completeExceptionally(Leader.notLeader()));
   }
 
   @Override

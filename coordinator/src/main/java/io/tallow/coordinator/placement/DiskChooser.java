@@ -1,17 +1,17 @@
 package io.tallow.coordinator.placement;
 
-import java.util.ArrayList;
 import io.tallow.coordinator.state.ClusterState;
-import java.util.Comparator;
-import java.util.HashMap;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import java.util.Map;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
-import io.tallow.wire.Segment;
 
 /** Picks disk nodes on distinct hosts, the least used first. One instance serves one decision. */
 public final class DiskChooser {

@@ -1,17 +1,17 @@
 package io.tallow.coordinator.placement;
 
-import io.tallow.coordinator.state.ClusterState;
-import java.util.Comparator;
-import java.util.HashMap;
-import io.tallow.coordinator.state.Lease;
-import java.util.List;
 import io.tallow.coordinator.health.Liveness;
-import java.util.Map;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks leases for a batch of regions. A region joins others of its group, so that one request

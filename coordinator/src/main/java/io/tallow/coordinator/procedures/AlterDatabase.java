@@ -2,8 +2,8 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.Database;
-import io.tallow.procedure.Outcome;
 import io.tallow.model.SchemaChange;
+import io.tallow.procedure.Outcome;
 
 /** Replaces a database's options. Only gateways and later schema changes read them. */
 sealed interface AlterDatabase extends Task {

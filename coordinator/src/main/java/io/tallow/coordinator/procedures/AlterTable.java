@@ -1,13 +1,13 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.model.AlterAction;
 import io.tallow.coordinator.state.Change;
-import java.util.List;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.AlterAction;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
-import io.tallow.model.SchemaChange;
-import io.tallow.coordinator.state.Table;
-import io.tallow.model.TableSchema;
+import java.util.List;
 
 /**
  * Alters or renames a table, as mark, commit, publish (S6). The table's lock keeps its schema still

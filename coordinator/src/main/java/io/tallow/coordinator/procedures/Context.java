@@ -1,24 +1,23 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.procedure.Failure;
-import java.util.function.Function;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import io.tallow.coordinator.health.Liveness;
-import io.tallow.procedure.Outcome;
-import java.util.random.RandomGenerator;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
-import io.tallow.procedure.Submission;
-import java.util.function.Supplier;
 import io.tallow.model.TallowException;
-
+import io.tallow.procedure.Failure;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
 import io.tallow.wire.runtime.Environment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** What a step may read, and the outcomes that it can return. */
 public final class Context {
@@ -122,7 +121,8 @@ public final class Context {
       Function<Environment, CompletableFuture<R>> call,
       Function<R, Outcome<Task, Change>> then) {
     return new Outcome.Call<>(
-        reason, () -> call.apply(environment).thenApply(reply -> () -> attempt(() -> then.apply(reply))));
+        reason,
+        () -> call.apply(environment).thenApply(reply -> () -> attempt(() -> then.apply(reply))));
   }
 
   /** Runs part of a step, and turns a coded error into the procedure's failure. */

@@ -1,14 +1,14 @@
 package io.tallow.coordinator.procedures;
 
-import java.util.ArrayList;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
-import java.util.List;
-import io.tallow.procedure.Outcome;
-import io.tallow.wire.Role;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.Role;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Creates a table: its regions open while it is hidden, and one entry then shows it. */
 sealed interface CreateTable extends Task {

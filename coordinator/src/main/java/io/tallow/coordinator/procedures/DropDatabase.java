@@ -1,11 +1,11 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
-import java.util.List;
-import io.tallow.procedure.Outcome;
 import io.tallow.coordinator.state.Region;
-import io.tallow.wire.RegionSpec;
 import io.tallow.model.SchemaChange;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.RegionSpec;
+import java.util.List;
 
 /** Drops a database and all its tables at once, in the way that {@link DropTable} drops one. */
 sealed interface DropDatabase extends Task {

@@ -1,10 +1,10 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.SchemaChange;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
-import io.tallow.model.SchemaChange;
-import io.tallow.coordinator.state.Table;
 
 /**
  * Drops a table. There is nothing to publish: a marked region asks the coordinator before each

@@ -1,23 +1,23 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.model.AlterAction;
-import java.util.ArrayList;
 import io.tallow.coordinator.state.Change;
-import java.util.stream.Collectors;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
-import java.util.Comparator;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
-import java.util.List;
-import io.tallow.procedure.Outcome;
 import io.tallow.model.SchemaChange;
-import java.util.Set;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Makes room for a write, by going on as {@link CreateTable} or as {@link AlterTable}. */
 public sealed interface EnsureTable extends Task {

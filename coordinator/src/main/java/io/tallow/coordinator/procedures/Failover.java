@@ -1,20 +1,19 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
 import io.tallow.coordinator.state.Node;
-import io.tallow.wire.NodeIdentity;
-import org.jspecify.annotations.Nullable;
-import io.tallow.procedure.Outcome;
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Region;
+import io.tallow.disk.client.LogSealer;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
-import io.tallow.procedure.Submission;
-
-import io.tallow.disk.client.LogSealer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fences a revoked lease's log and gives its regions new owners. It takes no lock, so nothing can

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.procedure.Lock;
 import java.util.ArrayList;
 import java.util.List;
-import io.tallow.procedure.Lock;
 
 /** The names of locks. Schema changes lock databases and tables; moves and splits lock regions. */
 public final class Locks {
@@ -15,7 +15,9 @@ public final class Locks {
   static List<Lock> tables(String database, List<String> tables) {
     List<Lock> locks = new ArrayList<>();
     locks.add(Lock.shared("database/" + database));
-    tables.stream().distinct().forEach(t -> locks.add(Lock.exclusive("table/" + database + "." + t)));
+    tables.stream()
+        .distinct()
+        .forEach(t -> locks.add(Lock.exclusive("table/" + database + "." + t)));
     return List.copyOf(locks);
   }
 

@@ -1,15 +1,15 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
-import io.tallow.model.ErrorCode;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tallow.procedure.Outcome;
-import io.tallow.coordinator.placement.OwnerChooser;
-import io.tallow.coordinator.state.Region;
-import io.tallow.procedure.Submission;
-import io.tallow.model.TallowException;
 
 /**
  * Moves a region off a live node (S8). Either end may die at any step: a failover then takes the

@@ -1,19 +1,19 @@
 package io.tallow.coordinator.procedures;
 
-import java.util.ArrayList;
+import io.tallow.coordinator.placement.DiskChooser;
+import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import io.tallow.coordinator.placement.DiskChooser;
-import java.util.function.Function;
-import io.tallow.model.KeyRange;
 import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.procedure.Outcome;
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Region;
-import io.tallow.wire.Role;
+import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /** Places a table's new, hidden regions on storage nodes and disk nodes. */
 final class NewRegions {

@@ -1,16 +1,16 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.state.Change;
-import java.time.Duration;
-import io.tallow.model.ErrorCode;
-import java.util.function.Function;
-import io.tallow.coordinator.state.Lease;
-import java.util.List;
-import io.tallow.procedure.Outcome;
 import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import io.tallow.wire.StorageRequest;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.StorageRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
 
 /** What procedures that work on one region have in common. */
 final class RegionSteps {

@@ -1,15 +1,15 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.model.AlterAction;
-import java.util.ArrayList;
 import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.AlterAction;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Submission;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tallow.model.SchemaChange;
-import io.tallow.procedure.Submission;
-import io.tallow.coordinator.state.Table;
-import io.tallow.model.TallowException;
 
 /** Says which procedure carries out each schema change, and under which locks. */
 public final class SchemaChanges {

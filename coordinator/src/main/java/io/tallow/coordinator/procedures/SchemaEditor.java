@@ -1,16 +1,16 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.model.AlterAction;
-import java.util.ArrayList;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ErrorCode;
-import java.util.List;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
 final class SchemaEditor {

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.state.Change;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.coordinator.state.Change;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Step;
 import io.tallow.procedure.Undo;

@@ -1,16 +1,16 @@
 package io.tallow.coordinator.procedures;
 
-import java.util.ArrayList;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
 import io.tallow.model.KeyRange;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.RegionSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import io.tallow.procedure.Outcome;
-import io.tallow.coordinator.state.Region;
-import io.tallow.wire.RegionSpec;
-import io.tallow.model.SchemaChange;
-import io.tallow.coordinator.state.Table;
-import io.tallow.model.TableSchema;
 
 /**
  * Empties a table by swapping in new regions, so that no replay of the old ones' log can bring rows

@@ -1,16 +1,16 @@
 package io.tallow.coordinator.replica;
 
-import java.util.ArrayList;
 import io.tallow.coordinator.state.Catalog;
-import io.tallow.wire.CatalogDelta;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.Token;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import io.tallow.coordinator.state.Region;
 import java.util.SequencedMap;
-import io.tallow.coordinator.state.Table;
-import io.tallow.wire.Token;
 
 /** Remembers what changed when, so that a gateway is sent only what it has not seen. */
 public final class CatalogHistory {
@@ -77,13 +77,17 @@ public final class CatalogHistory {
 
   private void add(CatalogDelta delta, long id) {
     Catalog catalog = state.catalog();
-    if (state.regions().find(id) instanceof Region region) {
+    Region region = state.regions().find(id);
+    Table table = catalog.findTable(id);
+    Database database = catalog.findDatabase(id);
+    Token token = catalog.findToken(id);
+    if (region != null) {
       delta.routes().add(state.route(region));
-    } else if (catalog.findTable(id) instanceof Table table) {
+    } else if (table != null) {
       delta.tables().add(table.schema());
-    } else if (catalog.findDatabase(id) instanceof Database database) {
+    } else if (database != null) {
       delta.databases().add(database);
-    } else if (catalog.findToken(id) instanceof Token token) {
+    } else if (token != null) {
       delta.tokens().add(token);
     } else {
       delta.removed().add(id);

@@ -1,10 +1,10 @@
 package io.tallow.coordinator.replica;
 
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Observer;
 import io.tallow.procedure.Ledger;
 import java.util.function.LongConsumer;
-import io.tallow.coordinator.state.Observer;
-import io.tallow.coordinator.procedures.Task;
 
 /** The state that the coordinators have agreed on. It changes only by applying entries. */
 public final class Committed {

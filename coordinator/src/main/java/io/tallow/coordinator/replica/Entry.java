@@ -1,9 +1,9 @@
 package io.tallow.coordinator.replica;
 
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.procedure.Event;
 import java.util.List;
-import io.tallow.coordinator.procedures.Task;
 
 /**
  * One entry of the Raft log: the changes and checkpoints of many steps (S1).

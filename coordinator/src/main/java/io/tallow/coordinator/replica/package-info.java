@@ -1,4 +1,6 @@
-/** What every coordinator keeps, leader or not: the committed state, its entries and its snapshots. */
+/**
+ * What every coordinator keeps, leader or not: the committed state, its entries and its snapshots.
+ */
 @NullMarked
 package io.tallow.coordinator.replica;
 

@@ -1,17 +1,17 @@
 package io.tallow.coordinator.state;
 
-import java.util.Collection;
-import java.util.Collections;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Token;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.tallow.model.TallowException;
-import io.tallow.wire.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Databases, tables and tokens. */
 public final class Catalog {
@@ -44,8 +44,7 @@ public final class Catalog {
   public Database database(String name) {
     Database database = databasesByName.get(name);
     if (database == null) {
-      throw new TallowException(
-          ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\"");
+      throw new TallowException(ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\"");
     }
     return database;
   }

@@ -1,17 +1,17 @@
 package io.tallow.coordinator.state;
 
-import io.tallow.model.Database;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
-import java.util.List;
-import io.tallow.wire.NodeIdentity;
-import org.jspecify.annotations.Nullable;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
-import io.tallow.model.TableSchema;
 import io.tallow.wire.Token;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to the {@link ClusterState}, as it is stored in the Raft log. The leader has checked it,

@@ -1,21 +1,21 @@
 package io.tallow.coordinator.state;
 
-import java.util.Collection;
-import java.util.Collections;
 import io.tallow.model.Database;
-import java.util.List;
 import io.tallow.wire.LogSpan;
-import java.util.NavigableMap;
 import io.tallow.wire.NodeIdentity;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.Route;
 import io.tallow.wire.Segment;
 import io.tallow.wire.Token;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinators agree on, apart from procedures. */
 public final class ClusterState {

@@ -1,9 +1,9 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.model.ObjectName;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tallow.model.ObjectName;
 
 /**
  * Where a region's rows are: in its manifest's objects, then in earlier owners' logs, then in its

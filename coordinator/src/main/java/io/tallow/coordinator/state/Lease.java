@@ -1,9 +1,9 @@
 package io.tallow.coordinator.state;
 
-import java.util.List;
 import io.tallow.wire.NodeIdentity;
-import org.jspecify.annotations.Nullable;
 import io.tallow.wire.Segment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One life of a storage node, and its log. It is forgotten once no region needs that log.

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.state;
 
-import io.tallow.wire.RegionSpec;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.RegionSpec;
 
 /**
  * A table.

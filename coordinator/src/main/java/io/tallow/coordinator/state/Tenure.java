@@ -1,8 +1,8 @@
 package io.tallow.coordinator.state;
 
-import org.jspecify.annotations.Nullable;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One owner's time with a region.

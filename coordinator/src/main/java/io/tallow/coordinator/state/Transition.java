@@ -1,15 +1,15 @@
 package io.tallow.coordinator.state;
 
-import java.util.ArrayList;
 import io.tallow.model.Database;
-import java.util.function.Function;
-import java.util.List;
 import io.tallow.wire.NodeIdentity;
-import org.jspecify.annotations.Nullable;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one change. It reads nothing but the state, so every replica does the same. */
 final class Transition {
@@ -156,10 +156,8 @@ final class Transition {
     put(
         lease.with(
             lease.segments().stream()
-                .map(
-                    s ->
-                        new Segment(
-                            s.id(), s.lease(), s.firstEntry(), s.endEntry(), replicas.apply(s)))
+                .map(s ->
+                    new Segment(s.id(), s.lease(), s.firstEntry(), s.endEntry(), replicas.apply(s)))
                 .toList()));
   }
 

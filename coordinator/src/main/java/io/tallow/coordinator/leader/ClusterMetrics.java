@@ -1,0 +1,62 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.wire.Metric;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The leader's view of the cluster, for monitoring. */
+final class ClusterMetrics {
+  private static final List<String> REGION_STATES =
+      List.of("open", "opening", "releasing", "failing_over");
+
+  private ClusterMetrics() {}
+
+  static List<Metric> of(Workspace workspace, Reporter reporter) {
+    List<Metric> metrics = new ArrayList<>();
+    Map<String, Integer> regions = new TreeMap<>();
+    REGION_STATES.forEach(state -> regions.put(state, 0));
+    reporter.regions(null).regions().forEach(r -> regions.merge(r.state(), 1, Integer::sum));
+    regions.forEach((state, count) ->
+        metrics.add(new Metric("tallow_regions", "Regions", Map.of("state", state), count)));
+
+    Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
+    long missingCopies = 0;
+    for (Reports.Node node : reporter.nodes().nodes()) {
+      String role = node.role().name().toLowerCase(Locale.ROOT);
+      nodes.merge(Map.of("role", role, "state", node.state()), 1, Integer::sum);
+      Probe.Reply reply = workspace.liveness().lastReply(node.node());
+      if (node.role() == Role.DISK && node.state().equals("down")) {
+        missingCopies += node.regions();
+      } else if (reply != null && reply.disk() != null) {
+        missingCopies += reply.disk().missingCopies();
+      }
+    }
+    nodes.forEach(
+        (labels, count) -> metrics.add(new Metric("tallow_nodes", "Nodes", labels, count)));
+    metrics.add(
+        Metric.of(
+            "tallow_copies_missing",
+            "Copies that disk nodes lack, and regions with a copy on a disk node that is down",
+            (double) missingCopies));
+
+    var unfinished = workspace.ledger().unfinished();
+    long now = workspace.wallClockMillis();
+    long oldest =
+        unfinished.isEmpty() ? now : unfinished.iterator().next().history().getFirst().atMillis();
+    metrics.add(
+        Metric.of("tallow_procedures_unfinished", "Unfinished procedures", unfinished.size()));
+    metrics.add(
+        Metric.of(
+            "tallow_procedure_oldest_seconds",
+            "Age of the oldest unfinished procedure",
+            (now - oldest) / 1000.0));
+    return metrics;
+  }
+}

@@ -86,6 +86,16 @@ public sealed interface Request extends Event {
    */
   record Change(Call call, int lineage, String statement, int tries, boolean valid, Shape after)
       implements Request {
+    /** Whether an operator's cancellation rolled it back. */
+    public boolean cancelled() {
+      return call.status() == 400 && call.error().contains("cancel");
+    }
+
+    /** Whether the outcome is one that this statement may have. */
+    public boolean endedProperly() {
+      return !call.undecided() && (cancelled() || call.succeeded() == valid);
+    }
+
     @Override
     public String subject() {
       return statement + " (tries: " + tries + ")";

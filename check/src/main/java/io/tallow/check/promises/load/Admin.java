@@ -78,24 +78,40 @@ public final class Admin {
   }
 
   public static String move(long region, String node) {
-    return "move?region=" + region + "&node=" + node;
+    return "regions/move?region=" + region + "&node=" + node;
+  }
+
+  static String split(long region) {
+    return "regions/split?region=" + region;
+  }
+
+  static String drain(String node) {
+    return "nodes/drain?node=" + node;
+  }
+
+  static String undrain(String node) {
+    return "nodes/undrain?node=" + node;
+  }
+
+  static String cancel(String procedure) {
+    return "procedures/cancel?id=" + procedure;
   }
 
   public static String suspend(String procedure) {
-    return "suspend?id=" + procedure;
+    return "procedures/suspend?id=" + procedure;
   }
 
   /** Schema changes stop before this step, until it is released. */
   public static String hold(String step) {
-    return "hold?step=" + step;
+    return "steps/hold?step=" + step;
   }
 
   public static String release(String step) {
-    return "release?step=" + step;
+    return "steps/release?step=" + step;
   }
 
   public static String remove(String node) {
-    return "remove?node=" + node;
+    return "nodes/remove?node=" + node;
   }
 
   public boolean hasAllCopies() throws IOException {

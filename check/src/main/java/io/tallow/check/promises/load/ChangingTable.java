@@ -59,20 +59,16 @@ final class ChangingTable {
     Duration retryPause = Duration.ofMillis(random.nextInt(4) == 0 ? 2000 : 100);
     Exchange outcome =
         gateways.untilDecided(retryPause, client -> client.sql(database, plan.statement()));
-    recorder.add(
+    var change =
         new Change(
-            outcome.call(),
-            lineage,
-            plan.statement(),
-            outcome.tries(),
-            plan.valid(),
-            plan.after()));
+            outcome.call(), lineage, plan.statement(), outcome.tries(), plan.valid(), plan.after());
+    recorder.add(change);
     if (outcome.call().succeeded()) {
       previous = current;
       current = plan.after();
     }
     // The checker reports this outcome. The table's state is unknown from here on.
-    abandoned = outcome.call().undecided() || outcome.call().succeeded() != plan.valid();
+    abandoned = !change.endedProperly();
   }
 
   void write(int gateway, RandomGenerator random) {

@@ -11,6 +11,8 @@ import java.util.SplittableRandom;
 
 /** All recorded clients of a run. They work in two databases of their own. */
 public final class Workload {
+  static final String STRICT_SUFFIX = "_strict";
+
   private static final double WRITES_PER_CHANGING_TABLE = 15;
   private static final double QUERIES_PER_CHANGING_TABLE = 20;
 
@@ -28,7 +30,7 @@ public final class Workload {
     upkeep = new Upkeep(gateways, recorder, ledger, database);
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
-      changingTables.add(new ChangingTable(gateways, recorder, database + "_strict", lineage));
+      changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
     }
   }
 
@@ -87,7 +89,8 @@ public final class Workload {
     gateways.execute(null, "CREATE DATABASE " + database);
     traffic.createTables(database);
     if (!changingTables.isEmpty()) {
-      gateways.execute(null, "CREATE DATABASE " + database + "_strict WITH (auto_create = false)");
+      gateways.execute(
+          null, "CREATE DATABASE " + database + STRICT_SUFFIX + " WITH (auto_create = false)");
     }
     for (ChangingTable table : changingTables) {
       table.change(new SplittableRandom(seed));

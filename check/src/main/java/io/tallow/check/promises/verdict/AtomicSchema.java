@@ -65,7 +65,7 @@ final class AtomicSchema {
   private void checkOutcome(Change change) {
     if (change.call().undecided()) {
       violations.add(Violation.of(ATOMIC_SCHEMA, "a change never reached an outcome", change));
-    } else if (change.valid() != change.call().succeeded()) {
+    } else if (!change.endedProperly()) {
       String summary =
           change.valid()
               ? "a valid change was refused, or ran twice under one idempotency key"

@@ -3,6 +3,7 @@ package io.tallow.check.promises.verdict;
 import static io.tallow.check.promises.verdict.Histories.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Event;
 import io.tallow.check.promises.history.Request.Change;
 import io.tallow.check.promises.history.Request.ShapeRead;
@@ -66,6 +67,15 @@ class AtomicSchemaTest {
     var refused = new Change(call(100, 110, 400), 0, "ALTER", 1, false, CREATE.after());
     assertThat(check(refused, read(140, "a,b", "a,b", "a,b"))).isEmpty();
     assertBroken("the columns are", refused, read(140, "a,b,half", "a,b", "a,b"));
+  }
+
+  @Test
+  void aCancelledChangeMustNeverHaveBeenSeen() {
+    var cancelled =
+        new Change(
+            new Call(100, 200, 0, 400, false, "cancelled"), 0, "ALTER", 1, true, SWAP.after());
+    assertThat(check(cancelled, read(110, "a,b", "a,b", "a,b"))).isEmpty();
+    assertBroken("the columns are", cancelled, read(110, "c,d", "", ""));
   }
 
   @Test

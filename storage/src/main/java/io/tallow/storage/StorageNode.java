@@ -8,6 +8,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.AcquireLease;
 import io.tallow.wire.CoordinatorRequest.Lease;
+import io.tallow.wire.Metric;
 import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
@@ -16,6 +17,7 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +58,14 @@ public final class StorageNode {
   /** Returns true while the node holds a lease and can write its log. Call it on the loop. */
   public boolean isReady() {
     return tenure != null && tenure.reachesDisks();
+  }
+
+  /** Call it on the loop. */
+  public List<Metric> metrics() {
+    List<Metric> metrics = new ArrayList<>(tenure == null ? List.of() : tenure.metrics());
+    metrics.add(
+        Metric.of("tallow_storage_leases_total", "Leases taken since the start", (double) attempt));
+    return metrics;
   }
 
   private void acquireLease() {

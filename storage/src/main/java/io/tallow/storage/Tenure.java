@@ -5,7 +5,9 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Done;
+import io.tallow.wire.Metric;
 import io.tallow.wire.StorageRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Everything that lives and ends with one lease. */
@@ -46,6 +48,17 @@ final class Tenure {
 
   void end() {
     log.close();
+  }
+
+  List<Metric> metrics() {
+    double unflushed = regions.all().stream().mapToDouble(Region::unflushedBytes).sum();
+    return List.of(
+        Metric.of("tallow_storage_regions", "Regions on this node", regions.all().size()),
+        Metric.of("tallow_storage_unflushed_bytes", "Memory held by unflushed rows", unflushed),
+        Metric.of(
+            "tallow_storage_log_pending_bytes",
+            "Appended and not yet synced",
+            (double) log.pendingBytes()));
   }
 
   CompletableFuture<?> handle(StorageRequest<?> request) {

@@ -1,0 +1,132 @@
+package io.tallow.disk;
+
+import static io.tallow.disk.DiskCluster.LEASE;
+import static io.tallow.disk.DiskCluster.append;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.wire.DiskRequest.ConfirmOpen;
+import io.tallow.wire.DiskRequest.FenceLog;
+import io.tallow.wire.DiskRequest.Verdict;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
+import io.tallow.wire.simulated.SimulatedVolume;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Rule S12. */
+class LogSealTest {
+  private final DiskCluster cluster = new DiskCluster(2, 3);
+  private final LogWriter writer = cluster.openWriter();
+
+  @Test
+  void aStalledReplicaDelaysNeitherTheSealNorTheReplay() {
+    cluster.write(writer, "a", "b");
+    cluster.disk(0).pause();
+    long start = cluster.world.nanoTime();
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+    assertThat(Duration.ofNanos(cluster.world.nanoTime() - start))
+        .isLessThan(Duration.ofMillis(50));
+  }
+
+  @Test
+  void takesTheLongestAndPutsItsTailOnASecondDisk() {
+    writeWithoutDiskTwo();
+    cluster.disk(0).pause();
+    cluster.world.await(cluster.startSeal());
+    cluster.disk(1).losePower();
+    cluster.disk(2).losePower();
+    cluster.restart(2);
+    assertThat(cluster.replay()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aRolledBackReplicaCannotShortenTheLog() {
+    SimulatedVolume old = cluster.disk(1).volume().copy();
+    writeWithoutDiskTwo();
+    cluster.disk(0).pause();
+    cluster.restartWith(1, old);
+    assertThatThrownBy(cluster::sealAndReplay).hasMessageContaining("no answer from [disk-0]");
+
+    cluster.disk(0).resume();
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+  }
+
+  @Test
+  void sealsAfterEveryReplicaHasLostPower() {
+    writeWithoutDiskTwo();
+    for (int disk = 0; disk < 3; disk++) {
+      cluster.disk(disk).losePower();
+    }
+    cluster.restartWith(0, new SimulatedVolume());
+    cluster.restart(1);
+    cluster.restart(2);
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+  }
+
+  @Test
+  void anOperatorCanSealWithFewer() {
+    writeWithoutDiskTwo();
+    cluster.disk(0).kill();
+    cluster.disk(1).kill();
+    assertThatThrownBy(cluster::sealAndReplay).hasMessageContaining("too few disk nodes");
+    Segment open = cluster.log().segments.getLast();
+    assertThat(cluster.world.await(cluster.recovery.sealByForce(open, 0)).endEntry()).isEqualTo(1);
+  }
+
+  @Test
+  void aSegmentOfTwoIsSealedOntoASpare() {
+    cluster.disk(2).kill();
+    cluster.run(3000);
+    cluster.write(writer, "a");
+    cluster.writerMachine.losePower();
+    cluster.disk(0).losePower();
+    cluster.restart(2);
+    assertThat(cluster.world.await(cluster.startSeal()).replicas())
+        .extracting(NodeIdentity::name)
+        .contains("disk-2");
+    cluster.disk(1).kill();
+    assertThat(cluster.replay()).containsExactly("a");
+  }
+
+  @Test
+  void aRestartForgetsTheFenceButNeverReopensTheSegment() {
+    cluster.write(writer, "a");
+    cluster.writerMachine.pause();
+    cluster.sealAndReplay();
+    cluster.restart(0);
+    cluster.restart(1);
+    cluster.restart(2);
+    cluster.writerMachine.resume();
+    CompletableFuture<Long> appended = append(writer, "b");
+    cluster.world.await(writer.ended());
+    assertThat(appended).isCompletedExceptionally();
+  }
+
+  @Test
+  void aFenceOutlivesTheLog() {
+    cluster.write(writer, "a");
+    cluster.sealAndReplay();
+    cluster.coordinator.logs.clear();
+    cluster.run(10_000);
+    assertThat(cluster.ask(0, new ConfirmOpen(LEASE, cluster.identity(0).bootId())))
+        .isEqualTo(Verdict.FENCED);
+  }
+
+  @Test
+  void aFenceCountsAnAppendThatIsStillBeingSynced() {
+    cluster.disk(0).slowDisk(Duration.ofMillis(900));
+    cluster.write(writer, "a");
+    assertThat(cluster.ask(0, new FenceLog(LEASE, 0)).intactEnd()).isEqualTo(1);
+  }
+
+  /** Leaves "a" on all disks and "b" on disks 0 and 1, and kills the writer. */
+  private void writeWithoutDiskTwo() {
+    cluster.write(writer, "a");
+    cluster.run(50);
+    cluster.cut(cluster.writerMachine, cluster.disk(2));
+    cluster.write(writer, "b");
+    cluster.writerMachine.kill();
+  }
+}

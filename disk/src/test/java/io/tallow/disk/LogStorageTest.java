@@ -1,0 +1,177 @@
+package io.tallow.disk;
+
+import static io.tallow.disk.DiskCluster.LEASE;
+import static io.tallow.disk.DiskCluster.REGION;
+import static io.tallow.disk.DiskCluster.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.disk.io.FileBytes;
+import io.tallow.disk.io.FileHeader;
+import io.tallow.wire.DiskRequest.FenceLog;
+import io.tallow.wire.DiskRequest.ReadRecords;
+import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.Volume;
+import io.tallow.wire.simulated.SimulatedVolume;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What the journal keeps, finds and deletes. */
+class LogStorageTest {
+  @Test
+  void servesOneRegionsRecordsOfOneEpoch() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    String large = "x".repeat(3 << 20);
+    for (String payload : List.of("a", large, "", "d")) {
+      cluster.world.await(
+          writer.append(
+              List.of(
+                  new LogRecord(1, 1, bytes("other epoch")),
+                  new LogRecord(1, 2, bytes(payload)),
+                  new LogRecord(2, 2, bytes("other region")))));
+    }
+    cluster.restart(0);
+    assertThat(cluster.replay(1, 2, 0, 4)).containsExactly("a", large, "", "d");
+    assertThat(cluster.replay(1, 2, 2, 3)).containsExactly("");
+    assertThat(cluster.replay(3, 2, 0, 4)).isEmpty();
+    assertThatThrownBy(() -> cluster.replay(3, 2, 0, 5)).hasMessageContaining("lacks entry 4");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPowerLossTearsOnlyWhatWasNotAcknowledged(int seed) {
+    DiskCluster cluster = new DiskCluster(seed, 1);
+    LogWriter writer = cluster.openWriter();
+    List<String> sent = new ArrayList<>();
+    List<String> acknowledged = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      String payload = i + "x".repeat(cluster.world.random().nextInt(9000));
+      sent.add(payload);
+      DiskCluster.append(writer, payload).thenRun(() -> acknowledged.add(payload));
+      cluster.world.runFor(Duration.ofNanos(300_000));
+      if (i == seed % 40) {
+        cluster.disk(0).volume().beforeEachSync(cluster.disk(0)::losePower);
+      }
+    }
+    cluster.run(100);
+    cluster.writerMachine.kill();
+    cluster.restart(0);
+    List<String> replayed = cluster.sealAndReplay();
+    assertThat(replayed.size()).isGreaterThanOrEqualTo(acknowledged.size());
+    assertThat(replayed).isEqualTo(sent.subList(0, replayed.size()));
+  }
+
+  @Test
+  void noFlippedBitGivesAShorterOrDifferentLog() {
+    DiskCluster original = new DiskCluster(1, 1);
+    original.write(original.openWriter(), "first", "last");
+    original.run(2000);
+    original.writerMachine.kill();
+    String path = original.files(0, "log/").getFirst();
+    SimulatedVolume sound = original.disk(0).volume().copy();
+    Segment open = original.log().segments.getLast();
+    int refusals = 0;
+    for (int position = 0; position < original.contents(0, path).length; position++) {
+      SimulatedVolume damaged = sound.copy();
+      damaged.flipBit(path, position);
+      original.log().segments.set(0, open);
+      original.restartWith(0, damaged);
+      try {
+        assertThat(original.sealAndReplay())
+            .as("byte %d", position)
+            .containsExactly("first", "last");
+      } catch (CompletionException refusal) {
+        refusals++;
+      }
+    }
+    assertThat(refusals).isPositive();
+  }
+
+  @Test
+  void refusesAJournalOfAnotherVersion() throws IOException {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    cluster.write(cluster.openWriter(), "a");
+    Volume.File file = cluster.disk(0).volume().open(cluster.files(0, "log/").getFirst());
+    FileBytes.write(file, 0, new FileHeader("TLOG", 2).encode());
+    assertThatThrownBy(() -> cluster.restart(0)).hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void aDamagedEntryIsNeverServedAndIsReplaced() {
+    DiskCluster cluster = new DiskCluster(1, 3);
+    cluster.write(cluster.openWriter(), "first", "second", "third");
+    cluster.run(100);
+    cluster.damage(0, "second");
+    assertThatThrownBy(() -> cluster.ask(0, new ReadRecords(LEASE, REGION, 1, 1, 3)))
+        .hasMessageContaining("damaged");
+    assertThat(cluster.replay(REGION, 1, 0, 3)).containsExactly("first", "second", "third");
+
+    cluster.run(5000);
+    cluster.disk(1).kill();
+    cluster.disk(2).kill();
+    cluster.restart(0);
+    assertThat(cluster.replay(REGION, 1, 0, 3)).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void theScrubFindsDamageThatNobodyReads() {
+    DiskCluster cluster = new DiskCluster(1, 3);
+    cluster.write(cluster.openWriter(), "first", "second");
+    cluster.run(5000);
+    cluster.damage(0, "first");
+    cluster.run(30_000);
+    cluster.disk(1).kill();
+    cluster.disk(2).kill();
+    assertThat(cluster.replay(REGION, 1, 0, 2)).containsExactly("first", "second");
+  }
+
+  @Test
+  void anEmptiedDiskIsNotReadyUntilItHasItsSegmentsBack() {
+    DiskCluster cluster = new DiskCluster(1, 3);
+    cluster.write(cluster.openWriter(), "a", "b");
+    cluster.writerMachine.pause();
+    cluster.restartWith(0, new SimulatedVolume());
+    cluster.run(10_000);
+    assertThat(cluster.node(0).isReady()).as("ready while its old segment is open").isFalse();
+
+    cluster.writerMachine.resume();
+    cluster.awaitCaughtUp(0);
+    assertThat(cluster.ask(0, new FenceLog(LEASE, 0)).intactEnd()).isEqualTo(2);
+  }
+
+  @Test
+  void deletesTrimmedFilesAlsoOnADiskThatWasAway() {
+    DiskCluster cluster = new DiskCluster(1, 3);
+    LogWriter writer = cluster.openWriter();
+    for (int i = 0; i < 100; i++) {
+      cluster.write(writer, "x".repeat(10_000));
+    }
+    cluster.write(writer, "kept");
+    cluster.run(5000);
+    assertThat(cluster.files(0, "log/")).hasSizeGreaterThan(10);
+
+    cluster.disk(0).kill();
+    cluster.log().trimmedBefore = 100;
+    cluster.run(5000);
+    cluster.restart(0);
+    cluster.run(5000);
+    for (int disk = 0; disk < 3; disk++) {
+      assertThat(cluster.files(disk, "log/")).hasSize(1);
+    }
+    assertThat(cluster.sealAndReplay()).containsExactly("kept");
+    assertThatThrownBy(() -> cluster.replay(REGION, 1, 99, 101))
+        .hasMessageContaining("lacks entry 99");
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 80);
+  }
+}

@@ -1,0 +1,213 @@
+package io.tallow.disk;
+
+import static io.tallow.disk.DiskCluster.append;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.Segment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Rules S10, S11 and S13, as a writer keeps them. */
+class LogWriterTest {
+  private final DiskCluster cluster = new DiskCluster(1, 4);
+  private final LogWriter writer = cluster.openWriter();
+
+  @Test
+  void acknowledgesOnlyAfterTwoSyncs() {
+    cluster.coordinatorMachine.kill();
+    cluster.disk(1).pause();
+    cluster.disk(2).pause();
+    CompletableFuture<Long> appended = append(writer, "a");
+    cluster.run(5000);
+    assertThat(appended).isNotDone();
+    assertThat(writer.reachesDisks()).isFalse();
+    assertThat(writer.pendingBytes()).isPositive();
+
+    cluster.disk(2).resume();
+    assertThat(cluster.world.await(appended)).isZero();
+    assertThat(writer.pendingBytes()).isZero();
+  }
+
+  @Test
+  void neverWaitsForTheSlowest() {
+    cluster.disk(0).pause();
+    CompletableFuture<Long> appended = append(writer, "a");
+    CompletableFuture<Done> confirmed = writer.confirmOpen();
+    cluster.run(50);
+    assertThat(appended).isCompleted();
+    assertThat(confirmed).isCompleted();
+  }
+
+  @Test
+  void aFailedSyncIsNeverAcknowledged() {
+    cluster.coordinatorMachine.kill();
+    cluster.write(writer, "a");
+    cluster.run(100);
+    for (int disk = 1; disk <= 2; disk++) {
+      cluster
+          .disk(disk)
+          .volume()
+          .beforeEachSync(() -> {
+            throw new IOException("broken");
+          });
+    }
+    CompletableFuture<Long> appended = append(writer, "b");
+    cluster.run(5000);
+    assertThat(appended).isNotDone();
+
+    cluster.disk(1).volume().beforeEachSync(() -> {});
+    cluster.world.await(appended);
+    cluster.disk(1).losePower();
+    cluster.restart(1);
+    assertThat(cluster.ask(1, new DiskRequest.FenceLog(DiskCluster.LEASE, 0)).intactEnd())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aFullDiskLeavesTheSegmentAndRecoversByItself() {
+    cluster.disk(0).volume().setFreeBytes(0);
+    cluster.write(writer, "a");
+    cluster.run(3000);
+    assertThat(cluster.openReplicas()).containsExactlyInAnyOrder("disk-1", "disk-2", "disk-3");
+    assertThat(cluster.node(0).isReady()).isFalse();
+
+    cluster.disk(0).volume().setFreeBytes(1L << 40);
+    cluster.awaitCaughtUp(0);
+  }
+
+  @Test
+  void aDiskThatHangsButStillConfirmsLeavesTheSegment() {
+    cluster.disk(0).slowDisk(Duration.ofHours(1));
+    cluster.write(writer, "a");
+    cluster.run(3000);
+    assertThat(cluster.openReplicas()).doesNotContain("disk-0").hasSize(3);
+  }
+
+  @Test
+  void anIdleWriterRollsWhenAReplicaRestarts() {
+    cluster.write(writer, "a");
+    cluster.restart(1);
+    cluster.run(3000);
+    Segment open = cluster.log().segments.getLast();
+    assertThat(open.firstEntry()).isEqualTo(1);
+    assertThat(cluster.coordinator.disks.values()).containsAll(open.replicas());
+    assertThat(open.replicas()).hasSize(3);
+  }
+
+  @Test
+  void pendingEntriesGoToTheNextSegmentInOrder() {
+    cluster.write(writer, "a");
+    cluster.disk(0).kill();
+    cluster.disk(1).losePower();
+    append(writer, "b");
+    cluster.run(1);
+    cluster.write(writer, "c");
+    assertThat(cluster.openReplicas()).containsExactlyInAnyOrder("disk-2", "disk-3");
+    cluster.restart(0);
+    cluster.restart(1);
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aSegmentOfTwoGrowsBackToThree() {
+    cluster.disk(0).kill();
+    cluster.disk(3).kill();
+    cluster.run(3000);
+    assertThat(cluster.openReplicas()).hasSize(2);
+    cluster.restart(3);
+    cluster.run(3000);
+    assertThat(cluster.openReplicas()).hasSize(3);
+  }
+
+  @Test
+  void leavesADiskThatIsDraining() {
+    cluster.coordinator.draining.add("disk-1");
+    cluster.run(4000);
+    assertThat(cluster.openReplicas()).containsExactlyInAnyOrder("disk-0", "disk-2", "disk-3");
+  }
+
+  @Test
+  void carriesOnWithTwoReplicasWhileTheCoordinatorIsAway() {
+    cluster.coordinatorMachine.kill();
+    cluster.disk(0).kill();
+    for (int second = 0; second < 60; second++) {
+      CompletableFuture<Long> appended = append(writer, "a");
+      CompletableFuture<Done> confirmed = writer.confirmOpen();
+      cluster.run(1000);
+      assertThat(appended).isCompleted();
+      assertThat(confirmed).isCompleted();
+    }
+  }
+
+  @Test
+  void goesOnWritingWhenTheAnswerToARollIsLost() {
+    loseAnswerToNextRoll();
+    cluster.write(writer, "b");
+    assertThat(cluster.log().segments).hasSize(2);
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aRollInDoubtNeedsAQuorumOfTheNewSegmentToo() {
+    loseAnswerToNextRoll();
+    // Disks 0 and 1 are a quorum of the old segment, but only disk 1 is in the new one.
+    cluster.cut(cluster.writerMachine, cluster.disk(2));
+    cluster.cut(cluster.writerMachine, cluster.disk(3));
+    CompletableFuture<Long> appended = append(writer, "b");
+    CompletableFuture<Done> confirmed = writer.confirmOpen();
+    cluster.run(5000);
+    assertThat(appended).isNotDone();
+    assertThat(confirmed).isNotDone();
+  }
+
+  @Test
+  void aRollInDoubtNeedsAQuorumOfTheOldSegmentToo() {
+    loseAnswerToNextRoll();
+    cluster.cut(cluster.writerMachine, cluster.disk(0));
+    cluster.cut(cluster.writerMachine, cluster.disk(1));
+    CompletableFuture<Long> appended = append(writer, "b");
+    CompletableFuture<Done> confirmed = writer.confirmOpen();
+    cluster.run(5000);
+    assertThat(appended).isNotDone();
+    assertThat(confirmed).isNotDone();
+  }
+
+  @Test
+  void aWriterThatWakesAfterTheSealConfirmsAndAcknowledgesNothing() {
+    cluster.write(writer, "a");
+    cluster.writerMachine.pause();
+    assertThat(cluster.sealAndReplay()).containsExactly("a");
+    cluster.writerMachine.resume();
+    CompletableFuture<Done> confirmed = writer.confirmOpen();
+    CompletableFuture<Long> appended = append(writer, "b");
+    cluster.world.await(writer.ended());
+    assertThat(confirmed).isCompletedExceptionally();
+    assertThat(appended).isCompletedExceptionally();
+  }
+
+  @Test
+  void repliesToAnEarlierRoundDoNotConfirmALaterQuery() {
+    CompletableFuture<Done> earlier = writer.confirmOpen();
+    cluster.writerMachine.pause();
+    cluster.run(50);
+    cluster.sealAndReplay();
+    CompletableFuture<Done> later = writer.confirmOpen();
+    cluster.writerMachine.resume();
+    cluster.world.await(writer.ended());
+    assertThat(earlier).isCompleted();
+    assertThat(later).isCompletedExceptionally();
+  }
+
+  private void loseAnswerToNextRoll() {
+    cluster.write(writer, "a");
+    cluster.coordinator.beforeRoll =
+        () -> cluster.cut(cluster.writerMachine, cluster.coordinatorMachine);
+    cluster.coordinator.draining.add("disk-0");
+    cluster.run(4000);
+    assertThat(cluster.openReplicas()).containsExactlyInAnyOrder("disk-1", "disk-2", "disk-3");
+  }
+}

@@ -1,0 +1,282 @@
+package io.tallow.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.Database;
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.Token;
+import io.tallow.wire.netty.FreePorts;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.xerial.snappy.Snappy;
+
+/** A real gateway on a loopback port, in front of stand-in nodes. */
+class GatewayHttpTest {
+  private static final int MEBIBYTE = 1 << 20;
+
+  private final NettyLoop loop = new NettyLoop("test");
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final int port = FreePorts.next().port();
+  private StandInStorage storage;
+  private StandInCoordinator coordinator;
+  private Database north;
+
+  private void start(String rootToken, long memoryBytes) throws IOException {
+    Transport transport = new Transport(Optional.empty());
+    transport.join("test");
+    Address coordinatorAddress = new Address(Transport.IN_PROCESS, 1);
+    var owner =
+        new NodeIdentity("storage", Role.STORAGE, "h", new Address(Transport.IN_PROCESS, 2), 1);
+    var self =
+        new NodeIdentity("gateway", Role.GATEWAY, "h", new Address(Transport.IN_PROCESS, 3), 1);
+    onLoop(() -> {
+      storage = new StandInStorage(transport.network(loop, owner.address()));
+      coordinator =
+          new StandInCoordinator(loop, transport.network(loop, coordinatorAddress), List.of(owner));
+      north = coordinator.addDatabase("north", Database.Options.DEFAULT);
+      coordinator.addDatabase("south", Database.Options.DEFAULT);
+    });
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    var config =
+        new GatewayConfig(
+            new InetSocketAddress(loopback, port),
+            new InetSocketAddress(loopback, FreePorts.next().port()),
+            rootToken,
+            null,
+            memoryBytes);
+    new Gateway(
+            loop,
+            transport.network(loop, self.address()),
+            self,
+            List.of(coordinatorAddress),
+            config)
+        .start();
+  }
+
+  @AfterEach
+  void stop() {
+    client.shutdownNow();
+    loop.close();
+  }
+
+  @Test
+  void takesPlainGzippedAndChunkedLines() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    byte[] twoMembers =
+        ByteBuffer.allocate(gzip("m v=2 2\n").length * 2)
+            .put(gzip("m v=2 2\n"))
+            .put(gzip("m v=3 3\n"))
+            .array();
+
+    var traced = post("/write?db=north&rp=", text("m v=1 1"), "Tallow-Trace", "regions");
+    post("/api/v2/write?org=x&bucket=north", chunked(twoMembers), "Content-Encoding", "gzip");
+    post("/write?db=north&precision=us", chunked("m v=4 4\n".repeat(100_000).getBytes(UTF_8)));
+
+    assertThat(traced.statusCode()).isEqualTo(204);
+    assertThat(traced.headers().firstValue("Tallow-Regions").orElseThrow()).matches("\\d+:1");
+    assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 1.0, 2L, 2.0, 3L, 3.0, 4000L, 4.0));
+  }
+
+  @Test
+  void namesTheCauseOfEachRefusal() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+
+    assertError(post("/write?db=absent", text("m v=1")), 404, "database not found");
+    assertError(post("/write", text("m v=1")), 400, "'db' is missing");
+    assertError(post("/write?db=north&precision=days", text("m v=1")), 400, "precision");
+    assertError(post("/write?db=north", text("m v=1\nm v=")), 400, "line 2");
+    assertError(post("/write?db=north", text("m v=1"), "Content-Encoding", "gzip"), 400, "gzip");
+    assertError(post("/write?db=north", text("m v=1"), "Content-Encoding", "br"), 415, "gzip");
+    assertError(post("/api/v1/write?db=north", text("\5rubbish")), 400, "snappy");
+    assertError(
+        post("/api/v1/write?db=north", text(""), "Content-Encoding", "zstd"), 415, "snappy");
+    assertError(post("/ping", text("")), 405, "GET");
+    assertError(post("/nowhere", text("x")), 404, "no endpoint");
+    assertThat(raw("POST /write?db=%zz HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .contains(" 400 ", "escape");
+    assertThat(raw("rubbish\r\n\r\n")).contains(" 400 ", "malformed HTTP");
+  }
+
+  @Test
+  void echoedTextCannotSteerTelegraf() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    var reply = post("/write?db=north", text("m database\\ not\\ found=x"));
+
+    assertError(reply, 400, "database-not-found");
+  }
+
+  @Test
+  void refusesBodiesPastTheLimitHoweverTheyArrive() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    byte[] large = new byte[32 * MEBIBYTE + 1];
+
+    assertError(post("/write?db=north", BodyPublishers.ofByteArray(large)), 413, "limit");
+    assertError(post("/write?db=north", chunked(large)), 413, "limit");
+    assertError(
+        post(
+            "/write?db=north",
+            chunked(gzip("\n".repeat(large.length))),
+            "Content-Encoding",
+            "gzip"),
+        413,
+        "limit");
+    assertError(post("/api/v1/write?db=north", chunked(Snappy.compress(large))), 413, "limit");
+    assertThat(
+            raw(
+                "POST /write?db=north HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+    assertThat(post("/write?db=north", text("m v=1")).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void overloadSlowsOnlyTheTenantThatCausesItAndPasses() throws Exception {
+    start(null, 16 * MEBIBYTE);
+    String lines = "m v=1 1\n".repeat(MEBIBYTE / 8);
+    try (Socket unfinished = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String head =
+          "POST /write?db=north HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2000000\r\n\r\n";
+      unfinished.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(unfinished.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+
+      var refused = post("/write?db=north", text(lines));
+      assertError(refused, 503, "no room");
+      assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");
+      assertThat(post("/write?db=south", text(lines.replace("m", "s"))).statusCode())
+          .isEqualTo(204);
+
+      unfinished.shutdownOutput();
+      unfinished.getInputStream().readAllBytes();
+    }
+    assertThat(post("/write?db=north", text(lines)).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    String write = "POST /write?db=%s HTTP/1.1\r\nContent-Length: 5\r\n\r\nm v=1";
+    String replies =
+        raw(
+            write.formatted("north")
+                + write.formatted("")
+                + "HEAD /ping HTTP/1.1\r\nConnection: close\r\n\r\n");
+
+    assertThat(
+            Pattern.compile("HTTP/1.1 (\\d+)")
+                .matcher(replies)
+                .results()
+                .map(found -> found.group(1)))
+        .containsExactly("204", "400", "204");
+  }
+
+  @Test
+  void keepsOtherOriginsAndReboundNamesOut() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+
+    assertError(
+        post("/write?db=north", text("m v=1"), "Origin", "http://site.example"), 403, "origins");
+    assertError(
+        post("/write?db=north", text("m v=1"), "Origin", "http://127.0.0.1:1"), 403, "origins");
+    assertError(post("/write?db=north", text("m v=1"), "Origin", "null"), 403, "origins");
+    assertError(
+        post("/write?db=north", text("m v=1"), "Sec-Fetch-Site", "cross-site"), 403, "origins");
+    assertThat(
+            raw(
+                "GET /admin/tokens HTTP/1.1\r\nHost: 127.0.0.1.site.example\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 403");
+    assertThat(storage.received).isEmpty();
+    assertThat(
+            post("/write?db=north", text("m v=1"), "Origin", "http://127.0.0.1:" + port)
+                .statusCode())
+        .isEqualTo(204);
+  }
+
+  @Test
+  void findsATokenWhereverCollectorsPutItEvenIfItIsNewerThanTheMirror() throws Exception {
+    start("root-secret", 1024L * MEBIBYTE);
+    assertError(post("/write?db=north", text("m v=1")), 401, "required");
+    assertError(post("/write?db=north&p=secret", text("m v=1")), 401, "not valid");
+    onLoop(coordinator::stopFeed);
+    onLoop(() -> coordinator.addToken("secret", north.id(), Token.Right.WRITE));
+
+    String basic = "Basic " + Base64.getEncoder().encodeToString("user:secret".getBytes(UTF_8));
+    for (String header : List.of("Bearer secret", "Token secret", "Token user:secret", basic)) {
+      assertThat(post("/write?db=north", text("m v=1"), "Authorization", header).statusCode())
+          .isEqualTo(204);
+    }
+    assertThat(post("/query?p=secret", text("q=CREATE+DATABASE+%22north%22")).statusCode())
+        .isEqualTo(200);
+    assertError(post("/query?p=secret", text("q=CREATE+DATABASE+%22south%22")), 403, "may not");
+    assertError(post("/write?db=south&p=secret", text("m v=1")), 403, "may not");
+    assertError(
+        post("/api/v2/write?db=north&bucket=south&p=secret", text("m v=1")), 403, "may not");
+  }
+
+  private static void assertError(HttpResponse<String> reply, int status, String cause) {
+    assertThat(reply.body()).startsWith("{\"error\":").contains(cause);
+    assertThat(reply.statusCode()).isEqualTo(status);
+  }
+
+  private HttpResponse<String> post(String target, BodyPublisher body, String... headers)
+      throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + target)).POST(body);
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private String raw(String requests) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static BodyPublisher text(String body) {
+    return BodyPublishers.ofString(body);
+  }
+
+  private static BodyPublisher chunked(byte[] body) {
+    return BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body));
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var stream = new GZIPOutputStream(packed)) {
+      stream.write(text.getBytes(UTF_8));
+    }
+    return packed.toByteArray();
+  }
+
+  private void onLoop(Runnable task) {
+    CompletableFuture.runAsync(task, loop).join();
+  }
+}

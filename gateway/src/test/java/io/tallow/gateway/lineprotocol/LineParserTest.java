@@ -1,0 +1,105 @@
+package io.tallow.gateway.lineprotocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.gateway.lineprotocol.Parsed.Point;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LineParserTest {
+  @Test
+  void passesOverCommentsBlankLinesAndCarriageReturns() {
+    Parsed parsed = Parsed.of("# a=\"x\r\n\r\n  m,t=a  v=1   5 \r\n \nm v=2\r\n#end");
+
+    assertThat(parsed.refusals()).isEmpty();
+    assertThat(parsed.points())
+        .containsExactly(
+            new Point("m", Map.of("t", "a"), Map.of("v", 1.0), 5),
+            new Point("m", Map.of(), Map.of("v", 2.0), Parsed.NOW));
+  }
+
+  @Test
+  void numbersLinesThroughStringsThatHoldNewlines() {
+    Parsed parsed = Parsed.of("m s=\"a\nb\"\nm v=x\nm v=1\nm\n");
+
+    assertThat(parsed.points()).hasSize(2);
+    assertThat(parsed.refusals())
+        .containsExactly(
+            "3: field 'v': 'x' is not a number, a boolean or a quoted string",
+            "5: the line has no fields");
+  }
+
+  @Test
+  void theStringOfABadLineIsNotReadAsLines() {
+    Parsed parsed = Parsed.of("m v=bad,s=\"\nsmuggled v=1\n\"\nm v=2 7");
+
+    assertThat(parsed.points()).extracting(Point::table).containsExactly("m");
+    assertThat(parsed.refusals()).hasSize(1);
+  }
+
+  @Test
+  void anUnclosedStringCostsOnlyItsOwnLine() {
+    Parsed parsed = Parsed.of("m s=\"open\nm v=1\nm s=\"whole\"\n");
+
+    assertThat(parsed.points()).hasSize(2);
+    assertThat(parsed.refusals()).singleElement().asString().startsWith("1: field 's'");
+  }
+
+  @Test
+  void aRepeatedTagIsRefusedEachTime() {
+    assertThat(Parsed.of("m,a=1,a=2 v=1\nm,a=1,a=2 v=1").refusals()).hasSize(2);
+    assertThat(Parsed.of("m,a=1 a=2\nm,a=1,a=2 v=1").refusals()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          m,t= v=1                     | tag 't': the value is missing
+          m,t v=1                      | tag 't' has no value
+          m v=1,                       | a field name is missing
+          m v=1e999                    | too large for a float
+          m v=9223372036854775808i     | does not fit in 64 bits
+          m v=+1                       | is not a number
+          m v=1 12.5                   | is not a whole number
+          m v=1 1 2                    | more after the timestamp
+          m v=1 9223372036854775807    | outside the years
+          """)
+  void namesTheCause(String line, String cause) {
+    assertThat(Parsed.of(line).refusals()).singleElement().asString().contains(cause);
+  }
+
+  @Test
+  void refusesATimeThatOverflowsWhenScaled() {
+    byte[] lines = "m v=1 9223372036\nm v=1 9223372037\nm v=1 -9223372037".getBytes(UTF_8);
+    Parsed parsed = Parsed.of(lines, Precision.SECONDS, 0);
+
+    assertThat(parsed.points()).extracting(Point::time).containsExactly(9_223_372_036_000_000_000L);
+    assertThat(parsed.refusals()).hasSize(2);
+  }
+
+  @Test
+  void refusesWhatIsPastALimit() {
+    String tag = "x".repeat(LineParser.MAX_TAG_VALUE_BYTES);
+    String string = "x".repeat(LineParser.MAX_STRING_BYTES);
+    String name = "x".repeat(Names.MAX_NAME_BYTES);
+    assertThat(Parsed.of(name + ",t=" + tag + " " + name + "=\"" + string + "\"").points())
+        .hasSize(1);
+
+    for (String line :
+        List.of(
+            "m,t=x" + tag + " v=1",
+            "m s=\"x" + string + "\"",
+            "m x" + name + "=1",
+            "m " + "v=1,".repeat(LineParser.MAX_LINE_BYTES) + "v=1")) {
+      Parsed parsed = Parsed.of(line + "\nm v=1");
+      assertThat(parsed.refusals()).singleElement().asString().contains(" bytes");
+      assertThat(parsed.points()).hasSize(1);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.tallow.gateway.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.gateway.SimulatedGateway;
+import io.tallow.gateway.StandInStorage;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.Target;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RouterTest {
+  private static final Duration MOMENT = Duration.ofMillis(100);
+
+  private final SimulatedGateway cluster = new SimulatedGateway();
+  private Route region;
+
+  @BeforeEach
+  void makeTable() {
+    cluster.write("m v=0 0");
+    cluster.owner.received.clear();
+    region = cluster.coordinator.routes().getFirst();
+  }
+
+  @Test
+  void repeatsAWriteAfterADefiniteRefusal() {
+    cluster.owner.answers.addAll(List.of(Outcome.NOT_SERVING, Outcome.BUSY));
+
+    assertThat(cluster.write("m v=1 1").regions()).hasSize(1);
+    assertThat(cluster.owner.received).hasSize(3);
+  }
+
+  @Test
+  void neverRepeatsAWriteOfUnknownFateAtTheSameEpoch() {
+    cluster.owner.answers.add(Outcome.UNKNOWN);
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.addDatabase("wakes_the_router", Database.Options.DEFAULT);
+
+    assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.owner.received).hasSize(1);
+  }
+
+  @Test
+  void neverRepeatsAWriteWhoseConnectionBroke() {
+    cluster.owner.gate = new CompletableFuture<>();
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(MOMENT);
+    var restarted = new StandInStorage(cluster.ownerMachine.boot().network());
+
+    assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(restarted.received).isEmpty();
+  }
+
+  @Test
+  void turnsToAHigherEpochWhileTheFirstCallHangs() {
+    cluster.ownerMachine.pause();
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(Duration.ofSeconds(2));
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+
+    assertThat(write.resultNow().regions()).extracting(Target::epoch).containsExactly(2L);
+  }
+
+  @Test
+  void aLateAnswerToTheFirstTryDoesNotEndTheSecond() {
+    cluster.ownerMachine.pause();
+    cluster.spare.gate = new CompletableFuture<>();
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+    cluster.ownerMachine.resume();
+    cluster.world.runFor(MOMENT);
+
+    assertThat(cluster.owner.received).hasSize(1);
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void waitsThroughAFailoverWithoutAnOwner() {
+    cluster.ownerMachine.kill();
+    cluster.coordinator.assign(region, 1, null);
+    var write = cluster.send("north", "m v=1 1");
+    var flush = flush();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+
+    assertThat(write).isCompleted();
+    assertThat(flush).isCompletedWithValue(true);
+  }
+
+  @Test
+  void goesOnWithoutACoordinator() {
+    cluster.coordinatorMachine.kill();
+    cluster.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.write("m v=1 1").regions()).hasSize(1);
+    assertThat(cluster.world.await(flush())).isTrue();
+  }
+
+  @Test
+  void reportsANodeOnlyWhileItCannotBeReached() {
+    cluster.world.links().cut(cluster.gatewayMachine.address(), cluster.ownerMachine.address());
+
+    assertThat(cluster.failureOf(flush()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.reportedUnreachable()).containsExactly("owner");
+
+    cluster.world.links().heal();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.reportedUnreachable()).isEmpty();
+  }
+
+  @Test
+  void aReadOfAChangedTableAsksForANewPlan() {
+    cluster.owner.answers.add(Outcome.STALE_SCHEMA);
+
+    assertThat(cluster.world.await(flush())).isFalse();
+  }
+
+  private CompletableFuture<Boolean> flush() {
+    return cluster.router.flush(
+        cluster.coordinator.table("m"), List.of(region), false, Duration.ofMinutes(1));
+  }
+}

@@ -1,0 +1,16 @@
+package io.tallow.sql.api;
+
+import io.tallow.model.expression.ValueType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a statement takes and gives, without running it.
+ *
+ * @param parameters the types that the statement implies, by index; others are text
+ * @param arrays the indexes of the parameters that are arrays of their type
+ * @param columns empty when the statement returns no rows
+ */
+public record Description(
+    Map<Integer, ValueType> parameters, Set<Integer> arrays, List<ResultColumn> columns) {}

@@ -1,0 +1,105 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Description;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Syntax;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What one statement is bound against, apart from its table. */
+public final class Context {
+  /** Rewrites repeat operands, so a short statement could otherwise grow exponentially. */
+  private static final long MOST_WORK = 4_000_000;
+
+  private final Session session;
+  private final List<Argument> arguments;
+  private final boolean describing;
+  private final long now;
+  private final Map<Integer, ValueType> parameterTypes = new HashMap<>();
+  private final Set<Integer> arrayParameters = new HashSet<>();
+  private long work;
+
+  private Context(Session session, List<Argument> arguments, boolean describing, long now) {
+    this.session = session;
+    this.arguments = arguments;
+    this.describing = describing;
+    this.now = now;
+  }
+
+  public static Context running(Session session, List<Argument> arguments) {
+    long now = session.backend().wallNanos();
+    // PostgreSQL clients hold microseconds, and must be able to send this time back.
+    return new Context(session, arguments, false, now - Math.floorMod(now, 1000));
+  }
+
+  /** The arguments give only types, and there may be fewer than the statement uses. */
+  public static Context describing(Session session, List<Argument> arguments) {
+    return new Context(session, arguments, true, session.backend().wallNanos());
+  }
+
+  /** A context for planning the same statement again. Its {@code now()} does not move. */
+  public Context again() {
+    return new Context(session, arguments, describing, now);
+  }
+
+  public Description description(List<ResultColumn> columns) {
+    return new Description(parameterTypes, arrayParameters, columns);
+  }
+
+  public Session session() {
+    return session;
+  }
+
+  boolean describing() {
+    return describing;
+  }
+
+  long now() {
+    return now;
+  }
+
+  ZoneId zone() {
+    return session.settings().zone();
+  }
+
+  Argument argument(int index) {
+    if (index < arguments.size()) {
+      return arguments.get(index);
+    }
+    if (!describing) {
+      throw Errors.syntax("there is no parameter $" + (index + 1));
+    }
+    return new Argument(null, null);
+  }
+
+  void noteParameter(int index, ValueType type, boolean isArray) {
+    // Text is only the fallback, so any other use of the parameter says more.
+    parameterTypes.merge(index, type, (known, next) -> known == ValueType.TEXT ? next : known);
+    if (isArray) {
+      arrayParameters.add(index);
+    }
+  }
+
+  /** Charges for the size of an expression, and checks its depth. */
+  void charge(Expression expression, int depth) {
+    work +=
+        expression instanceof Expression.Constant constant && constant.text() != null
+            ? 1 + constant.text().length() / 8
+            : 1;
+    if (work > MOST_WORK || depth > Syntax.DEEPEST) {
+      throw Errors.pastLimit("the statement's expressions are too large or too deep");
+    }
+    for (Expression child : expression.children()) {
+      charge(child, depth + 1);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.tallow.sql.catalog;
+
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.TableName;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves names in the gateway's copy of the catalog, which may be behind. */
+public final class Catalog {
+  private final Session session;
+  private final Backend backend;
+
+  public Catalog(Session session) {
+    this.session = session;
+    this.backend = session.backend();
+  }
+
+  /** The exact name of a database, or the session's for null. It need not exist. */
+  public String databaseName(@Nullable Name name) {
+    if (name == null) {
+      String own = session.database();
+      if (own == null) {
+        throw Errors.invalid("no database is selected: pass db=NAME, or write database.table");
+      }
+      return own;
+    }
+    Database similar =
+        backend.database(name.text()) == null
+            ? name.find(backend.databases(), Database::name)
+            : null;
+    return similar == null ? name.text() : similar.name();
+  }
+
+  /** The exact name of a table's database, once the client is known to have this access to it. */
+  public String authorize(TableName table, Backend.Access access) {
+    if (table.isIn("system") || table.isIn("information_schema") || table.isIn("pg_catalog")) {
+      throw Errors.unsupported("this statement on the system table " + table.name());
+    }
+    String database = databaseName(table.qualifier());
+    backend.authorize(database, access);
+    return database;
+  }
+
+  public Database database(String name) {
+    Database database = backend.database(name);
+    if (database == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\" does not exist");
+    }
+    return database;
+  }
+
+  public @Nullable TableSchema find(String databaseName, Name table) {
+    Database database = backend.database(databaseName);
+    if (database == null) {
+      return null;
+    }
+    TableSchema exact = backend.table(database, table.text());
+    return exact != null ? exact : table.find(backend.tables(database), TableSchema::name);
+  }
+
+  /** Why {@link #find} found nothing. */
+  TallowException missing(String databaseName, Name table) {
+    Database database = database(databaseName);
+    if (table.text().startsWith("pg_")) {
+      return Errors.unsupported("pg_catalog (use information_schema or SHOW TABLES)");
+    }
+    boolean several = table.matches(backend.tables(database), TableSchema::name).size() > 1;
+    return new TallowException(
+        ErrorCode.UNKNOWN_TABLE,
+        "table "
+            + table
+            + " does not exist"
+            + (several ? "; quote the name to choose its case" : ""));
+  }
+}

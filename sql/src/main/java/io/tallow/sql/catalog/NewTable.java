@@ -1,0 +1,92 @@
+package io.tallow.sql.catalog;
+
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each column of a CREATE TABLE its role. */
+final class NewTable {
+  private final List<ColumnDefinition> columns = new ArrayList<>();
+  private final List<String> key = new ArrayList<>();
+
+  NewTable(Definition.CreateTable create) {
+    List<String> names = create.columns().stream().map(column -> column.name().text()).toList();
+    for (Name written : create.key()) {
+      String name = written.find(names, each -> each);
+      if (name == null && names.contains(written.text())) {
+        throw invalid("column " + written + " specified more than once");
+      }
+      if (name == null) {
+        throw new TallowException(
+            ErrorCode.UNKNOWN_COLUMN, "column " + written + " named in key does not exist");
+      }
+      if (key.contains(name)) {
+        throw invalid("column " + written + " appears twice in the primary key");
+      }
+      key.add(name);
+    }
+    List<Definition.NewColumn> times =
+        create.columns().stream()
+            .filter(column -> column.type().type() == ValueType.TIMESTAMP)
+            .toList();
+    for (Definition.NewColumn column : create.columns()) {
+      String name = column.name().text();
+      // Without PRIMARY KEY, the only time column is the key's.
+      boolean impliedTime = create.key().isEmpty() && times.equals(List.of(column));
+      if ((column.inKey() || impliedTime) && !key.contains(name)) {
+        key.add(name);
+      }
+      columns.add(column(column, key.contains(name)));
+    }
+    if (columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
+      throw invalid("the primary key must have exactly one TIMESTAMP column");
+    }
+    if (key.size() == 1
+        && create.columns().stream().noneMatch(Definition.NewColumn::inKey)
+        && create.key().isEmpty()) {
+      // Rows of different devices at one time would silently merge.
+      throw invalid("a table needs a PRIMARY KEY of its tags and its time column");
+    }
+  }
+
+  List<ColumnDefinition> columns() {
+    return columns;
+  }
+
+  @Nullable String firstTag() {
+    return key.stream()
+        .filter(
+            name -> columns.contains(new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  static ColumnDefinition column(Definition.NewColumn column, boolean inKey) {
+    ValueType type = column.type().type();
+    if (type == ValueType.INTERVAL || List.of("date", "numeric").contains(column.type().name())) {
+      throw Errors.unsupported("a column of type " + column.type().name());
+    }
+    if (column.notNull() && !inKey) {
+      throw Errors.unsupported("NOT NULL on a field, since any write may leave a field out,");
+    }
+    if (inKey && type != ValueType.TEXT && type != ValueType.TIMESTAMP) {
+      throw invalid("key column " + column.name() + " must be TEXT or TIMESTAMP");
+    }
+    ColumnRole role =
+        !inKey ? ColumnRole.FIELD : type == ValueType.TEXT ? ColumnRole.TAG : ColumnRole.TIME;
+    return new ColumnDefinition(column.name().text(), ColumnType.valueOf(type.name()), role);
+  }
+
+  static TallowException invalid(String message) {
+    return new TallowException(ErrorCode.INVALID_DEFINITION, message);
+  }
+}

@@ -1,0 +1,189 @@
+package io.tallow.sql.catalog;
+
+import io.tallow.model.AlterAction;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs DDL. Unknown names are passed on as written: only the coordinator can refuse them, since a
+ * repeated request must get its first outcome.
+ */
+public final class SchemaChanges {
+  private final Backend backend;
+  private final Catalog catalog;
+
+  /** Whether the change relies on anything that a newer catalog could show differently. */
+  private boolean guessed;
+
+  private SchemaChanges(Session session) {
+    this.backend = session.backend();
+    this.catalog = new Catalog(session);
+  }
+
+  public static CompletableFuture<Result> run(
+      Session session, Definition definition, @Nullable String idempotencyKey) {
+    SchemaChanges changes = new SchemaChanges(session);
+    SchemaChange change = changes.bind(definition);
+    session.noteChange();
+    Backend backend = session.backend();
+    return (changes.guessed
+            ? backend.refreshCatalog().thenApply(_ -> changes.bind(definition))
+            : CompletableFuture.completedFuture(change))
+        .thenCompose(exact -> backend.changeSchema(exact, idempotencyKey))
+        .thenApply(_ -> Result.done(command(definition)));
+  }
+
+  private static String command(Definition definition) {
+    return switch (definition) {
+      case Definition.CreateDatabase _ -> "CREATE DATABASE";
+      case Definition.AlterDatabase _ -> "ALTER DATABASE";
+      case Definition.DropDatabase _ -> "DROP DATABASE";
+      case Definition.CreateTable _ -> "CREATE TABLE";
+      case Definition.AlterTable _ -> "ALTER TABLE";
+      case Definition.TruncateTable _ -> "TRUNCATE TABLE";
+      case Definition.DropTable _ -> "DROP TABLE";
+    };
+  }
+
+  private SchemaChange bind(Definition definition) {
+    return switch (definition) {
+      case Definition.CreateDatabase create ->
+          new SchemaChange.CreateDatabase(
+              owned(newDatabaseName(create.name())),
+              new Options(create.options()).database(Database.Options.DEFAULT),
+              create.ifNotExists());
+      case Definition.AlterDatabase alter -> {
+        String name = owned(catalog.databaseName(alter.name()));
+        guessed = true;
+        yield new SchemaChange.AlterDatabase(
+            name, new Options(alter.options()).database(optionsOf(name)));
+      }
+      case Definition.DropDatabase drop -> {
+        String name = owned(catalog.databaseName(drop.name()));
+        guessed |= backend.database(drop.name().text()) == null;
+        yield new SchemaChange.DropDatabase(name, drop.ifExists());
+      }
+      case Definition.CreateTable create -> createTable(create);
+      case Definition.AlterTable alter -> alterTable(alter);
+      case Definition.TruncateTable truncate -> {
+        String database = administered(truncate.name());
+        yield new SchemaChange.TruncateTable(database, tableName(database, truncate.name()));
+      }
+      case Definition.DropTable drop -> {
+        String database = administered(drop.name());
+        yield new SchemaChange.DropTable(
+            database, tableName(database, drop.name()), drop.ifExists());
+      }
+    };
+  }
+
+  private static String newDatabaseName(Name name) {
+    if (List.of("public", "information_schema", "pg_catalog").contains(name.text())) {
+      throw Errors.invalid("the database name " + name + " is reserved");
+    }
+    return name.text();
+  }
+
+  private String owned(String database) {
+    backend.authorize(database, Backend.Access.OWN);
+    return database;
+  }
+
+  private String administered(TableName table) {
+    return catalog.authorize(table, Backend.Access.ADMIN);
+  }
+
+  private Database.Options optionsOf(String name) {
+    Database database = backend.database(name);
+    guessed |= database == null;
+    return database == null ? Database.Options.DEFAULT : database.options();
+  }
+
+  private String tableName(String database, TableName written) {
+    TableSchema table = catalog.find(database, written.name());
+    return exact(written.name(), table == null ? null : table.name());
+  }
+
+  private String exact(Name written, @Nullable String found) {
+    guessed |= !written.text().equals(found);
+    return found == null ? written.text() : found;
+  }
+
+  private SchemaChange createTable(Definition.CreateTable create) {
+    String database = administered(create.name());
+    NewTable table = new NewTable(create);
+    Options options = new Options(create.options());
+    int regions = options.regions(0);
+    long ttl = options.ttl(0);
+    options.refuseOthers("regions, ttl");
+    return new SchemaChange.CreateTable(
+        database,
+        create.name().name().text(),
+        table.columns(),
+        table.firstTag(),
+        regions,
+        ttl,
+        create.ifNotExists());
+  }
+
+  private SchemaChange alterTable(Definition.AlterTable alter) {
+    String database = administered(alter.name());
+    TableSchema table = catalog.find(database, alter.name().name());
+    List<String> columns = new ArrayList<>();
+    if (table != null) {
+      table.columns().forEach(column -> columns.add(column.name()));
+    }
+    List<AlterAction> actions = new ArrayList<>();
+    alter.actions().forEach(action -> actions.add(action(action, columns)));
+    return new SchemaChange.AlterTable(
+        database, tableName(database, alter.name()), actions, alter.ifExists());
+  }
+
+  /** Keeps {@code columns} as the statement's next action will find them. */
+  private AlterAction action(Definition.Action action, List<String> columns) {
+    return switch (action) {
+      case Definition.AddColumn add -> {
+        columns.add(add.column().name().text());
+        ColumnDefinition column = NewTable.column(add.column(), add.column().inKey());
+        if (column.role() == ColumnRole.TIME) {
+          throw NewTable.invalid("only a text column can be added as a tag");
+        }
+        yield new AlterAction.AddColumn(column, add.ifNotExists());
+      }
+      case Definition.DropColumn drop ->
+          new AlterAction.DropColumn(removeColumn(drop.column(), columns), drop.ifExists());
+      case Definition.RenameColumn rename -> {
+        String column = removeColumn(rename.column(), columns);
+        columns.add(rename.newName().text());
+        yield new AlterAction.RenameColumn(column, rename.newName().text());
+      }
+      case Definition.RenameTable rename -> new AlterAction.RenameTable(rename.newName().text());
+      case Definition.SetOptions set -> {
+        Options options = new Options(set.options());
+        long ttl = options.ttl(0);
+        options.refuseOthers("ttl");
+        yield new AlterAction.SetTtl(ttl);
+      }
+    };
+  }
+
+  private String removeColumn(Name written, List<String> columns) {
+    String name = exact(written, written.find(columns, column -> column));
+    columns.remove(name);
+    return name;
+  }
+}

@@ -1,0 +1,194 @@
+package io.tallow.sql.parse;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.TableName;
+import io.tallow.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** CREATE, ALTER, TRUNCATE and DROP. JSqlParser would hand their options back as loose words. */
+final class DefinitionParser {
+  private static final Set<String> CONSTRAINTS =
+      Keywords.words("default unique check references foreign constraint generated collate");
+
+  private final Tokens tokens;
+
+  DefinitionParser(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  Definition parse() {
+    if (tokens.accept("create", "database")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return new Definition.CreateDatabase(tokens.name(), withOptions(), ifNotExists);
+    }
+    if (tokens.accept("alter", "database")) {
+      Name name = tokens.name();
+      refuseUnless("set", "ALTER DATABASE ... ");
+      return new Definition.AlterDatabase(name, options());
+    }
+    if (tokens.accept("drop", "database")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return new Definition.DropDatabase(tokens.name(), ifExists);
+    }
+    if (tokens.accept("create", "table")) {
+      return createTable();
+    }
+    if (tokens.accept("alter", "table")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      tokens.accept("only");
+      return new Definition.AlterTable(
+          tokens.tableName(), tokens.separatedBy(",", this::action), ifExists);
+    }
+    if (tokens.accept("drop", "table")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return new Definition.DropTable(onlyTable("DROP TABLE"), ifExists);
+    }
+    if (tokens.accept("truncate", "table") || tokens.accept("truncate")) {
+      return new Definition.TruncateTable(onlyTable("TRUNCATE"));
+    }
+    if (!tokens.peek(1).isName()) {
+      throw tokens.peek(1).unexpected();
+    }
+    throw Errors.unsupported(tokens.peek(0).inCapitals() + " " + tokens.peek(1).inCapitals());
+  }
+
+  private TableName onlyTable(String command) {
+    TableName table = tokens.tableName();
+    if (tokens.peek(0).is(",")) {
+      throw Errors.unsupported(command + " of several tables at once");
+    }
+    skipDependencyRule();
+    return table;
+  }
+
+  /** Nothing can depend on a table or a column, so both rules mean the same. */
+  private void skipDependencyRule() {
+    if (!tokens.accept("cascade")) {
+      tokens.accept("restrict");
+    }
+  }
+
+  private Definition createTable() {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    TableName name = tokens.tableName();
+    refuseUnless("(", "CREATE TABLE ... ");
+    List<Definition.NewColumn> columns = new ArrayList<>();
+    List<Name> key = new ArrayList<>();
+    do {
+      if (tokens.accept("constraint")) {
+        tokens.name();
+      }
+      if (tokens.accept("primary", "key")) {
+        if (!key.isEmpty()) {
+          throw new TallowException(
+              ErrorCode.INVALID_DEFINITION, "multiple primary keys are not allowed");
+        }
+        key.addAll(tokens.inParentheses(tokens::name));
+      } else {
+        columns.add(column());
+      }
+    } while (tokens.accept(","));
+    tokens.expect(")");
+    return new Definition.CreateTable(name, columns, key, withOptions(), ifNotExists);
+  }
+
+  private Definition.NewColumn column() {
+    refuseConstraint();
+    Name name = tokens.name();
+    TypeName type = TypeNames.expect(tokens);
+    if (tokens.peek(0).is("[")) {
+      throw Errors.unsupported("an array column");
+    }
+    boolean inKey = false;
+    boolean notNull = false;
+    while (true) {
+      if (tokens.accept("tag") || tokens.accept("primary", "key")) {
+        inKey = true;
+      } else if (tokens.accept("not", "null")) {
+        notNull = true;
+      } else if (!tokens.accept("null")) {
+        refuseConstraint();
+        return new Definition.NewColumn(name, type, inKey, notNull);
+      }
+    }
+  }
+
+  private void refuseConstraint() {
+    Token next = tokens.peek(0);
+    if (next.kind() == Token.Kind.WORD && CONSTRAINTS.contains(next.text())) {
+      throw Errors.unsupported(next.inCapitals() + " in a table definition");
+    }
+  }
+
+  private Definition.Action action() {
+    if (tokens.accept("add")) {
+      tokens.accept("column");
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return new Definition.AddColumn(column(), ifNotExists);
+    }
+    if (tokens.accept("drop")) {
+      tokens.accept("column");
+      boolean ifExists = tokens.accept("if", "exists");
+      Name column = tokens.name();
+      skipDependencyRule();
+      return new Definition.DropColumn(column, ifExists);
+    }
+    if (tokens.accept("rename", "to")) {
+      return new Definition.RenameTable(tokens.name());
+    }
+    if (tokens.accept("rename")) {
+      tokens.accept("column");
+      Name column = tokens.name();
+      tokens.expect("to");
+      return new Definition.RenameColumn(column, tokens.name());
+    }
+    if (tokens.accept("reset")) {
+      Map<String, String> defaults = new LinkedHashMap<>();
+      tokens.inParentheses(tokens::name).forEach(option -> defaults.put(option.text(), "none"));
+      return new Definition.SetOptions(defaults);
+    }
+    if (tokens.peek(0).is("alter")) {
+      throw Errors.unsupported("ALTER COLUMN (add a new column instead)");
+    }
+    refuseUnless("set", "ALTER TABLE ... ");
+    return new Definition.SetOptions(options());
+  }
+
+  private Map<String, String> withOptions() {
+    return tokens.accept("with") ? options() : Map.of();
+  }
+
+  private Map<String, String> options() {
+    Map<String, String> options = new LinkedHashMap<>();
+    for (Map.Entry<String, String> option : tokens.inParentheses(this::option)) {
+      if (options.put(option.getKey(), option.getValue()) != null) {
+        throw Errors.invalid("option \"" + option.getKey() + "\" specified more than once");
+      }
+    }
+    return options;
+  }
+
+  private Map.Entry<String, String> option() {
+    String name = tokens.name().text();
+    tokens.expect("=");
+    tokens.accept("interval");
+    return Map.entry(name, tokens.value());
+  }
+
+  private void refuseUnless(String wanted, String context) {
+    Token next = tokens.peek(0);
+    if (!tokens.accept(wanted)) {
+      throw next.kind() == Token.Kind.WORD
+          ? Errors.unsupported(context + next.inCapitals())
+          : next.unexpected();
+    }
+  }
+}

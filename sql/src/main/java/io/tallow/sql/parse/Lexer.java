@@ -1,0 +1,179 @@
+package io.tallow.sql.parse;
+
+import io.tallow.sql.parse.Token.Kind;
+import io.tallow.sql.syntax.Errors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+
+/** Cuts text into tokens by PostgreSQL's rules, which JSqlParser's own lexer does not follow. */
+final class Lexer {
+  private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
+  private static final int LONGEST_NUMBER = 400;
+
+  private final String sql;
+  private int position;
+
+  private Lexer(String sql) {
+    this.sql = sql;
+  }
+
+  static List<Token> tokens(String sql) {
+    Lexer lexer = new Lexer(sql);
+    List<Token> tokens = new ArrayList<>(64);
+    while (lexer.skipSpaceAndComments()) {
+      tokens.add(lexer.next());
+    }
+    return tokens;
+  }
+
+  private Token next() {
+    int start = position;
+    char first = at(start);
+    if (first == '\'') {
+      return new Token(Kind.STRING, quoted('\'', false), start);
+    }
+    if ((first == 'e' || first == 'E') && at(start + 1) == '\'') {
+      position++;
+      return new Token(Kind.STRING, quoted('\'', true), start);
+    }
+    if (first == '"') {
+      String name = quoted('"', false);
+      if (name.isEmpty()) {
+        throw Errors.syntax("zero-length delimited identifier at character " + (start + 1));
+      }
+      return new Token(Kind.QUOTED_NAME, name, start);
+    }
+    if (isDigit(first) || (first == '.' && isDigit(at(start + 1)))) {
+      return number();
+    }
+    if (first == '$') {
+      return parameterOrDollarQuoted();
+    }
+    if (startsWord(first)) {
+      skipWhile(c -> startsWord(c) || isDigit(c) || c == '$');
+      return new Token(Kind.WORD, sql.substring(start, position).toLowerCase(Locale.ROOT), start);
+    }
+    return symbol();
+  }
+
+  private Token number() {
+    int start = position;
+    skipWhile(Lexer::isDigit);
+    if (at(position) == '.') {
+      position++;
+      skipWhile(Lexer::isDigit);
+    }
+    int exponent = at(position + 1) == '+' || at(position + 1) == '-' ? position + 2 : position + 1;
+    if (Character.toLowerCase(at(position)) == 'e' && isDigit(at(exponent))) {
+      position = exponent;
+      skipWhile(Lexer::isDigit);
+    }
+    if (startsWord(at(position)) || position - start > LONGEST_NUMBER) {
+      throw Errors.syntax("malformed number at character " + (start + 1));
+    }
+    return new Token(Kind.NUMBER, sql.substring(start, position), start);
+  }
+
+  private Token parameterOrDollarQuoted() {
+    int start = position++;
+    if (isDigit(at(position))) {
+      skipWhile(Lexer::isDigit);
+      return new Token(Kind.PARAMETER, sql.substring(start + 1, position), start);
+    }
+    skipWhile(c -> startsWord(c) || isDigit(c));
+    int end =
+        at(position) == '$' ? sql.indexOf(sql.substring(start, position + 1), position + 1) : -1;
+    if (end < 0) {
+      throw Errors.syntax("unterminated dollar-quoted string at character " + (start + 1));
+    }
+    String text = sql.substring(position + 1, end);
+    position = end + position + 1 - start;
+    return new Token(Kind.STRING, text, start);
+  }
+
+  private Token symbol() {
+    int start = position++;
+    if (sql.startsWith("::", start)) {
+      position++;
+    } else if (OPERATOR_CHARACTERS.indexOf(at(start)) >= 0) {
+      // A sign ends an operator, so that a<-1 compares with minus one.
+      skipWhile(c ->
+          OPERATOR_CHARACTERS.indexOf(c) >= 0
+              && c != '+'
+              && c != '-'
+              && !sql.startsWith("/*", position));
+    }
+    return new Token(Kind.SYMBOL, sql.substring(start, position), start);
+  }
+
+  private String quoted(char quote, boolean withEscapes) {
+    int start = position++;
+    StringBuilder text = new StringBuilder();
+    while (position < sql.length()) {
+      char character = sql.charAt(position++);
+      if (character == quote) {
+        if (at(position) != quote) {
+          return text.toString();
+        }
+        position++;
+      }
+      text.append(withEscapes && character == '\\' ? escaped(at(position++)) : character);
+    }
+    String what = quote == '"' ? "identifier" : "string";
+    throw Errors.syntax("unterminated quoted " + what + " at character " + (start + 1));
+  }
+
+  private static char escaped(char character) {
+    if (isDigit(character) || "xuU".indexOf(character) >= 0) {
+      throw Errors.unsupported("a numeric escape in an E'' string");
+    }
+    int named = "bfnrt".indexOf(character);
+    return named < 0 ? character : "\b\f\n\r\t".charAt(named);
+  }
+
+  /** Returns whether a token follows. */
+  private boolean skipSpaceAndComments() {
+    while (true) {
+      skipWhile(c -> c == ' ' || (c >= '\t' && c <= '\r'));
+      if (sql.startsWith("--", position)) {
+        skipWhile(c -> c != '\n' && c != '\r');
+      } else if (sql.startsWith("/*", position)) {
+        skipBlockComment();
+      } else {
+        return position < sql.length();
+      }
+    }
+  }
+
+  private void skipBlockComment() {
+    int depth = 0;
+    do {
+      if (position >= sql.length()) {
+        throw Errors.syntax("unterminated /* comment");
+      }
+      int change = sql.startsWith("/*", position) ? 1 : sql.startsWith("*/", position) ? -1 : 0;
+      depth += change;
+      position += change == 0 ? 1 : 2;
+    } while (depth > 0);
+  }
+
+  private void skipWhile(IntPredicate wanted) {
+    while (position < sql.length() && wanted.test(sql.charAt(position))) {
+      position++;
+    }
+  }
+
+  private char at(int index) {
+    return index < sql.length() ? sql.charAt(index) : '\0';
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static boolean startsWord(int character) {
+    return character == '_' || character >= 0x80 || Character.isLetter(character);
+  }
+}

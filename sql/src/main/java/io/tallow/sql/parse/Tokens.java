@@ -1,0 +1,104 @@
+package io.tallow.sql.parse;
+
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A cursor over one statement's tokens. */
+final class Tokens {
+  private static final Token END = new Token(Token.Kind.END, "", 0);
+
+  private final List<Token> tokens;
+  private int position;
+
+  Tokens(List<Token> tokens) {
+    this.tokens = tokens;
+  }
+
+  /** The token at a distance from the cursor; 0 is the next one and -1 the last one taken. */
+  Token peek(int distance) {
+    int index = position + distance;
+    return index >= 0 && index < tokens.size() ? tokens.get(index) : END;
+  }
+
+  Token take() {
+    Token token = peek(0);
+    position++;
+    return token;
+  }
+
+  boolean atEnd() {
+    return position >= tokens.size();
+  }
+
+  int position() {
+    return position;
+  }
+
+  void rewind(int earlierPosition) {
+    position = earlierPosition;
+  }
+
+  /** Takes the keywords or symbols if all of them come next. */
+  boolean accept(String... sequence) {
+    for (int i = 0; i < sequence.length; i++) {
+      if (!peek(i).is(sequence[i])) {
+        return false;
+      }
+    }
+    position += sequence.length;
+    return true;
+  }
+
+  void expect(String... sequence) {
+    for (String wanted : sequence) {
+      if (!accept(wanted)) {
+        throw peek(0).unexpected();
+      }
+    }
+  }
+
+  void expectEnd() {
+    if (!atEnd()) {
+      throw peek(0).unexpected();
+    }
+  }
+
+  Name name() {
+    if (!peek(0).isName()) {
+      throw peek(0).unexpected();
+    }
+    return take().toName();
+  }
+
+  TableName tableName() {
+    return TableName.of(separatedBy(".", this::name));
+  }
+
+  /** A word, string or number, as its text. */
+  String value() {
+    String sign = accept("-") ? "-" : "";
+    Token token = take();
+    if (token.kind() == Token.Kind.SYMBOL || token.kind() == Token.Kind.END) {
+      throw token.unexpected();
+    }
+    return sign + token.text();
+  }
+
+  <T> List<T> separatedBy(String separator, Supplier<T> element) {
+    List<T> elements = new ArrayList<>();
+    do {
+      elements.add(element.get());
+    } while (accept(separator));
+    return elements;
+  }
+
+  <T> List<T> inParentheses(Supplier<T> element) {
+    expect("(");
+    List<T> elements = separatedBy(",", element);
+    expect(")");
+    return elements;
+  }
+}

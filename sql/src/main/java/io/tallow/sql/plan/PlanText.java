@@ -1,0 +1,129 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.Column;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** Writes a plan for EXPLAIN: one step a line, each above the step that feeds it. */
+public final class PlanText {
+  private final List<String> lines = new ArrayList<>();
+
+  private PlanText() {}
+
+  public static List<String> lines(Plan plan) {
+    PlanText text = new PlanText();
+    text.add(plan, "");
+    return text.lines;
+  }
+
+  private void add(Plan plan, String indent) {
+    IntFunction<String> names = position -> "#" + (position + 1);
+    switch (plan) {
+      case Plan.Scan scan -> addScan(scan, indent);
+      case Plan.Values values -> lines.add(indent + "Values: " + values.rows().size() + " rows");
+      case Plan.Filter filter ->
+          add("Filter: " + text(filter.condition(), names), filter.input(), indent);
+      case Plan.Project project ->
+          add("Project: " + texts(project.outputs(), names), project.input(), indent);
+      case Plan.Group group ->
+          add(
+              "Aggregate on the gateway by (" + texts(group.keys(), names) + ")",
+              group.input(),
+              indent);
+      case Plan.Sort sort -> add("Sort: " + order(sort.keys()), sort.input(), indent);
+      case Plan.FirstOfEach first ->
+          add("First of each: " + order(first.keys()), first.input(), indent);
+      case Plan.Limit limit -> {
+        String count = limit.count() == Long.MAX_VALUE ? "all" : Long.toString(limit.count());
+        add("Limit: " + count + " offset " + limit.offset(), limit.input(), indent);
+      }
+      case Plan.FillGaps fill ->
+          add("Fill gaps in " + names.apply(fill.bucket()), fill.input(), indent);
+    }
+  }
+
+  private void add(String line, Plan input, String indent) {
+    lines.add(indent + line);
+    add(input, indent + "  ");
+  }
+
+  private void addScan(Plan.Scan step, String indent) {
+    ScanPlan scan = step.scan();
+    Map<Integer, String> byId =
+        step.table().columns().stream().collect(Collectors.toMap(Column::id, Column::name));
+    IntFunction<String> names = id -> String.valueOf(byId.get(id));
+    lines.add(indent + "Scan " + step.table().name() + " on storage nodes");
+    Consumer<String> detail = line -> lines.add(indent + "  " + line);
+    if (scan.minTime() != Long.MIN_VALUE) {
+      detail.accept("From: " + Timestamps.format(scan.minTime(), ZoneOffset.UTC));
+    }
+    if (scan.maxTime() != Long.MAX_VALUE) {
+      detail.accept("Through: " + Timestamps.format(scan.maxTime(), ZoneOffset.UTC));
+    }
+    for (ScanPlan.TagFilter filter : scan.tagFilters()) {
+      detail.accept("Tag: " + names.apply(filter.columnId()) + " in " + filter.values());
+    }
+    if (scan.seriesFilter() != null) {
+      detail.accept("Series filter: " + text(scan.seriesFilter(), names));
+    }
+    if (scan.rowFilter() != null) {
+      detail.accept("Row filter: " + text(scan.rowFilter(), names));
+    }
+    switch (scan.output()) {
+      case ScanPlan.RawRows rows -> {
+        detail.accept("Columns: " + texts(rows.columns(), names));
+        if (rows.limit() != ScanPlan.RawRows.NO_LIMIT) {
+          detail.accept("Keep: " + rows.limit() + " rows, " + lower(rows.order()));
+        }
+      }
+      case ScanPlan.Groups groups -> {
+        detail.accept("Group by: (" + texts(groups.keys(), names) + ")");
+        for (Aggregate aggregate : groups.aggregates()) {
+          String input = aggregate.input() == null ? "*" : text(aggregate.input(), names);
+          detail.accept("Aggregate: " + lower(aggregate.function()) + "(" + input + ")");
+        }
+      }
+    }
+  }
+
+  private static String order(List<Plan.SortKey> keys) {
+    return keys.stream()
+        .map(key -> "#" + (key.column() + 1) + (key.descending() ? " desc" : ""))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String texts(List<? extends Expression> expressions, IntFunction<String> names) {
+    return expressions.stream().map(each -> text(each, names)).collect(Collectors.joining(", "));
+  }
+
+  private static String text(Expression expression, IntFunction<String> names) {
+    return switch (expression) {
+      case Expression.Column column -> names.apply(column.id());
+      case Expression.Constant constant when !constant.hasValue() -> "null";
+      case Expression.Constant constant -> {
+        String value = ValueText.format(constant.type(), constant.repeat(1), 0, ZoneOffset.UTC);
+        yield constant.type().isNumber() ? value : "'" + value + "'";
+      }
+      case Expression.Call call ->
+          lower(call.operation()) + "(" + texts(call.arguments(), names) + ")";
+      case Expression.Bucket bucket ->
+          "bucket(" + text(bucket.input(), names) + ", '" + Interval.format(bucket.width()) + "')";
+    };
+  }
+
+  private static String lower(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,103 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts a table's conditions by how early a storage node can apply them. */
+final class Pushdown {
+  private final TableSchema table;
+  private final Expression time;
+  private final Set<Integer> tagIds = new HashSet<>();
+  private final List<ScanPlan.TagFilter> tagFilters = new ArrayList<>();
+  private final List<Expression> onSeries = new ArrayList<>();
+  private final List<Expression> onRows = new ArrayList<>();
+  private TimeRange times = TimeRange.ALL;
+
+  Pushdown(TableSchema table, List<Expression> conditions) {
+    this.table = table;
+    this.time = new Expression.Column(table.timeColumn().id(), ValueType.TIMESTAMP);
+    for (Column column : table.columns()) {
+      if (column.role() == ColumnRole.TAG) {
+        tagIds.add(column.id());
+      }
+    }
+    conditions.forEach(this::add);
+  }
+
+  Expression time() {
+    return time;
+  }
+
+  Plan scan(ScanPlan.Output output) {
+    return new Plan.Scan(
+        table,
+        ScanPlan.of(
+            table, times.first(), times.last(), tagFilters, all(onSeries), all(onRows), output));
+  }
+
+  static @Nullable Expression all(List<Expression> conditions) {
+    return switch (conditions.size()) {
+      case 0 -> null;
+      case 1 -> conditions.getFirst();
+      default -> new Expression.Call(Operation.AND, conditions, ValueType.BOOLEAN);
+    };
+  }
+
+  private void add(Expression condition) {
+    TimeRange range = TimeRange.statedBy(condition, time);
+    if (range != null) {
+      times = times.intersect(range);
+      return;
+    }
+    if (condition instanceof Expression.Constant) {
+      times = condition.equals(Expression.Constant.TRUE) ? times : TimeRange.NONE;
+      return;
+    }
+    SortedSet<Integer> columns = condition.columnIds();
+    if (!tagIds.containsAll(columns)) {
+      onRows.add(condition);
+      return;
+    }
+    Set<String> values = new LinkedHashSet<>();
+    if (columns.size() == 1
+        && collectValues(condition, values)
+        && tagFilters.stream().noneMatch(filter -> filter.columnId() == columns.first())) {
+      tagFilters.add(new ScanPlan.TagFilter(columns.first(), List.copyOf(values)));
+    } else {
+      onSeries.add(condition);
+    }
+  }
+
+  /** Returns whether the condition does no more than list values of a column. */
+  private static boolean collectValues(Expression condition, Set<String> values) {
+    if (!(condition instanceof Expression.Call call)) {
+      return false;
+    }
+    if (call.operation() == Operation.OR) {
+      return call.arguments().stream().allMatch(choice -> collectValues(choice, values));
+    }
+    if ((call.operation() != Operation.EQUAL && call.operation() != Operation.IN)
+        || !(call.argument(0) instanceof Expression.Column)) {
+      return false;
+    }
+    for (Expression value : call.arguments().subList(1, call.arguments().size())) {
+      if (!(value instanceof Expression.Constant constant) || !constant.hasValue()) {
+        return false;
+      }
+      values.add(constant.asText());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,78 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An aggregate call. All of them skip null inputs. */
+public sealed interface Reduction {
+  List<Expression> inputs();
+
+  ValueType type();
+
+  Reduction withInputs(List<Expression> inputs);
+
+  /** An aggregate that storage nodes can compute in parts, unless it is DISTINCT. */
+  record Plain(Aggregate.Function function, List<Expression> inputs, boolean distinct)
+      implements Reduction {
+    public Aggregate toAggregate() {
+      return new Aggregate(
+          function,
+          inputs.isEmpty() ? null : inputs.getFirst(),
+          inputs.size() < 2 ? null : inputs.get(1));
+    }
+
+    @Override
+    public ValueType type() {
+      return toAggregate().resultType();
+    }
+
+    @Override
+    public Plain withInputs(List<Expression> others) {
+      return new Plain(function, others, distinct);
+    }
+  }
+
+  /** An exact percentile of its one input. */
+  record Percentile(
+      List<Expression> inputs, double fraction, boolean continuous, boolean descending)
+      implements Reduction {
+    @Override
+    public ValueType type() {
+      return inputs.getFirst().type();
+    }
+
+    @Override
+    public Percentile withInputs(List<Expression> others) {
+      return new Percentile(others, fraction, continuous, descending);
+    }
+  }
+
+  /** The mean over time of a value; the inputs are the value and the time. */
+  record TimeWeighted(List<Expression> inputs, Plan.Fill between) implements Reduction {
+    @Override
+    public ValueType type() {
+      return ValueType.DOUBLE;
+    }
+
+    @Override
+    public TimeWeighted withInputs(List<Expression> others) {
+      return new TimeWeighted(others, between);
+    }
+  }
+
+  /** The reductions as aggregates that need no more than a running state, or null if any does. */
+  static @Nullable List<Aggregate> mergeable(List<Reduction> reductions) {
+    List<Aggregate> aggregates = new ArrayList<>();
+    for (Reduction reduction : reductions) {
+      if (!(reduction instanceof Plain plain) || plain.distinct()) {
+        return null;
+      }
+      aggregates.add(plain.toAggregate());
+    }
+    return aggregates;
+  }
+}

@@ -1,0 +1,24 @@
+package io.tallow.sql.run;
+
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Reads pages to their end. */
+final class Draining {
+  private Draining() {}
+
+  /** Asks for each page once the previous one is handled, without growing the stack. */
+  static CompletableFuture<Boolean> forEach(
+      Pages pages, Function<Page, ? extends CompletableFuture<?>> handler) {
+    while (true) {
+      CompletableFuture<Boolean> ended =
+          pages.next().thenCompose(page -> handler.apply(page).thenApply(_ -> page.last()));
+      if (!ended.isDone() || ended.isCompletedExceptionally() || ended.join()) {
+        return ended.thenCompose(
+            last -> last ? CompletableFuture.completedFuture(true) : forEach(pages, handler));
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.tallow.sql.run;
+
+import io.tallow.model.Database;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.Resume;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.sql.plan.Plan;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The pages of a scan: one round over all regions, then each unfinished range in turn. */
+final class ScanPages implements Pages {
+  private final Execution execution;
+  private final ScanPlan plan;
+  private final Deque<Resume> unfinished = new ArrayDeque<>();
+  private TableSchema table;
+
+  ScanPages(Execution execution, Plan.Scan scan) {
+    this.execution = execution;
+    this.plan = scan.scan();
+    this.table = scan.table();
+  }
+
+  @Override
+  public CompletableFuture<Page> next() {
+    Resume resume = unfinished.poll();
+    CompletableFuture<List<ScanResult>> round =
+        resume == null ? execution.backend().scan(table, plan) : resume(plan.resuming(resume));
+    return round
+        .thenCompose(
+            results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
+        .thenApply(page -> {
+          execution.scanned(page.statistics());
+          page.unfinished().reversed().forEach(unfinished::push);
+          return new Page(page.columns(), page.size(), unfinished.isEmpty());
+        });
+  }
+
+  /** Columns that were added meanwhile change nothing about the rows, so a long scan goes on. */
+  private CompletableFuture<List<ScanResult>> resume(ScanPlan rest) {
+    return execution
+        .backend()
+        .scan(table, rest)
+        .exceptionallyCompose(failure -> {
+          TableSchema newer =
+              TallowException.unwrap(failure) instanceof StaleSchemaException
+                  ? widenedTable()
+                  : null;
+          if (newer == null) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          table = newer;
+          return resume(rest);
+        });
+  }
+
+  private @Nullable TableSchema widenedTable() {
+    for (Database database : execution.backend().databases()) {
+      TableSchema current = execution.backend().table(database, table.name());
+      if (current != null
+          && current.id() == table.id()
+          && current.version() > table.version()
+          && current.additiveSince() <= table.version()) {
+        return current;
+      }
+    }
+    return null;
+  }
+
+  private static long values(List<ScanResult> results) {
+    long values = 0;
+    for (ScanResult result : results) {
+      values +=
+          switch (result) {
+            case ScanResult.Page page ->
+                results.size() == 1 ? 0 : (long) page.size() * page.columns().size();
+            case ScanResult.Partial partial ->
+                (long) partial.keyOfGroup().length * (1 + partial.states().size());
+          };
+    }
+    return values;
+  }
+}

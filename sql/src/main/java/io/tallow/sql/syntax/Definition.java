@@ -1,0 +1,44 @@
+package io.tallow.sql.syntax;
+
+import java.util.List;
+import java.util.Map;
+
+/** A statement that changes the catalog. Options are kept as text, by their lower-case names. */
+public sealed interface Definition extends Statement {
+  record CreateDatabase(Name name, Map<String, String> options, boolean ifNotExists)
+      implements Definition {}
+
+  record AlterDatabase(Name name, Map<String, String> options) implements Definition {}
+
+  record DropDatabase(Name name, boolean ifExists) implements Definition {}
+
+  record CreateTable(
+      TableName name,
+      List<NewColumn> columns,
+      List<Name> key,
+      Map<String, String> options,
+      boolean ifNotExists)
+      implements Definition {}
+
+  record AlterTable(TableName name, List<Action> actions, boolean ifExists) implements Definition {}
+
+  record TruncateTable(TableName name) implements Definition {}
+
+  record DropTable(TableName name, boolean ifExists) implements Definition {}
+
+  /** {@code inKey} is set by TAG or PRIMARY KEY after the type. */
+  record NewColumn(Name name, TypeName type, boolean inKey, boolean notNull) {}
+
+  /** One part of ALTER TABLE. */
+  sealed interface Action {}
+
+  record AddColumn(NewColumn column, boolean ifNotExists) implements Action {}
+
+  record DropColumn(Name column, boolean ifExists) implements Action {}
+
+  record RenameColumn(Name column, Name newName) implements Action {}
+
+  record RenameTable(Name newName) implements Action {}
+
+  record SetOptions(Map<String, String> options) implements Action {}
+}

@@ -34,6 +34,12 @@
       <artifactId>snappy-java</artifactId>
     </dependency>
     <dependency>
+      <!-- ConsoleEndpoints names this version in the path of its files. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+    </dependency>
+    <dependency>
       <groupId>io.tallow</groupId>
       <artifactId>tallow-wire</artifactId>
       <type>test-jar</type>

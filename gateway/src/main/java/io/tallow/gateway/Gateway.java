@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.tallow.gateway.admission.FairBudget;
 import io.tallow.gateway.admission.FairWorkers;
+import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
 import io.tallow.gateway.endpoints.ProcedureEndpoints;
@@ -71,6 +72,7 @@ public final class Gateway {
     new FlushEndpoints(router).addTo(endpoints);
     new ProcedureEndpoints(router).addTo(endpoints);
     new TokenEndpoints(router).addTo(endpoints);
+    new ConsoleEndpoints(router.mirror()).addTo(endpoints);
     boolean localOnly =
         !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
     var bodies = new FairBudget("request bodies", config.memoryBytes() / HEAP_PER_BODY_BYTE);

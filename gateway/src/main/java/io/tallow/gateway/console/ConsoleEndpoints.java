@@ -1,0 +1,125 @@
+package io.tallow.gateway.console;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.http.Endpoints;
+import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.Response;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Backend.Access;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves the console's files, which hold no data and need no token, and its view of the catalog.
+ */
+public final class ConsoleEndpoints {
+  private static final String CHART_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+  private static final List<String> OWN_FILES =
+      List.of(
+          "console.css",
+          "icon.svg",
+          "main.js",
+          "api.js",
+          "dom.js",
+          "cluster.js",
+          "procedures.js",
+          "tables.js",
+          "editor.js",
+          "chart.js");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "svg", "image/svg+xml");
+  private static final String POLICY =
+      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+  private record Listing(List<String> databases, List<ListedTable> tables) {}
+
+  private record ListedTable(
+      String name, long version, int regions, long ttlMillis, List<ListedColumn> columns) {}
+
+  private record ListedColumn(String name, String type, ColumnRole role) {}
+
+  private final CatalogMirror mirror;
+
+  public ConsoleEndpoints(CatalogMirror mirror) {
+    this.mirror = mirror;
+  }
+
+  public void addTo(Endpoints endpoints) {
+    endpoints.add(file("/", "index.html"));
+    endpoints.add(file("/console/uplot.js", CHART_LIBRARY + "uPlot.iife.min.js"));
+    endpoints.add(file("/console/uplot.css", CHART_LIBRARY + "uPlot.min.css"));
+    OWN_FILES.forEach(name -> endpoints.add(file("/console/" + name, name)));
+    endpoints.add(
+        Endpoint.of(
+            "GET",
+            "/admin/catalog",
+            call ->
+                mirror.confirmed().thenApply(catalog -> Response.json(200, list(catalog, call)))));
+  }
+
+  private static Endpoint file(String path, String resource) {
+    String type = requireNonNull(TYPES.get(resource.substring(resource.lastIndexOf('.') + 1)));
+    Map<String, String> headers =
+        Map.of(
+            "Content-Type", type, "Content-Security-Policy", POLICY, "Cache-Control", "no-cache");
+    return Endpoint.open(path, () -> new Response(200, headers, read(resource), null));
+  }
+
+  private static ByteBuffer read(String resource) {
+    try (InputStream content = ConsoleEndpoints.class.getResourceAsStream(resource)) {
+      return ByteBuffer.wrap(requireNonNull(content, resource).readAllBytes());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Lists the databases that the client may read, and the tables of the one that it names. */
+  private static Listing list(Catalog catalog, HttpCall call) {
+    List<String> readable =
+        catalog.databases().keySet().stream()
+            .filter(name -> call.principal().may(name, Access.READ))
+            .sorted()
+            .toList();
+    String chosen = call.parameter("db");
+    if (chosen == null || !readable.contains(chosen)) {
+      return new Listing(readable, List.of());
+    }
+    return new Listing(
+        readable,
+        catalog.database(chosen).tables().values().stream()
+            .map(ConsoleEndpoints::listed)
+            .sorted(Comparator.comparing(ListedTable::name))
+            .toList());
+  }
+
+  private static ListedTable listed(TableView table) {
+    TableSchema schema = table.schema();
+    return new ListedTable(
+        schema.name(),
+        schema.version(),
+        table.routes().size(),
+        TimeUnit.NANOSECONDS.toMillis(schema.ttlNanos()),
+        schema.columns().stream()
+            .map(column ->
+                new ListedColumn(
+                    column.name(), ValueType.of(column.type()).sqlName(), column.role()))
+            .toList());
+  }
+}

@@ -1,0 +1,55 @@
+// Runs a statement, and shows its result as a table and a chart.
+
+import { sql } from "./api.js";
+import { drawChart } from "./chart.js";
+import { byId, count, duration, element, span, table } from "./dom.js";
+
+const SHOWN_ROWS = 1000;
+
+export function setUpEditor() {
+  byId("editor").onsubmit = (event) => {
+    event.preventDefault();
+    run();
+  };
+  byId("statement").onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("run").click();
+  };
+}
+
+/** Opens the editor on a query, and runs it. */
+export function propose(query) {
+  byId("statement").value = query;
+  location.hash = "sql";
+  run();
+}
+
+function say(className, textContent) {
+  Object.assign(byId("outcome"), { className, textContent });
+}
+
+async function run() {
+  const started = performance.now();
+  byId("run").disabled = true;
+  byId("result").replaceChildren();
+  byId("chart").hidden = true;
+  say("faint", "Running…");
+  try {
+    const result = await sql(byId("statement").value, byId("database").value);
+    const what = result.columns.length === 0 ? result.command : count(result.rows.length, "row");
+    const cut = result.rows.length > SHOWN_ROWS ? `; the table shows the first ${SHOWN_ROWS}` : "";
+    say("faint", `${what} in ${duration(performance.now() - started)}${cut}`);
+    if (result.columns.length > 0) show(result);
+  } catch (error) {
+    say("bad", error.message);
+  } finally {
+    byId("run").disabled = false;
+  }
+}
+
+function show(result) {
+  const cell = (value) => (value === null ? span("faint", "NULL") : String(value));
+  const rows = result.rows.slice(0, SHOWN_ROWS).map((row) => row.map(cell));
+  byId("result").replaceChildren(
+    element("div", { className: "card" }, table(result.columns.map((column) => column.name), rows)));
+  drawChart(byId("chart"), result);
+}

@@ -26,7 +26,7 @@ public final class Duties {
     }
     Node disk = state.findNode(request.disk());
     boolean draining = disk != null && disk.draining();
-    return new DiskDuties(state.clusterId(), draining, logs, regions(state, request));
+    return new DiskDuties(draining, logs, regions(state, request));
   }
 
   private static boolean isOn(Lease lease, String disk) {

@@ -110,6 +110,11 @@ public final class RatisConsensus implements Consensus {
         });
   }
 
+  /** Returns whether this member's disk is known to be current, so that it votes freely (S15). */
+  public boolean isAdmitted() {
+    return session != null && session.feed().isAdmitted();
+  }
+
   /** Completes, on any thread, once a closed member has let go of its folder. */
   public CompletableFuture<Void> stopped() {
     return stopped;

@@ -1,5 +1,8 @@
 package io.tallow.wire.netty;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
+import javax.net.ssl.SSLSocketFactory;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -34,7 +37,7 @@ public final class Credentials {
       // The authority signs only this cluster's nodes, and all are equally trusted. So host names
       // are not compared, and a host can be added without a new certificate.
       outbound =
-          SslContextBuilder.forClient()
+          SslContextBuilder.forClient().sslProvider(SslProvider.JDK)
               .keyManager(certificate, key)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
@@ -43,6 +46,11 @@ public final class Credentials {
     } catch (IllegalArgumentException invalid) {
       throw new IOException("bad credentials: " + invalid.getMessage(), invalid);
     }
+  }
+
+  /** Returns sockets that show the nodes' certificate, for reading their status pages. */
+  public SSLSocketFactory clientSockets() {
+    return ((JdkSslContext) outbound).context().getSocketFactory();
   }
 
   void secureInbound(Channel channel) {

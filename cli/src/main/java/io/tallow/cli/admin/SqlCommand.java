@@ -1,0 +1,62 @@
+package io.tallow.cli.admin;
+
+import io.tallow.check.client.GatewayOptions;
+import io.tallow.check.client.TallowClient;
+import io.tallow.cli.Output;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs SQL through a gateway. */
+@Command(
+    name = "sql",
+    description = "Run one statement, a script from standard input, or a shell.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  tallow sql --db north 'SELECT farm, avg(power) FROM turbines GROUP BY farm'",
+      "  tallow sql --db north < schema.sql"
+    })
+public final class SqlCommand implements Callable<Integer> {
+  @Mixin GatewayOptions gateway = new GatewayOptions();
+
+  @Option(
+      names = "--db",
+      paramLabel = "NAME",
+      defaultValue = "${env:TALLOW_DB}",
+      description = "The database in which table names are looked up.")
+  @Nullable String database;
+
+  @Mixin Output output = new Output();
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "STATEMENT",
+      description = "Without one, statements are read, each ended by a semicolon.")
+  @Nullable String statement;
+
+  @Override
+  @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
+  public Integer call() throws IOException {
+    TallowClient client = gateway.client().withTimeout(Duration.ofMinutes(10));
+    Console console = System.console();
+    if (statement == null && console != null && console.isTerminal()) {
+      new SqlShell(client, database, output).run();
+      return 0;
+    }
+    String script =
+        statement != null
+            ? statement
+            : new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
+    for (String each : Statements.split(script).all()) {
+      SqlShell.show(client.execute(database, each), output);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,100 @@
+package io.tallow.cli.admin;
+
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.TallowClient;
+import io.tallow.cli.Output;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.UserInterruptException;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The interactive shell, with line editing and a history that outlives it. */
+final class SqlShell {
+  private static final String HELP =
+      "End statements with ';'. \\c NAME picks a database, \\d lists tables, \\d NAME describes one, \\q quits.";
+
+  private final TallowClient client;
+  private final Output output;
+  private @Nullable String database;
+
+  SqlShell(TallowClient client, @Nullable String database, Output output) {
+    this.client = client;
+    this.database = database;
+    this.output = output;
+  }
+
+  static void show(Rows rows, Output output) {
+    if (rows.columns().isEmpty() && !output.isJson()) {
+      output.remark("OK");
+    } else {
+      output.print(rows);
+    }
+  }
+
+  void run() throws IOException {
+    client.get("/ping");
+    try (Terminal terminal = TerminalBuilder.builder().build()) {
+      LineReader reader =
+          LineReaderBuilder.builder()
+              .terminal(terminal)
+              .variable(
+                  LineReader.HISTORY_FILE,
+                  Path.of(System.getProperty("user.home"), ".tallow_history"))
+              .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+              .build();
+      output.remark(HELP);
+      converse(reader);
+    }
+  }
+
+  private void converse(LineReader reader) {
+    String unfinished = "";
+    while (true) {
+      try {
+        String line =
+            reader.readLine(
+                Objects.toString(database, "tallow") + (unfinished.isEmpty() ? "=> " : "-> "));
+        if (unfinished.isEmpty() && line.strip().matches("\\\\q|quit;?|exit;?")) {
+          return;
+        }
+        if (unfinished.isEmpty() && line.startsWith("\\")) {
+          shortcut(line.strip().split("\\s+", 2));
+        } else {
+          Statements typed = Statements.split(unfinished + line + "\n");
+          typed.complete().forEach(this::execute);
+          unfinished = typed.rest();
+        }
+      } catch (UserInterruptException _) {
+        unfinished = "";
+      } catch (EndOfFileException _) {
+        return;
+      }
+    }
+  }
+
+  private void shortcut(String[] words) {
+    switch (words[0]) {
+      case "\\c" -> database = words.length > 1 ? words[1] : null;
+      case "\\d" -> execute(words.length > 1 ? "DESCRIBE " + words[1] : "SHOW TABLES");
+      default -> output.remark(HELP);
+    }
+  }
+
+  private void execute(String statement) {
+    try {
+      long start = System.nanoTime();
+      Rows rows = client.execute(database, statement);
+      long millis = (System.nanoTime() - start) / 1_000_000;
+      show(rows, output);
+      output.remark("(%d rows, %d ms)".formatted(rows.size(), millis));
+    } catch (IOException failure) {
+      output.out().println("error: " + failure.getMessage());
+    }
+  }
+}

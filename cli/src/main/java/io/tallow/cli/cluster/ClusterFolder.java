@@ -1,0 +1,148 @@
+package io.tallow.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tallow.check.client.ClusterFile;
+import io.tallow.check.client.Json;
+import io.tallow.check.client.Pause;
+import io.tallow.cli.DurableFiles;
+import io.tallow.cli.server.NodeKind;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+
+/** A folder of nodes: {@code cluster.json}, {@code nodes/NAME} and {@code logs/NAME.log}. */
+final class ClusterFolder {
+  private static final Duration STOP_GRACE = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The folder for the nodes' data and logs.")
+  Path given = Path.of("");
+
+  /** A change to the layout. */
+  interface Change {
+    Layout apply(Optional<Layout> current) throws IOException;
+  }
+
+  Path path() {
+    return given.toAbsolutePath().normalize();
+  }
+
+  Path log(Member node) {
+    return path().resolve("logs").resolve(node.name() + ".log");
+  }
+
+  Path data(Member node) {
+    return path().resolve("nodes").resolve(node.name());
+  }
+
+  Layout read() throws IOException {
+    return find()
+        .orElseThrow(() ->
+            new IOException(
+                "there is no cluster in " + path() + "; `tallow cluster up` makes one"));
+  }
+
+  /**
+   * Changes the layout, and starts the chosen nodes unless they run. Other commands wait meanwhile.
+   */
+  Layout start(Change change, Predicate<Member> chosen) throws IOException {
+    Files.createDirectories(path().resolve("logs"));
+    try (var lock = FileChannel.open(path().resolve("cluster.lock"), CREATE, WRITE)) {
+      lock.lock();
+      Layout layout = change.apply(find());
+      List<Member> nodes = new ArrayList<>(layout.nodes());
+      try {
+        for (int i = 0; i < nodes.size(); i++) {
+          Member node = nodes.get(i);
+          if (chosen.test(node) && !node.running()) {
+            nodes.set(i, NodeLauncher.launch(layout, node, data(node), log(node)));
+          }
+        }
+      } finally {
+        String json =
+            Json.MAPPER
+                .writerWithDefaultPrettyPrinter()
+                .writeValueAsString(layout.withNodes(nodes));
+        DurableFiles.replace(path().resolve(ClusterFile.NAME), json + "\n");
+      }
+      return layout.withNodes(nodes);
+    }
+  }
+
+  Layout start(Predicate<Member> chosen) throws IOException {
+    return start(_ -> read(), chosen);
+  }
+
+  /**
+   * Stops clients' traffic, then the coordinators, so that they start no failover, then the rest.
+   */
+  static void stop(List<Member> nodes) throws IOException {
+    stopTogether(
+        nodes.stream()
+            .filter(node -> node.kind() == NodeKind.GATEWAY || node.kind() == NodeKind.COORDINATOR)
+            .toList());
+    stopTogether(nodes);
+  }
+
+  private static void stopTogether(List<Member> nodes) throws IOException {
+    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+    long deadline = System.nanoTime() + STOP_GRACE.toNanos();
+    Pause.until(
+        "the nodes to stop",
+        Duration.ofMinutes(1),
+        () -> {
+          if (System.nanoTime() > deadline) {
+            nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+          }
+          return nodes.stream().noneMatch(Member::running);
+        });
+  }
+
+  /** Explains why a node is not running, in its own last words. */
+  IOException stopped(Member node) throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(log(node)), StandardCharsets.UTF_8).lines().toList();
+    String last = lines.isEmpty() ? "no output" : lines.getLast().replaceFirst("^tallow: ", "");
+    return new IOException(node.name() + " stopped: " + last + " (see " + log(node) + ")");
+  }
+
+  /** The nodes of a copied folder are not running, whatever those of the original do. */
+  private Optional<Layout> find() throws IOException {
+    Path file = path().resolve(ClusterFile.NAME);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try {
+      Layout stored = Json.MAPPER.readValue(Files.readAllBytes(file), Layout.class);
+      return Optional.of(
+          stored.withNodes(
+              stored.nodes().stream()
+                  .map(node ->
+                      new Member(
+                          node.name(),
+                          node.role(),
+                          node.host(),
+                          node.pid(),
+                          data(node).toString(),
+                          node.port(),
+                          node.command()))
+                  .toList()));
+    } catch (JacksonException invalid) {
+      throw new IOException(file + " is damaged: " + invalid.getOriginalMessage(), invalid);
+    }
+  }
+}

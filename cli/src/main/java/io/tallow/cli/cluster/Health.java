@@ -1,0 +1,117 @@
+package io.tallow.cli.cluster;
+
+import io.tallow.check.client.Pause;
+import io.tallow.cli.admin.NodeClient;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Reports;
+import io.tallow.wire.netty.Credentials;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import javax.net.ssl.HttpsURLConnection;
+
+/** Asks a folder's nodes, and their coordinators, whether they serve. */
+final class Health implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PERIOD = Duration.ofMillis(100);
+
+  private final ClusterFolder folder;
+  private final Layout layout;
+  private final Optional<Credentials> credentials;
+  private final NodeClient client;
+
+  Health(ClusterFolder folder, Layout layout) throws IOException {
+    this.folder = folder;
+    this.layout = layout;
+    this.credentials = layout.shared().nodeCredentials();
+    this.client = new NodeClient(layout.coordinators(), credentials);
+  }
+
+  List<Reports.Node> nodes() throws IOException {
+    return client.askLeader(new AdminRequest.ListNodes(), PATIENCE).nodes();
+  }
+
+  List<Reports.Region> regions() throws IOException {
+    return client.askLeader(new AdminRequest.ListRegions(null), PATIENCE).regions();
+  }
+
+  NodeClient client() {
+    return client;
+  }
+
+  /** Returns nothing while the node does not answer. */
+  Optional<Boolean> isReady(Member node) {
+    try {
+      int port = node.kind().internalPort(node.port());
+      String scheme = credentials.isPresent() ? "https" : "http";
+      URL page = URI.create(scheme + "://" + layout.address() + ":" + port + "/ready").toURL();
+      var connection = (HttpURLConnection) page.openConnection(Proxy.NO_PROXY);
+      if (connection instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(credentials.orElseThrow().clientSockets());
+        // As between nodes, a certificate from the cluster's own authority is enough.
+        secure.setHostnameVerifier((_, _) -> true);
+      }
+      connection.setConnectTimeout((int) PATIENCE.toMillis());
+      connection.setReadTimeout((int) PATIENCE.toMillis());
+      int status = connection.getResponseCode();
+      connection.disconnect();
+      return Optional.of(status == HttpURLConnection.HTTP_OK);
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Waits for nodes to pass a test, and returns those that have not by the time limit. It fails at
+   * once if one of them stops.
+   */
+  List<Member> await(List<Member> nodes, Predicate<Member> test, Duration limit)
+      throws IOException {
+    long deadline = System.nanoTime() + limit.toNanos();
+    Deque<Member> waiting = new ArrayDeque<>(nodes);
+    while (!waiting.isEmpty() && System.nanoTime() < deadline) {
+      if (test.test(waiting.getFirst())) {
+        waiting.removeFirst();
+        continue;
+      }
+      for (Member node : nodes) {
+        if (!node.running()) {
+          throw folder.stopped(node);
+        }
+      }
+      Pause.sleep(PERIOD);
+    }
+    return waiting.stream().filter(test.negate()).toList();
+  }
+
+  /** Waits until these nodes are ready and every region is open. */
+  void awaitServing(List<Member> nodes) throws IOException {
+    Duration limit = Duration.ofSeconds(120 + 2L * nodes.size());
+    List<Member> late = await(nodes, node -> isReady(node).orElse(false), limit);
+    if (!late.isEmpty()) {
+      throw new IOException(
+          "not ready after %d s: %s (see %s)"
+              .formatted(
+                  limit.toSeconds(),
+                  String.join(", ", late.stream().map(Member::name).toList()),
+                  folder.log(late.getFirst())));
+    }
+    Pause.until(
+        "every region to open",
+        limit,
+        () -> regions().stream().allMatch(region -> region.state().equals("open")));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,184 @@
+package io.tallow.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tallow.check.client.Pause;
+import io.tallow.cli.ConfigFile;
+import io.tallow.cli.Units;
+import io.tallow.cli.server.NetworkOptions;
+import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.SharedOptions;
+import io.tallow.wire.Address;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one machine's share of a cluster, and restarts any of its nodes that stops. */
+@Command(
+    name = "host",
+    description = {
+      "Start and supervise this machine's nodes, sized to its memory and cores.",
+      "It runs a coordinator too if --address is among --coordinators. `tallow cluster status`,"
+          + " `restart` and `roll` work on its folder."
+    },
+    defaultValueProvider = ConfigFile.class,
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  tallow host --dir /var/lib/tallow --address db1 \\",
+      "      --coordinators db1:4100,db2:4100,db3:4100 --credentials /etc/tallow/credentials"
+    })
+public final class HostCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(HostCommand.class);
+  private static final String LOCK = "host.lock";
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+
+  /** A node that keeps failing is started no more often than this. */
+  private static final Duration RESTART_GAP = Duration.ofSeconds(5);
+
+  private static final int CORES_PER_STORAGE_NODE = 4;
+
+  @Mixin ClusterFolder folder = new ClusterFolder();
+  @Mixin NetworkOptions network = new NetworkOptions();
+
+  @Option(
+      names = "--storage",
+      paramLabel = "N",
+      description = "Storage nodes. Default: one for every 4 cores.")
+  @Nullable Integer storage;
+
+  @Option(names = "--disk", paramLabel = "N", description = "Disk nodes. Default: 1.")
+  @Nullable Integer disks;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Gateways. The first one's HTTP port is --port. Default: 1.")
+  @Nullable Integer gateways;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Units.ToMegabytes.class,
+      description =
+          "What all nodes may use together, such as 32g. Default: three quarters of the machine's.")
+  @Nullable Long memoryMegabytes;
+
+  @Mixin SharedOptions shared = new SharedOptions();
+
+  @Option(names = ConfigFile.OPTION, paramLabel = "FILE", description = ConfigFile.DESCRIPTION)
+  @Nullable Path config;
+
+  private final Map<String, Long> restartedAt = new HashMap<>();
+  private boolean stopping;
+
+  @Override
+  public Integer call() throws IOException {
+    shared.check(network.listen());
+    shared.nodeCredentials();
+    Files.createDirectories(folder.path());
+    try (var lock = FileChannel.open(folder.path().resolve(LOCK), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("another `tallow host` supervises " + folder.path());
+      }
+      Layout layout = folder.start(this::plan, _ -> true);
+      Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
+      LOG.info(
+          "supervising {}; their logs are in {}",
+          layout.nodes().stream().map(Member::name).toList(),
+          folder.path().resolve("logs"));
+      while (true) {
+        Pause.sleep(CHECK_PERIOD);
+        layout = restartStopped(layout);
+      }
+    }
+  }
+
+  static void refuseIfSupervised(ClusterFolder folder) throws IOException {
+    try (var lock = FileChannel.open(folder.path().resolve(LOCK), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException(
+            "`tallow host` would start these nodes again; stop it instead, and it stops them");
+      }
+    }
+  }
+
+  Layout plan(Optional<Layout> current) throws IOException {
+    List<Address> coordinators = network.coordinators();
+    List<Member> existing = current.map(Layout::nodes).orElse(List.of());
+    var planner = new Planner(existing, network.port());
+    if (planner.count(NodeKind.COORDINATOR) == 0) {
+      for (int position = 0; position < coordinators.size(); position++) {
+        if (coordinators.get(position).host().equals(network.address())) {
+          planner.add(
+              NodeKind.coordinatorName(position),
+              NodeKind.COORDINATOR,
+              network.host(),
+              coordinators.get(position).port());
+        }
+      }
+    }
+    int standardStorage =
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STORAGE_NODE);
+    grow(planner, NodeKind.GATEWAY, gateways, existing.isEmpty() ? 1 : 0);
+    grow(planner, NodeKind.DISK, disks, existing.isEmpty() ? 1 : 0);
+    grow(planner, NodeKind.STORAGE, storage, existing.isEmpty() ? standardStorage : 0);
+    List<Member> nodes = planner.nodes();
+    Planner.checkPortsAreFree(nodes.subList(existing.size(), nodes.size()), network.listen());
+    long memory = Objects.requireNonNullElse(memoryMegabytes, JvmSizing.machineMegabytes() * 3 / 4);
+    return new Layout(
+        nodes, null, network.address(), network.listen(), coordinators, memory, shared.arguments());
+  }
+
+  private void grow(Planner planner, NodeKind kind, @Nullable Integer given, int standard) {
+    int wanted = given != null ? given : Math.max(standard, planner.count(kind));
+    planner.grow(kind, wanted, network.host() + "-", _ -> network.host());
+  }
+
+  private synchronized Layout restartStopped(Layout known) throws IOException {
+    if (stopping || known.nodes().stream().allMatch(Member::running)) {
+      return known;
+    }
+    // `tallow cluster restart` may have started it already, so the file has the last word.
+    Layout layout = folder.read();
+    for (Member node : layout.nodes()) {
+      long now = System.nanoTime();
+      Long last = restartedAt.get(node.name());
+      if (!node.running() && (last == null || now - last > RESTART_GAP.toNanos())) {
+        restartedAt.put(node.name(), now);
+        try {
+          LOG.warn("{}; starting it again", folder.stopped(node).getMessage());
+          folder.start(other -> other.name().equals(node.name()));
+        } catch (IOException failure) {
+          LOG.error("cannot start {}: {}", node.name(), failure.toString());
+        }
+      }
+    }
+    return layout;
+  }
+
+  private synchronized void stop() {
+    stopping = true;
+    try {
+      ClusterFolder.stop(folder.read().nodes());
+    } catch (IOException failure) {
+      LOG.error("cannot stop the nodes: {}", failure.toString());
+    }
+  }
+}

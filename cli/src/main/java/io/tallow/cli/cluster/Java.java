@@ -1,0 +1,23 @@
+package io.tallow.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** How to run this same program in another JVM. */
+final class Java {
+  private Java() {}
+
+  static List<String> command(List<String> flags) {
+    String launcher =
+        Objects.requireNonNull(
+            System.getProperty("tallow.launcher"), "start Tallow through bin/tallow");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + Path.of(launcher).resolveSibling("jvm.options"));
+    command.addAll(flags);
+    command.addAll(List.of("-jar", System.getProperty("java.class.path")));
+    return command;
+  }
+}

@@ -1,0 +1,58 @@
+package io.tallow.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tallow.cli.server.NodeKind;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/** Shares a machine's memory and cores among its nodes. */
+final class JvmSizing {
+  /** What a node needs beside its heap: classes, compiled code, threads and socket buffers. */
+  private static final long OVERHEAD_MEGABYTES = 110;
+
+  private static final long MIN_HEAP_MEGABYTES = 128;
+
+  /**
+   * Up to here, one thread collects the whole heap well within the time that a node may be silent.
+   */
+  private static final long SERIAL_HEAP_MEGABYTES = 1024;
+
+  private JvmSizing() {}
+
+  static long machineMegabytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+
+  static List<String> flags(Layout layout, NodeKind kind, int cores) {
+    double share =
+        (double) weight(kind) / layout.nodes().stream().mapToInt(node -> weight(node.kind())).sum();
+    long heaps = layout.memoryMegabytes() - OVERHEAD_MEGABYTES * layout.nodes().size();
+    long heap = Math.clamp((long) (heaps * share), MIN_HEAP_MEGABYTES, maxHeapMegabytes(kind));
+    // Nodes are seldom busy all at once, so each may use several times its even share of the cores.
+    int processors = Math.min(cores, Math.max(2, (int) Math.ceil(3 * share * cores)));
+    return List.of(
+        "-Xms" + Math.min(heap, 96) + "m",
+        "-Xmx" + heap + "m",
+        "-XX:MaxDirectMemorySize=" + Math.max(heap, 512) + "m",
+        "-XX:ActiveProcessorCount=" + processors,
+        heap <= SERIAL_HEAP_MEGABYTES || cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+  }
+
+  private static int weight(NodeKind kind) {
+    return switch (kind) {
+      case STORAGE -> 4;
+      case DISK -> 3;
+      case COORDINATOR -> 4;
+      case GATEWAY, ALL -> 6;
+    };
+  }
+
+  private static long maxHeapMegabytes(NodeKind kind) {
+    return switch (kind) {
+      case STORAGE, ALL -> 30 << 10;
+      case COORDINATOR, GATEWAY -> 4 << 10;
+      case DISK -> 1 << 10;
+    };
+  }
+}

@@ -1,0 +1,33 @@
+package io.tallow.cli.cluster;
+
+import io.tallow.cli.server.NodeKind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * One node of a folder.
+ *
+ * @param port the first of its ports
+ * @param pid its latest process, or 0 before its first start
+ * @param command how that process was started
+ */
+record Member(
+    String name, String role, String host, long pid, String dir, int port, List<String> command) {
+  NodeKind kind() {
+    return NodeKind.valueOf(role.toUpperCase(Locale.ROOT));
+  }
+
+  /** Returns its process. Ids are reused, and the dead linger, so the command line is compared. */
+  Optional<ProcessHandle> process() {
+    return pid <= 0
+        ? Optional.empty()
+        : ProcessHandle.of(pid)
+            .filter(
+                process -> process.info().commandLine().orElse("").contains("--dir=" + dir + " "));
+  }
+
+  boolean running() {
+    return process().isPresent();
+  }
+}

@@ -1,0 +1,108 @@
+package io.tallow.cli.cluster;
+
+import io.tallow.check.client.Pause;
+import io.tallow.cli.admin.NodeClient;
+import io.tallow.cli.server.NodeKind;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Restarts a folder's nodes one by one, under load. */
+@Command(
+    name = "roll",
+    description = {
+      "Restart the nodes one at a time without an outage, as for an upgrade.",
+      "A storage node hands its regions over first. Each step waits until the cluster is whole."
+    })
+final class RollCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration HEALING_LIMIT = Duration.ofMinutes(10);
+  private static final Set<String> SETTLED = Set.of("up", "drained");
+
+  @Mixin ClusterFolder folder = new ClusterFolder();
+
+  @Option(names = "--role", description = "Only the nodes of this role.")
+  @Nullable NodeKind role;
+
+  @Override
+  public Integer call() throws IOException {
+    Layout layout = folder.read();
+    try (var health = new Health(folder, layout)) {
+      for (Member node : layout.nodes()) {
+        if (role == null || role == node.kind()) {
+          roll(health, node.name());
+        }
+      }
+      awaitWhole(health);
+    }
+    return 0;
+  }
+
+  private void roll(Health health, String name) throws IOException {
+    awaitWhole(health);
+    long start = System.nanoTime();
+    List<String> storage =
+        health.nodes().stream()
+            .filter(node -> node.role() == Role.STORAGE && node.state().equals("up"))
+            .map(Reports.Node::node)
+            .toList();
+    boolean drain = storage.contains(name) && storage.size() > 1;
+    if (drain) {
+      run(health.client(), new Operation.Drain(name));
+    }
+    ClusterFolder.stop(List.of(folder.read().node(name)));
+    Layout layout = folder.start(node -> node.name().equals(name));
+    health.awaitServing(List.of(layout.node(name)));
+    if (drain) {
+      run(health.client(), new Operation.Undrain(name));
+    }
+    System.out.printf(
+        Locale.ROOT, "restarted %s in %.1f s%n", name, (System.nanoTime() - start) / 1e9);
+  }
+
+  private static void awaitWhole(Health health) throws IOException {
+    long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
+    for (int round = 1; ; round++) {
+      List<String> unsettled =
+          health.nodes().stream()
+              .filter(node -> !SETTLED.contains(node.state()))
+              .map(node -> node.node() + " is " + node.state())
+              .toList();
+      if (unsettled.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() > deadline) {
+        throw new IOException("not going on, because " + String.join(", ", unsettled));
+      }
+      if (round % 50 == 0) {
+        System.err.println("waiting, because " + String.join(", ", unsettled));
+      }
+      Pause.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  private static void run(NodeClient client, Operation operation) throws IOException {
+    Reports.Procedure procedure =
+        client.askLeader(
+            new AdminRequest.StartOperation(operation, UUID.randomUUID().toString()), PATIENCE);
+    while (procedure.finishedAtMillis() == 0) {
+      procedure = client.askLeader(new AdminRequest.AwaitProcedure(procedure.id(), 500), PATIENCE);
+    }
+    if (!procedure.state().equals("succeeded")) {
+      throw new IOException(
+          procedure.type() + " of " + procedure.target() + " failed: " + procedure.error());
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.tallow.cli.cluster;
+
+import io.tallow.cli.Output;
+import io.tallow.wire.Reports;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Shows a folder's nodes, as the machine and the coordinators see them. */
+@Command(
+    name = "status",
+    description = "Show the nodes, and what is not serving or is short of copies.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin ClusterFolder folder = new ClusterFolder();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    Layout layout = folder.read();
+    Map<String, Reports.Node> reports = new HashMap<>();
+    List<String> remarks = new ArrayList<>();
+    try (var health = new Health(folder, layout)) {
+      health.nodes().forEach(report -> reports.put(report.node(), report));
+      List<Reports.Region> regions = health.regions();
+      long open = regions.stream().filter(region -> region.state().equals("open")).count();
+      remarks.add("Regions: %d of %d serving".formatted(open, regions.size()));
+    } catch (IOException unreachable) {
+      remarks.add("No leader: " + unreachable.getMessage());
+    }
+    output.print(
+        List.of("node", "role", "host", "port", "pid", "state", "regions"),
+        layout.nodes().stream()
+            .map(node -> row(node, Optional.ofNullable(reports.get(node.name()))))
+            .toList());
+    output.remark("");
+    remarks.forEach(output::remark);
+    output.remark("HTTP: " + String.join(" ", layout.http()));
+    return 0;
+  }
+
+  private static List<@Nullable Object> row(Member node, Optional<Reports.Node> report) {
+    boolean running = node.running();
+    String state =
+        report.map(known -> known.state() + (known.isLeader() ? ", leader" : "")).orElse("running");
+    return Arrays.asList(
+        node.name(),
+        node.role(),
+        node.host(),
+        node.port(),
+        running ? node.pid() : null,
+        running ? state : "stopped",
+        report.map(Reports.Node::regions).filter(count -> count > 0).orElse(null));
+  }
+}

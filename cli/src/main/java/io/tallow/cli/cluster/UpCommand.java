@@ -1,0 +1,168 @@
+package io.tallow.cli.cluster;
+
+import io.tallow.cli.Units;
+import io.tallow.cli.server.ClusterIds;
+import io.tallow.cli.server.NetworkOptions;
+import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.SharedOptions;
+import io.tallow.wire.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Starts a whole cluster on this machine. */
+@Command(
+    name = "up",
+    description = {
+      "Start one process per node, return once they serve, and leave them running.",
+      "On an existing folder it starts that cluster with its data, and adds nodes if asked for more."
+    },
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    footerHeading = "%nExample:%n",
+    footer = "  tallow cluster up --dir /tmp/tallow --storage 6 --disk 4 --gateways 2")
+final class UpCommand implements Callable<Integer> {
+  @Mixin ClusterFolder folder = new ClusterFolder();
+
+  @Option(names = "--storage", paramLabel = "N", description = "Storage nodes. Default: 3.")
+  @Nullable Integer storage;
+
+  @Option(names = "--disk", paramLabel = "N", description = "Disk nodes. Default: 3.")
+  @Nullable Integer disks;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways. Default: 1.")
+  @Nullable Integer gateways;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "Coordinators: 1 or 3. Default: 3.")
+  @Nullable Integer coordinators;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "N",
+      description =
+          "Host labels to spread the nodes over. Default: one per disk node, and at least 3.")
+  @Nullable Integer hosts;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      converter = Units.ToPort.class,
+      description = "The first port, and the first gateway's for HTTP. Default: 4000.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Units.ToMegabytes.class,
+      description = "What all nodes may use together, such as 32g. Default: half of the machine's.")
+  @Nullable Long memoryMegabytes;
+
+  @Mixin SharedOptions shared = new SharedOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    shared.check(NetworkOptions.LOOPBACK);
+    List<String> alreadyRunning = new ArrayList<>();
+    Layout layout =
+        folder.start(
+            current -> {
+              current.ifPresent(old ->
+                  old.nodes().stream()
+                      .filter(Member::running)
+                      .forEach(node -> alreadyRunning.add(node.name())));
+              return plan(current);
+            },
+            _ -> true);
+    try (var health = new Health(folder, layout)) {
+      health.awaitServing(layout.nodes());
+    } catch (IOException failure) {
+      ClusterFolder.stop(
+          layout.nodes().stream().filter(node -> !alreadyRunning.contains(node.name())).toList());
+      throw failure;
+    }
+    System.out.printf("%d nodes are serving from %s%n", layout.nodes().size(), folder.path());
+    System.out.println("HTTP:       " + String.join(" ", layout.http()));
+    System.out.println("PostgreSQL: " + String.join(" ", layout.postgres()));
+    return 0;
+  }
+
+  Layout plan(Optional<Layout> current) throws IOException {
+    List<Member> existing = current.map(Layout::nodes).orElse(List.of());
+    int firstPort =
+        existing.stream()
+            .mapToInt(Member::port)
+            .min()
+            .orElse(Objects.requireNonNullElse(port, 4000));
+    if (port != null && port != firstPort) {
+      throw new IllegalArgumentException(
+          "this cluster's ports start at " + firstPort + ", and cannot change");
+    }
+    var planner = new Planner(existing, firstPort);
+    int diskCount = wanted(planner, NodeKind.DISK, disks, 3);
+    int hostCount =
+        hosts != null ? hosts : existing.isEmpty() ? Math.max(3, diskCount) : hostsOf(existing);
+    int coordinatorCount = wanted(planner, NodeKind.COORDINATOR, coordinators, 3);
+    if (hostCount < 1) {
+      throw new IllegalArgumentException("--hosts must be at least 1");
+    }
+    if (existing.isEmpty()
+        ? coordinatorCount != 1 && coordinatorCount != 3
+        : coordinatorCount != planner.count(NodeKind.COORDINATOR)) {
+      throw new IllegalArgumentException("--coordinators must be 1 or 3, and cannot change later");
+    }
+    IntFunction<String> host = index -> "host-" + (index % hostCount + 1);
+    planner.grow(NodeKind.GATEWAY, wanted(planner, NodeKind.GATEWAY, gateways, 1), "", host);
+    planner.grow(NodeKind.COORDINATOR, coordinatorCount, "", host);
+    planner.grow(NodeKind.DISK, diskCount, "", host);
+    planner.grow(NodeKind.STORAGE, wanted(planner, NodeKind.STORAGE, storage, 3), "", host);
+    List<Member> nodes = planner.nodes();
+    Planner.checkPortsAreFree(
+        nodes.subList(existing.size(), nodes.size()), NetworkOptions.LOOPBACK);
+
+    int mostCopies = hostsOf(nodes.stream().filter(node -> node.kind() == NodeKind.DISK).toList());
+    List<String> options =
+        new ArrayList<>(
+            current.map(Layout::options).orElse(List.of("--copies=" + Math.min(3, mostCopies))));
+    options.addAll(shared.arguments());
+    SharedOptions merged = SharedOptions.parse(options);
+    if (merged.copies() > mostCopies) {
+      throw new IllegalArgumentException(
+          merged.copies() + " copies need disk nodes on as many hosts");
+    }
+    return new Layout(
+        nodes,
+        current.isPresent() ? current.get().clusterId() : ClusterIds.random(),
+        NetworkOptions.LOOPBACK,
+        NetworkOptions.LOOPBACK,
+        nodes.stream()
+            .filter(node -> node.kind() == NodeKind.COORDINATOR)
+            .map(node -> new Address(NetworkOptions.LOOPBACK, node.port()))
+            .toList(),
+        memoryMegabytes != null
+            ? memoryMegabytes
+            : current.map(Layout::memoryMegabytes).orElse(JvmSizing.machineMegabytes() / 2),
+        merged.arguments());
+  }
+
+  private static int wanted(Planner planner, NodeKind kind, @Nullable Integer given, int standard) {
+    if (given != null && given < 1) {
+      throw new IllegalArgumentException("a cluster needs at least one " + kind + " node");
+    }
+    return given != null ? given : planner.count(kind) > 0 ? planner.count(kind) : standard;
+  }
+
+  private static int hostsOf(List<Member> nodes) {
+    return (int) nodes.stream().map(Member::host).distinct().count();
+  }
+}

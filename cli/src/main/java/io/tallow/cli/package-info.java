@@ -1,0 +1,5 @@
+/** The {@code tallow} command, and what its subcommands share. */
+@NullMarked
+package io.tallow.cli;
+
+import org.jspecify.annotations.NullMarked;

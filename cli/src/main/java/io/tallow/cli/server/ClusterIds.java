@@ -1,0 +1,88 @@
+package io.tallow.cli.server;
+
+import io.tallow.check.client.Pause;
+import io.tallow.wire.Address;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.NettyNetwork;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds out which cluster the coordinators belong to. Its methods block. */
+public final class ClusterIds {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterIds.class);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
+
+  private final NettyLoop loop;
+  private final NettyNetwork network;
+  private final List<Address> coordinators;
+
+  public ClusterIds(NettyLoop loop, NettyNetwork network, List<Address> coordinators) {
+    this.loop = loop;
+    this.network = network;
+    this.coordinators = coordinators;
+  }
+
+  public static String random() {
+    return HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  }
+
+  /** Returns the id that most coordinators give, if they agree on one now. */
+  public Optional<String> ask() {
+    return majority(answers(), coordinators.size() / 2 + 1);
+  }
+
+  /**
+   * Waits until a node with an empty folder knows its cluster. The first coordinator founds a new
+   * one, but only once both of the others say that they belong to none.
+   */
+  String learn(Address self) throws IOException {
+    int position = coordinators.indexOf(self);
+    long remindAt = System.nanoTime() + REMINDER_PERIOD.toNanos();
+    while (true) {
+      List<String> answers = answers();
+      Optional<String> known = majority(answers, position < 0 ? coordinators.size() / 2 + 1 : 1);
+      if (known.isPresent()) {
+        return known.get();
+      }
+      if (position == 0 && Collections.frequency(answers, "") == coordinators.size()) {
+        return random();
+      }
+      if (System.nanoTime() > remindAt) {
+        LOG.warn("still waiting for the coordinators at {}", coordinators);
+        remindAt += REMINDER_PERIOD.toNanos();
+      }
+      Pause.sleep(RETRY_PAUSE);
+    }
+  }
+
+  private static Optional<String> majority(List<String> answers, int needed) {
+    List<String> leading =
+        answers.stream()
+            .filter(id -> !id.isEmpty() && Collections.frequency(answers, id) >= needed)
+            .distinct()
+            .toList();
+    return leading.size() == 1 ? Optional.of(leading.getFirst()) : Optional.empty();
+  }
+
+  private List<String> answers() {
+    List<CompletableFuture<Optional<String>>> asked =
+        coordinators.stream()
+            .map(address ->
+                CompletableFuture.completedFuture(address)
+                    .thenComposeAsync(network::askClusterId, loop)
+                    .orTimeout(2, TimeUnit.SECONDS)
+                    .handle((id, _) -> Optional.ofNullable(id)))
+            .toList();
+    return asked.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+}

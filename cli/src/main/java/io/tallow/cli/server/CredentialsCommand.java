@@ -1,0 +1,163 @@
+package io.tallow.cli.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tallow.check.client.Programs;
+import io.tallow.cli.DurableFiles;
+import io.tallow.wire.netty.Credentials;
+import io.tallow.wire.netty.FileVolume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Makes a cluster's certificate authority, its nodes' certificate and its root token. */
+@Command(
+    name = "credentials",
+    description = {
+      "Make the certificates and the root token for a cluster.",
+      "Run it again on the same folder to renew the certificate or to change the hosts."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  tallow credentials --dir credentials --hosts db1,db2,db3")
+public final class CredentialsCommand implements Callable<Integer> {
+  static final String ROOT_TOKEN = "root.token";
+
+  private static final String KEY_STORE = "authority.p12";
+
+  /** The key store insists on a password. The file's permissions are what protects it. */
+  private static final String PASSWORD = "tallow";
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The folder to write.")
+  Path folder = Path.of("");
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "The names or IP addresses by which clients reach gateways. Loopback is always included.")
+  List<String> hosts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    String names =
+        Stream.concat(Stream.of("localhost", NetworkOptions.LOOPBACK), hosts.stream())
+            .distinct()
+            .map(host -> (host.matches("[0-9.]+|.*:.*") ? "ip:" : "dns:") + host)
+            .collect(Collectors.joining(","));
+    prepareFolder();
+    // Keytool refuses to replace an alias, so each certificate gets a new one.
+    String alias = "node-" + UUID.randomUUID();
+    generate(
+        alias,
+        "CN=Tallow node",
+        "-signer",
+        "authority",
+        "-ext",
+        "san=" + names,
+        "-ext",
+        "eku=serverAuth,clientAuth");
+
+    KeyStore keys =
+        KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
+    write(Credentials.AUTHORITY, pem("CERTIFICATE", keys.getCertificate("authority").getEncoded()));
+    write(Credentials.CERTIFICATE, pem("CERTIFICATE", keys.getCertificate(alias).getEncoded()));
+    write(
+        Credentials.KEY,
+        pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
+    if (!Files.exists(folder.resolve(ROOT_TOKEN))) {
+      byte[] secret = new byte[32];
+      new SecureRandom().nextBytes(secret);
+      write(ROOT_TOKEN, Base64.getUrlEncoder().withoutPadding().encodeToString(secret) + "\n");
+    }
+    System.out.printf(
+        """
+        Wrote %s:
+          ca.crt               for every host and every client
+          node.crt, node.key   for every host
+          root.token           for every host with a gateway, and for administrators
+          authority.p12        for no host; keep it to renew the certificate
+        """,
+        folder);
+    return 0;
+  }
+
+  private void prepareFolder() throws IOException {
+    Files.createDirectories(folder);
+    if (Files.exists(folder.resolve(KEY_STORE))) {
+      return;
+    }
+    if (!new FileVolume(folder).list("").isEmpty()) {
+      throw new IOException(
+          folder + " is not empty and has no " + KEY_STORE + "; name a new folder");
+    }
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    generate(
+        "authority",
+        "CN=Tallow authority " + ClusterIds.random(),
+        "-ext",
+        "bc:critical=ca:true",
+        "-ext",
+        "ku:critical=keyCertSign");
+    keepPrivate(folder.resolve(KEY_STORE));
+  }
+
+  private void generate(String alias, String subject, String... extra) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-groupname",
+                "secp256r1",
+                "-startdate",
+                "-1d",
+                "-validity",
+                "3650",
+                "-keystore",
+                folder.resolve(KEY_STORE).toString(),
+                "-storepass",
+                PASSWORD,
+                "-alias",
+                alias,
+                "-dname",
+                subject));
+    command.addAll(List.of(extra));
+    Programs.run(command);
+  }
+
+  private void write(String name, String text) throws IOException {
+    DurableFiles.replace(folder.resolve(name), text);
+    if (!name.endsWith(".crt")) {
+      keepPrivate(folder.resolve(name));
+    }
+  }
+
+  private static void keepPrivate(Path file) throws IOException {
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+  }
+
+  private static String pem(String type, byte[] encoded) {
+    String body = Base64.getMimeEncoder(64, "\n".getBytes(US_ASCII)).encodeToString(encoded);
+    return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(type, body, type);
+  }
+}

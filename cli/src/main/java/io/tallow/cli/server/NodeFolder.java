@@ -1,0 +1,84 @@
+package io.tallow.cli.server;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tallow.check.client.Pause;
+import io.tallow.cli.DurableFiles;
+import io.tallow.wire.netty.FileVolume;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+
+/** A node's folder: locked against a second process, and labelled with whose it is. */
+final class NodeFolder {
+  private static final int FORMAT = 1;
+  private static final String LABEL = "node.properties";
+
+  /** A killed process holds its lock until the kernel has freed its memory. */
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(3);
+
+  private final Path path;
+  private final NodeKind role;
+  private final String name;
+  private final FileChannel lock;
+
+  NodeFolder(Path path, NodeKind role, String name) throws IOException {
+    this.path = path;
+    this.role = role;
+    this.name = name;
+    new FileVolume(path).syncFolder("");
+    lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    try {
+      Pause.until("the lock", LOCK_PATIENCE, () -> lock.tryLock() != null);
+    } catch (IOException held) {
+      lock.close();
+      throw new IOException("another process is running a node in " + path, held);
+    }
+  }
+
+  /** Returns the cluster that the folder belongs to, if any, and refuses another node's folder. */
+  Optional<String> clusterId() throws IOException {
+    if (!Files.exists(path.resolve(LABEL))) {
+      return Optional.empty();
+    }
+    var label = new Properties();
+    try (var reader = Files.newBufferedReader(path.resolve(LABEL))) {
+      label.load(reader);
+    }
+    if (!String.valueOf(FORMAT).equals(label.getProperty("format"))) {
+      throw new IOException(
+          path + " has format " + label.get("format") + "; this version reads " + FORMAT);
+    }
+    if (!role.toString().equals(label.getProperty("role"))
+        || !name.equals(label.getProperty("name"))) {
+      throw new IOException(
+          "%s belongs to --role %s --name %s, not to --role %s --name %s; give each node its own --dir"
+              .formatted(path, label.get("role"), label.get("name"), role, name));
+    }
+    return Optional.ofNullable(label.getProperty("cluster"));
+  }
+
+  void label(String clusterId) throws IOException {
+    var label = new Properties();
+    label.putAll(
+        Map.of(
+            "format",
+            String.valueOf(FORMAT),
+            "cluster",
+            clusterId,
+            "role",
+            role.toString(),
+            "name",
+            name));
+    var text = new StringWriter();
+    label.store(text, null);
+    DurableFiles.replace(path.resolve(LABEL), text.toString());
+  }
+}

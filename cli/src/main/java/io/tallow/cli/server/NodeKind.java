@@ -1,0 +1,46 @@
+package io.tallow.cli.server;
+
+import io.tallow.wire.Address;
+import java.util.Locale;
+
+/** What a process runs, and which ports it opens, counting up from its first. */
+public enum NodeKind {
+  /** Other nodes, then other coordinators. */
+  COORDINATOR(2, 0),
+  STORAGE(1, 0),
+  DISK(1, 0),
+  /** HTTP, PostgreSQL, then other nodes. */
+  GATEWAY(3, 2),
+  /** HTTP, PostgreSQL, then monitoring. */
+  ALL(3, 2);
+
+  private final int ports;
+  private final int internalOffset;
+
+  NodeKind(int ports, int internalOffset) {
+    this.ports = ports;
+    this.internalOffset = internalOffset;
+  }
+
+  public int ports() {
+    return ports;
+  }
+
+  /** Returns the port for other nodes, which also serves {@code /ready} and {@code /metrics}. */
+  public int internalPort(int firstPort) {
+    return firstPort + internalOffset;
+  }
+
+  public static Address raftAddress(Address coordinator) {
+    return new Address(coordinator.host(), coordinator.port() + 1);
+  }
+
+  public static String coordinatorName(int position) {
+    return "coordinator-" + (position + 1);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,144 @@
+package io.tallow.cli.server;
+
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.NettyNetwork;
+import io.tallow.wire.netty.Transport;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings up the nodes of one process. There is no orderly shutdown: whatever was acknowledged is
+ * already synced, so stopping and crashing are the same well-tested path.
+ */
+final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  private final ServerCommand options;
+  private final String name;
+  private final NodeFolder folder;
+  private final Transport transport;
+  private final Monitoring monitoring;
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  NodeProcess(ServerCommand options) throws IOException {
+    this.options = options;
+    this.name = options.nodeName();
+    this.transport = new Transport(options.shared.nodeCredentials());
+    this.folder = new NodeFolder(options.folder, options.role, name);
+    this.monitoring = new Monitoring(transport, options.folder);
+  }
+
+  void start() throws IOException {
+    boolean whole = options.role == NodeKind.ALL;
+    List<Address> coordinators =
+        whole ? List.of(inProcess(Role.COORDINATOR)) : options.network.coordinators();
+    var loop = new NettyLoop(whole ? "monitoring" : options.role.toString());
+    NettyNetwork network = transport.network(loop, options.address());
+    network.listen(options.network.listen());
+
+    var ids = new ClusterIds(loop, network, coordinators);
+    String clusterId =
+        chooseCluster(whole ? ClusterIds::random : () -> ids.learn(options.address()));
+    transport.join(clusterId);
+
+    var roles = new Roles(options, transport, coordinators, failure::complete);
+    if (whole) {
+      List<RunningNode> nodes = new ArrayList<>();
+      for (Role role : Role.values()) {
+        nodes.add(startInProcess(roles, role));
+      }
+      monitoring.watch(nodes);
+    } else {
+      NodeIdentity self = identity(name, Role.valueOf(options.role.name()), options.address());
+      monitoring.watch(List.of(roles.start(self, loop, network, options.folder)));
+      ids.ask()
+          .filter(theirs -> !theirs.equals(clusterId))
+          .ifPresent(theirs ->
+              failure.complete(foreign(clusterId, "the coordinators run cluster " + theirs)));
+    }
+    LOG.info(
+        "{} of cluster {} is listening on {}:{}",
+        name,
+        clusterId,
+        options.network.listen(),
+        options.network.port());
+  }
+
+  /** Blocks for as long as the nodes can go on. */
+  IOException awaitFailure() {
+    Throwable cause;
+    try {
+      cause = TallowException.unwrap(failure.join());
+    } finally {
+      // Collecting the folder would release its lock.
+      Reference.reachabilityFence(folder);
+    }
+
+    if (cause instanceof IOException expected) {
+      return expected;
+    }
+    LOG.error("{} cannot go on", name, cause);
+    return new IOException(name + " stopped: " + cause, cause);
+  }
+
+  private interface IdSource {
+    String get() throws IOException;
+  }
+
+  private String chooseCluster(IdSource fallback) throws IOException {
+    Optional<String> stored = folder.clusterId();
+    String wanted = options.clusterId;
+    if (stored.isEmpty()) {
+      String id = wanted != null ? wanted : fallback.get();
+      folder.label(id);
+      return id;
+    }
+    if (wanted != null && !wanted.equals(stored.get())) {
+      throw foreign(stored.get(), "--cluster-id is " + wanted);
+    }
+    return stored.get();
+  }
+
+  private IOException foreign(String own, String conflict) {
+    return new IOException(
+        "%s belongs to cluster %s, but %s; check --coordinators, or use an empty --dir"
+            .formatted(options.folder, own, conflict));
+  }
+
+  private RunningNode startInProcess(Roles roles, Role role) throws IOException {
+    String word = role.name().toLowerCase(Locale.ROOT);
+    var loop = new NettyLoop(word);
+    NodeIdentity self = identity(word + "-1", role, inProcess(role));
+    return roles.start(
+        self, loop, transport.network(loop, self.address()), options.folder.resolve(word));
+  }
+
+  private NodeIdentity identity(String nodeName, Role role, Address address) {
+    return new NodeIdentity(
+        nodeName, role, options.network.host(), address, new SecureRandom().nextLong());
+  }
+
+  /** These are stored with the data, and leave room for the coordinator's second address. */
+  private static Address inProcess(Role role) {
+    int port =
+        switch (role) {
+          case COORDINATOR -> 1;
+          case STORAGE -> 3;
+          case DISK -> 4;
+          case GATEWAY -> 5;
+        };
+    return new Address(Transport.IN_PROCESS, port);
+  }
+}

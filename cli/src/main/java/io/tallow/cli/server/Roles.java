@@ -1,0 +1,204 @@
+package io.tallow.cli.server;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.CoordinatorNode;
+import io.tallow.coordinator.raft.RaftConfig;
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.coordinator.raft.RatisConsensus;
+import io.tallow.disk.DiskNode;
+import io.tallow.disk.DiskSettings;
+import io.tallow.disk.client.QuorumLog;
+import io.tallow.disk.client.ReplicatedObjects;
+import io.tallow.gateway.Gateway;
+import io.tallow.gateway.GatewayConfig;
+import io.tallow.storage.StorageConfig;
+import io.tallow.storage.StorageNode;
+import io.tallow.wire.Address;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.netty.Credentials;
+import io.tallow.wire.netty.FileVolume;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.NettyNetwork;
+import io.tallow.wire.netty.Transport;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds each role from its parts, on the real clock, network and disk, and starts it. */
+final class Roles {
+  private static final int MIN_TOKEN_LENGTH = 16;
+
+  private final ServerCommand options;
+  private final SharedOptions shared;
+  private final Transport transport;
+  private final List<Address> coordinators;
+  private final Consumer<Throwable> onFailure;
+  private final boolean whole;
+
+  Roles(
+      ServerCommand options,
+      Transport transport,
+      List<Address> coordinators,
+      Consumer<Throwable> onFailure) {
+    this.options = options;
+    this.shared = options.shared;
+    this.transport = transport;
+    this.coordinators = coordinators;
+    this.onFailure = onFailure;
+    this.whole = options.role == NodeKind.ALL;
+  }
+
+  RunningNode start(NodeIdentity self, NettyLoop loop, Network network, Path folder)
+      throws IOException {
+    var environment = new Environment(loop, network, new FileVolume(folder));
+    return switch (self.role()) {
+      case COORDINATOR -> coordinator(self, environment, folder);
+      case STORAGE -> storage(self, environment);
+      case DISK -> disk(self, environment);
+      case GATEWAY -> gateway(self, loop, network);
+    };
+  }
+
+  private RunningNode coordinator(NodeIdentity self, Environment environment, Path folder)
+      throws IOException {
+    var peerLoop = new NettyLoop("raft");
+    NettyNetwork peerNetwork = transport.network(peerLoop, NodeKind.raftAddress(self.address()));
+    if (!whole) {
+      peerNetwork.listen(options.network.listen());
+    }
+    List<Peer> members =
+        IntStream.range(0, coordinators.size())
+            .mapToObj(i ->
+                new Peer(NodeKind.coordinatorName(i), NodeKind.raftAddress(coordinators.get(i))))
+            .toList();
+    var raft =
+        new RaftConfig(
+            self.name(), members, folder.resolve("raft"), RaftConfig.DEFAULT_SNAPSHOT_ENTRIES);
+    var consensus = new RatisConsensus(raft, environment.loop(), peerLoop, peerNetwork, onFailure);
+    var node = new CoordinatorNode(environment, coordinatorConfig(self), consensus);
+    begin(environment.loop(), node::start);
+    return new RunningNode(
+        environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);
+  }
+
+  private CoordinatorConfig coordinatorConfig(NodeIdentity self) {
+    var config =
+        CoordinatorConfig.of(self, coordinators, whole ? 1 : shared.copies())
+            .withAutoBalance(!shared.noBalance);
+    if (shared.silence != null) {
+      config = config.withSilence(shared.silence);
+    }
+    if (shared.keepResults != null) {
+      config = config.withKeepResults(shared.keepResults);
+    }
+    return shared.defaultRegions == null
+        ? config
+        : config.withDefaultRegions(shared.defaultRegions);
+  }
+
+  private RunningNode storage(NodeIdentity self, Environment environment) {
+    Loop loop = environment.loop();
+    Network network = environment.network();
+    CoordinatorClient leader = leader(environment);
+    StorageConfig config = StorageConfig.of(self, heap() / 4);
+    if (shared.flushAge != null) {
+      config =
+          new StorageConfig(
+              self,
+              config.unflushedLimit(),
+              shared.flushAge,
+              config.flushBytes(),
+              config.parallelRewrites());
+    }
+    var engine = new PendingEngine();
+    var node =
+        new StorageNode(
+            environment,
+            config,
+            leader,
+            new QuorumLog(loop, network, leader),
+            new ReplicatedObjects(loop, network),
+            engine);
+    begin(loop, node::start);
+    return new RunningNode(loop, node::isReady, node::metrics);
+  }
+
+  private RunningNode disk(NodeIdentity self, Environment environment) {
+    var node = new DiskNode(environment, self, leader(environment), DiskSettings.DEFAULTS);
+    begin(environment.loop(), () -> node.start().whenComplete((_, failure) -> failIf(failure)));
+    return new RunningNode(environment.loop(), node::isReady, node::metrics);
+  }
+
+  private RunningNode gateway(NodeIdentity self, NettyLoop loop, Network network)
+      throws IOException {
+    var config =
+        new GatewayConfig(
+            new InetSocketAddress(options.network.listen(), options.network.port()),
+            new InetSocketAddress(options.network.listen(), options.network.port() + 1),
+            rootToken(),
+            clientTls(),
+            whole ? heap() / 4 : heap());
+    var node = new Gateway(loop, network, self, coordinators, config);
+    node.start();
+    return new RunningNode(loop, node::isReady, node::metrics);
+  }
+
+  private @Nullable String rootToken() throws IOException {
+    Path file = given(shared.rootTokenFile, CredentialsCommand.ROOT_TOKEN);
+    if (file == null) {
+      return null;
+    }
+    String token = Files.readString(file).strip();
+    if (token.length() < MIN_TOKEN_LENGTH) {
+      throw new IOException(
+          "the root token in " + file + " must have at least " + MIN_TOKEN_LENGTH + " characters");
+    }
+    return token;
+  }
+
+  private @Nullable SslContext clientTls() throws IOException {
+    Path certificate = given(shared.clientCertificate, Credentials.CERTIFICATE);
+    Path key = given(shared.clientKey, Credentials.KEY);
+    if (!shared.clientsUseTls() || certificate == null || key == null) {
+      return null;
+    }
+    return SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
+  }
+
+  /** Returns the file that an option names, or else the standard one among the credentials. */
+  private @Nullable Path given(@Nullable Path option, String standard) {
+    return option != null || shared.credentials == null
+        ? option
+        : shared.credentials.resolve(standard);
+  }
+
+  private CoordinatorClient leader(Environment environment) {
+    return new CoordinatorClient(environment.loop(), environment.network(), coordinators);
+  }
+
+  private void begin(Loop loop, Runnable start) {
+    CompletableFuture.runAsync(start, loop).whenComplete((_, failure) -> failIf(failure));
+  }
+
+  private void failIf(@Nullable Throwable failure) {
+    if (failure != null) {
+      onFailure.accept(failure);
+    }
+  }
+
+  private static long heap() {
+    return Runtime.getRuntime().maxMemory();
+  }
+}

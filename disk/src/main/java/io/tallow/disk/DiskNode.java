@@ -176,7 +176,7 @@ public final class DiskNode {
                 .thenCompose(_ -> objects.link(link.parentId(), link.childId(), link.names()));
         case CompareFolders compare ->
             CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
-        case RestoreRegions restore -> upkeep.objectRepair().restoreFully(restore.regions());
+        case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }
   }

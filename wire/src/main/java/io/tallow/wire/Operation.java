@@ -20,4 +20,9 @@ public sealed interface Operation {
 
   /** Forgets a node that is down for good, once nothing depends on it. */
   record RemoveNode(String node) implements Operation {}
+
+  /**
+   * Seals a revoked lease's log without waiting for enough disk nodes. It can lose writes (S12).
+   */
+  record ForceSeal(long lease) implements Operation {}
 }

@@ -4,6 +4,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
+import io.tallow.coordinator.disks.RestoreCopies;
 import io.tallow.coordinator.health.Lookout;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
@@ -61,6 +62,7 @@ public final class Leader {
     membership.start();
     lookout.start();
     reconciler.start();
+    term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
   }
 

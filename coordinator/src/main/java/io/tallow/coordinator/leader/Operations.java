@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.disks.ForceSeal;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
@@ -14,6 +15,7 @@ final class Operations {
 
   static Submission<Task> submission(ClusterState state, Operation operation) {
     return switch (operation) {
+      case Operation.ForceSeal o -> ForceSeal.of(o.lease());
       case Operation.MoveRegion o -> MoveRegion.of(o.regionId(), o.node());
       case Operation.SplitRegion _,
           Operation.Drain _,

@@ -1,24 +1,18 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.disks.SegmentDisks;
 import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Contents;
 import io.tallow.coordinator.state.Lease;
-import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
-import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,19 +30,7 @@ final class StorageRequests {
   }
 
   CompletableFuture<CoordinatorRequest.Disks> chooseDisks(CoordinatorRequest.ChooseDisks request) {
-    CoordinatorConfig config = workspace.config();
-    List<Node> candidates =
-        workspace.liveness().usable(Role.DISK).stream()
-            .filter(disk -> !request.avoid().contains(disk.name()))
-            .toList();
-    List<NodeIdentity> disks =
-        DiskChooser.forLogs(state, candidates, config.copies(), workspace.term().random())
-            .choose(request.keep());
-    if (disks.size() < config.fewestCopies()) {
-      throw new TallowException(
-          ErrorCode.UNAVAILABLE, "disk nodes on " + config.fewestCopies() + " hosts must be up");
-    }
-    return CompletableFuture.completedFuture(new CoordinatorRequest.Disks(disks, config.copies()));
+    return CompletableFuture.completedFuture(SegmentDisks.choose(workspace.context(), request));
   }
 
   /** A revoked lease can open no further segment, so fencing its last one is enough (S11). */

@@ -81,7 +81,7 @@ public final class ObjectRepair {
   }
 
   /** Succeeds only if every peer answered and nothing is missing. */
-  public CompletableFuture<Done> restoreFully(List<RegionDuty> regions) {
+  CompletableFuture<Done> restoreFully(List<RegionDuty> regions) {
     return Tasks.requireNone(
         restore(regions).thenApply(left -> left.missingObjects + left.silentPeers.size()),
         "copies or listings");

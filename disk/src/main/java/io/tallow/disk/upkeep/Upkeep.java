@@ -11,6 +11,7 @@ import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.DiskDuties.RegionDuty;
+import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
@@ -47,6 +48,7 @@ public final class Upkeep {
   private int missingSegments;
   private boolean objectsChecked;
   private int missingObjects;
+  private int restores;
   private boolean comparing;
   private int unsettledComparisons;
   private Loop.@Nullable Timer nextComparison;
@@ -86,13 +88,28 @@ public final class Upkeep {
     return objectRepair;
   }
 
+  /** Fetches the objects of regions that were just placed here. */
+  public CompletableFuture<Done> restore(List<RegionDuty> regions) {
+    restores++;
+    return objectRepair
+        .restoreFully(regions)
+        .whenComplete((_, failure) -> {
+          restores--;
+          if (failure != null) {
+            objectsChecked = false;
+            tendObjects();
+          }
+        });
+  }
+
   public boolean isCaughtUp() {
-    return logsChecked && objectsChecked && missingCopies() == 0;
+    return logsChecked && objectsChecked && restores == 0 && missingCopies() == 0;
   }
 
   public int missingCopies() {
     int objects = Math.max(missingObjects, folders.damagedObjects());
-    return missingSegments + (objectsChecked ? objects : Math.max(objects, objectRepair.backlog()));
+    boolean filling = !objectsChecked || restores > 0;
+    return missingSegments + Math.max(objects, filling ? objectRepair.backlog() : 0);
   }
 
   private void tendLogs() {

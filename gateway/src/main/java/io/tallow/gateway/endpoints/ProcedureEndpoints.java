@@ -46,6 +46,7 @@ public final class ProcedureEndpoints {
             operation("/admin/nodes/drain", c -> new Operation.Drain(c.required("node"))),
             operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
             operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
+            operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",
                 c -> new AdminRequest.SuspendProcedure(c.number("id"), true)),

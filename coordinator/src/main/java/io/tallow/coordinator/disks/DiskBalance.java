@@ -1,0 +1,87 @@
+package io.tallow.coordinator.disks;
+
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import io.tallow.disk.client.Replicas;
+import io.tallow.wire.NodeIdentity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** Picks a few regions to move from the disk nodes with the most to those with the fewest. */
+final class DiskBalance {
+  private static final int MOST_SOURCES = 8;
+  private static final int MOST_MOVES_FROM_A_DISK = 8;
+  private static final int REGIONS_TRIED = 32;
+
+  /** A gap within this many regions, or within a tenth, is left alone, so that nothing bounces. */
+  private static final int TOLERATED_GAP = 3;
+
+  record Move(Region region, String from, String to) {}
+
+  private final ClusterState state;
+  private final List<Node> disks;
+  private final Map<String, Integer> load = new HashMap<>();
+  private final Comparator<Node> byLoad = Comparator.comparingInt(this::load);
+  private final Map<Long, Move> moves = new LinkedHashMap<>();
+
+  private DiskBalance(ClusterState state, List<Node> disks) {
+    this.state = state;
+    this.disks = new ArrayList<>(disks);
+    disks.forEach(disk -> load.put(disk.name(), state.regions().countPlacedOn(disk.name())));
+    this.disks.sort(byLoad);
+  }
+
+  static List<Move> moves(ClusterState state, List<Node> disks, RandomGenerator random) {
+    DiskBalance balance = new DiskBalance(state, disks);
+    for (Node source : balance.disks.reversed().stream().limit(MOST_SOURCES).toList()) {
+      if (balance.isWorthMoving(source, balance.disks.getFirst())) {
+        balance.relieve(source, random);
+      }
+    }
+    return List.copyOf(balance.moves.values());
+  }
+
+  private void relieve(Node source, RandomGenerator random) {
+    List<Region> regions = state.regions().placedOn(source.name());
+    int limit = moves.size() + MOST_MOVES_FROM_A_DISK;
+    for (int tried = 0;
+        !regions.isEmpty() && tried < REGIONS_TRIED && moves.size() < limit;
+        tried++) {
+      Region region = regions.get(random.nextInt(regions.size()));
+      if (!moves.containsKey(region.id()) && load.keySet().containsAll(region.contents().disks())) {
+        emptiestFor(region, source)
+            .filter(target -> isWorthMoving(source, target))
+            .ifPresent(target -> move(region, source, target));
+      }
+    }
+  }
+
+  private Optional<Node> emptiestFor(Region region, Node source) {
+    List<NodeIdentity> others = Replicas.without(state.placement(region).disks(), source.name());
+    return disks.stream()
+        .filter(disk -> !Replicas.coversHost(others, disk.identity().host()))
+        .findFirst();
+  }
+
+  private boolean isWorthMoving(Node source, Node target) {
+    return load(source) - load(target) > Math.max(TOLERATED_GAP, load(source) / 10);
+  }
+
+  private void move(Region region, Node source, Node target) {
+    moves.put(region.id(), new Move(region, source.name(), target.name()));
+    load.merge(source.name(), -1, Integer::sum);
+    load.merge(target.name(), 1, Integer::sum);
+    disks.sort(byLoad);
+  }
+
+  private int load(Node disk) {
+    return load.getOrDefault(disk.name(), 0);
+  }
+}

@@ -1,0 +1,154 @@
+package io.tallow.coordinator.disks;
+
+import io.tallow.coordinator.disks.DiskStandings.Standing;
+import io.tallow.coordinator.placement.DiskChooser;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The next batch of changes that bring regions and sealed segments back to full strength, or else
+ * even out the disks. It only names disks; they fetch what they then lack.
+ *
+ * <p>No plan can lose data, because a disk that is left out hands over what it has before it
+ * deletes it. Plans are cautious only so that every object stays readable meanwhile.
+ */
+final class RepairPlan {
+  private static final int MOST_REGIONS = 1024;
+  private static final int MOST_REGIONS_FOR_A_DISK = 128;
+
+  /** A region's new disk, and a former one that can still serve as a source. */
+  record Transfer(long regionId, String target, @Nullable String former) {}
+
+  private final ClusterState state;
+  private final int copies;
+  private final int fewestCopies;
+  private final DiskStandings disks;
+  private final DiskChooser chooser;
+  private final List<Change> changes = new ArrayList<>();
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final Map<String, Integer> arrivals = new HashMap<>();
+
+  RepairPlan(Context context) {
+    state = context.state();
+    copies = context.config().copies();
+    fewestCopies = context.config().fewestCopies();
+    disks = new DiskStandings(context);
+    chooser = DiskChooser.forRegions(state, disks.usable(), copies, context.random());
+    state.leases().all().forEach(this::strengthenLog);
+    for (Region region : state.regions().all()) {
+      if (transfers.size() < MOST_REGIONS && isShort(region.contents().disks())) {
+        strengthen(region);
+      }
+    }
+    // With one copy, a region's objects would be unreadable while they move.
+    if (changes.isEmpty() && context.config().autoBalance() && copies > 1 && disks.isSettled()) {
+      DiskBalance.moves(state, disks.usable(), context.random()).forEach(this::move);
+    }
+  }
+
+  List<Change> changes() {
+    return changes;
+  }
+
+  List<Transfer> transfers() {
+    return transfers;
+  }
+
+  private boolean isShort(List<String> names) {
+    int staying = 0;
+    for (String name : names) {
+      staying += disks.stays(name) ? 1 : 0;
+    }
+    return staying < copies;
+  }
+
+  /** A segment only gains replicas. It is soon trimmed, and till then a lost one may return. */
+  private void strengthenLog(Lease lease) {
+    for (Segment segment : SealedSegments.retained(state, lease)) {
+      List<NodeIdentity> staying =
+          segment.replicas().stream().filter(replica -> disks.stays(replica.name())).toList();
+      if (staying.size() >= copies
+          || segment.replicas().stream().noneMatch(replica -> disks.answers(replica.name()))) {
+        continue;
+      }
+      Set<NodeIdentity> replicas = new LinkedHashSet<>(chooser.choose(staying));
+      replicas.addAll(segment.replicas());
+      if (replicas.size() > segment.replicas().size()) {
+        changes.add(new Change.SegmentReplicasSet(lease.id(), segment.id(), List.copyOf(replicas)));
+      }
+    }
+  }
+
+  /** Replaces at most one disk at a time, since each object is only known to be on two. */
+  private void strengthen(Region region) {
+    List<String> present = region.contents().disks();
+    if (present.stream().noneMatch(disks::answers)) {
+      return;
+    }
+    String former = weakest(present);
+    List<String> kept = present.stream().filter(name -> !name.equals(former)).toList();
+    List<String> chosen =
+        chooser.choose(kept.stream().map(name -> state.node(name).identity()).toList()).stream()
+            .map(NodeIdentity::name)
+            .toList();
+    List<String> added = chosen.subList(kept.size(), chosen.size());
+    if (!added.isEmpty() && hasRoom(added)) {
+      place(region, chosen, former);
+    } else if (added.isEmpty()
+        && former != null
+        && isBeingRemoved(former)
+        && kept.size() >= fewestCopies) {
+      place(region, kept, null);
+    }
+  }
+
+  /** A disk that still answers leaves only while all the others do. */
+  private @Nullable String weakest(List<String> present) {
+    String lost = firstWith(present, Standing.LOST);
+    return lost != null || !present.stream().allMatch(disks::answers)
+        ? lost
+        : firstWith(present, Standing.LEAVING);
+  }
+
+  private @Nullable String firstWith(List<String> names, Standing standing) {
+    return names.stream().filter(name -> disks.of(name) == standing).findFirst().orElse(null);
+  }
+
+  private boolean isBeingRemoved(String disk) {
+    return disks.of(disk) == Standing.LOST && state.node(disk).draining();
+  }
+
+  private boolean hasRoom(List<String> targets) {
+    return targets.stream()
+        .allMatch(disk -> arrivals.getOrDefault(disk, 0) < MOST_REGIONS_FOR_A_DISK);
+  }
+
+  private void move(DiskBalance.Move move) {
+    List<String> placed = new ArrayList<>(move.region().contents().disks());
+    placed.remove(move.from());
+    placed.add(move.to());
+    place(move.region(), placed, move.from());
+  }
+
+  private void place(Region region, List<String> placed, @Nullable String former) {
+    changes.add(new Change.RegionPlaced(region.id(), List.copyOf(placed)));
+    for (String disk : placed) {
+      if (!region.contents().disks().contains(disk)) {
+        arrivals.merge(disk, 1, Integer::sum);
+        transfers.add(new Transfer(region.id(), disk, former));
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.tallow.coordinator.disks;
+
+import io.tallow.coordinator.disks.RepairPlan.Transfer;
+import io.tallow.coordinator.leader.Workspace;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Lock;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import io.tallow.wire.Address;
+import io.tallow.wire.DiskDuties.RegionDuty;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Placement;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives one batch of regions and segments new disks, and waits until those have the objects.
+ *
+ * <p>The placement commits before anything is listed (S14). From then on a flush under the old one
+ * is refused, so the listing misses nothing that counts. Only one batch runs at a time, and each
+ * disk throttles what it fetches.
+ */
+public sealed interface RestoreCopies extends Task {
+  String TYPE = "restore_copies";
+  Duration CHECK_PERIOD = Duration.ofSeconds(1);
+
+  static Submission<Task> submission() {
+    return Submission.system(TYPE, "disk nodes", List.of(Lock.exclusive("copies")), new Place());
+  }
+
+  /** Starts a batch if one is needed. */
+  static void startIfNeeded(Workspace workspace) {
+    boolean running =
+        workspace.ledger().unfinished().stream().anyMatch(other -> other.type().equals(TYPE));
+    if (!running && !new RepairPlan(workspace.context()).changes().isEmpty()) {
+      workspace.executor().submit(submission());
+    }
+  }
+
+  record Place() implements RestoreCopies, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      RepairPlan plan = new RepairPlan(context);
+      return context.next(new Fetch(plan.transfers(), 0), plan.changes());
+    }
+  }
+
+  /** A disk that cannot finish goes on trying by itself, and shows as catching up meanwhile. */
+  record Fetch(List<Transfer> transfers, int failures) implements RestoreCopies, Final {
+    private static final int MOST_FAILURES = 3;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Map<Address, List<RegionDuty>> work = work(context);
+      if (work.isEmpty() || failures >= MOST_FAILURES) {
+        return context.done();
+      }
+      return context.call(
+          "objects of " + transfers.size() + " regions to be copied",
+          environment -> restore(environment.network(), work),
+          whole -> whole ? context.done() : context.next(new Fetch(transfers, failures + 1)));
+    }
+
+    private Map<Address, List<RegionDuty>> work(Context context) {
+      ClusterState state = context.state();
+      Map<Address, List<RegionDuty>> work = new LinkedHashMap<>();
+      for (Transfer transfer : transfers) {
+        Region region = state.regions().find(transfer.regionId());
+        if (region != null && context.liveness().isUp(transfer.target())) {
+          Placement placement = state.placement(region);
+          List<NodeIdentity> sources = new ArrayList<>(placement.disks());
+          if (transfer.former() != null && context.liveness().isUp(transfer.former())) {
+            sources.add(state.node(transfer.former()).identity());
+          }
+          work.computeIfAbsent(
+                  state.node(transfer.target()).identity().address(), _ -> new ArrayList<>())
+              .add(new RegionDuty(region.id(), new Placement(placement.version(), sources)));
+        }
+      }
+      return work;
+    }
+
+    /**
+     * Gives false if a disk gave up. Fails if one is silent or still at work, and is asked again.
+     */
+    private static CompletableFuture<Boolean> restore(
+        Network network, Map<Address, List<RegionDuty>> work) {
+      return CompletableFuture.allOf(
+              work.entrySet().stream()
+                  .map(disk ->
+                      network.call(
+                          disk.getKey(),
+                          new DiskRequest.RestoreRegions(disk.getValue()),
+                          CALL_TIMEOUT))
+                  .toArray(CompletableFuture<?>[]::new))
+          .handle((_, failure) -> {
+            if (failure != null
+                && TallowException.unwrap(failure) instanceof CallFailure unanswered) {
+              throw unanswered;
+            }
+            return failure == null;
+          });
+    }
+  }
+}

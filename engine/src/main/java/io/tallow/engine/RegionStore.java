@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One region's rows. One thread at a time calls it, and at most one rewrite is under way. */
 public interface RegionStore {
-  /** The rows as of some moment at or after {@link #pin}. Closing it lets its objects go. */
+  /** Exactly the rows as of {@link #pin}. Closing it lets its objects go. */
   interface Snapshot extends AutoCloseable {
     @Override
     void close();

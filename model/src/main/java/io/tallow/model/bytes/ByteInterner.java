@@ -28,6 +28,11 @@ public final class ByteInterner {
     public int length(int number) {
       return starts[number + 1] - starts[number];
     }
+
+    public int compare(int one, int other) {
+      return Arrays.compare(
+          text, starts[one], starts[one + 1], text, starts[other], starts[other + 1]);
+    }
   }
 
   /** Takes a seed for the hash, which never shows in the numbering. */

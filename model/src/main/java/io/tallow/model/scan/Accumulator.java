@@ -54,15 +54,13 @@ abstract sealed class Accumulator
   final void add(int[] groupOfRow, Rows rows) {
     Expression input = aggregate.input();
     Expression order = aggregate.order();
-    Vector values = input == null ? null : Evaluator.evaluate(input, rows);
+    Vector values = Evaluator.evaluate(input == null ? Expression.Constant.TRUE : input, rows);
     Vector times = order == null ? null : Evaluator.evaluate(order, rows);
     Samples run = Samples.of(inputType);
     run.reserve(groupOfRow.length);
     for (int row = 0; row < groupOfRow.length; row++) {
-      if ((values == null || !values.isNull(row)) && (times == null || !times.isNull(row))) {
-        run.times[run.size] = times instanceof Vector.Longs longs ? longs.values()[row] : 0;
-        copyValue(values, row, run);
-        run.size++;
+      if (!values.isNull(row) && (times == null || !times.isNull(row))) {
+        run.add(times instanceof Vector.Longs longs ? longs.values()[row] : 0, values, row);
       }
       // General rows come in any order, so those that have an order are added one at a time.
       boolean continues =
@@ -71,16 +69,6 @@ abstract sealed class Accumulator
         add(groupOfRow[row], run, 0, run.size);
         run.size = 0;
       }
-    }
-  }
-
-  private static void copyValue(@Nullable Vector values, int row, Samples run) {
-    switch (values) {
-      case null -> {}
-      case Vector.Longs longs -> run.numbers[run.size] = longs.values()[row];
-      case Vector.Doubles doubles ->
-          run.numbers[run.size] = Double.doubleToRawLongBits(doubles.values()[row]);
-      case Vector.Texts strings -> run.texts[run.size] = strings.get(row);
     }
   }
 

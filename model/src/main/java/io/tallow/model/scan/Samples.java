@@ -1,6 +1,7 @@
 package io.tallow.model.scan;
 
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import java.util.Arrays;
 
 /**
@@ -43,6 +44,31 @@ public final class Samples {
     times = Arrays.copyOf(times, capacity);
     numbers = holds == Holds.NUMBERS ? Arrays.copyOf(numbers, capacity) : numbers;
     texts = holds == Holds.TEXTS ? Arrays.copyOf(texts, capacity) : texts;
+  }
+
+  /**
+   * Returns the index for a value at this time: the last one if it has that time, else a new one.
+   */
+  public int placeFor(long time) {
+    int index = size;
+    if (index > 0 && times[index - 1] == time) {
+      return index - 1;
+    }
+    reserve(index + 1);
+    times[index] = time;
+    size = index + 1;
+    return index;
+  }
+
+  /** Appends a vector's value that is not null, within the reserved room. */
+  public void add(long time, Vector values, int row) {
+    switch (values) {
+      case Vector.Longs longs -> numbers[size] = longs.values()[row];
+      case Vector.Doubles doubles ->
+          numbers[size] = Double.doubleToRawLongBits(doubles.values()[row]);
+      case Vector.Texts strings -> texts[size] = strings.get(row);
+    }
+    times[size++] = time;
   }
 
   /** Overwrites one sample, within the reserved room. */

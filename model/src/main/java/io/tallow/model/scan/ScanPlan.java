@@ -102,7 +102,7 @@ public record ScanPlan(
     return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, next);
   }
 
-  /** Tells whether a region can hold wanted rows. For many regions, use {@link #keyRanges}. */
+  /** Tells whether a region can hold wanted rows. */
   public boolean touches(KeyRange region) {
     return !keyRanges(region).isEmpty();
   }

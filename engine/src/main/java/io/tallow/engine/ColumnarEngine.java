@@ -1,0 +1,74 @@
+package io.tallow.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.PageCache;
+import io.tallow.engine.object.Run;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Scanner;
+import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The engine: a memtable and runs of columnar objects for each region, and one cache for all. */
+public final class ColumnarEngine implements Engine {
+  private static final int OBJECT_BYTES = 8 << 20;
+
+  private final Resources resources;
+  private final Scanner scanner;
+
+  /**
+   * What the regions share.
+   *
+   * @param objectBytes the size at which a flush or compaction starts another object
+   */
+  record Resources(Executor workers, PageCache cache, LongSupplier nanoClock, int objectBytes) {}
+
+  /**
+   * Makes an engine.
+   *
+   * @param parallelism over how many workers one scan may spread
+   * @param nanoClock a monotonic clock that any thread may read
+   */
+  public ColumnarEngine(
+      Executor workers, int parallelism, long cacheBytes, LongSupplier nanoClock) {
+    this(new Resources(workers, new PageCache(cacheBytes), nanoClock, OBJECT_BYTES), parallelism);
+  }
+
+  ColumnarEngine(Resources resources, int parallelism) {
+    this.resources = resources;
+    scanner = new Scanner(resources.workers(), parallelism, resources.nanoClock());
+  }
+
+  @Override
+  public CompletableFuture<RegionStore> open(
+      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
+    CompletableFuture<List<Run>> runs =
+        manifest == null
+            ? completedFuture(List.of())
+            : objects
+                .read(manifest, 0, -1)
+                .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
+    return runs.thenApply(all -> new ColumnarRegion(resources, range, objects, manifest, all));
+  }
+
+  @Override
+  public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionStore.Snapshot> snapshots) {
+    List<RegionView> views = new ArrayList<>(snapshots.size());
+    snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).view()));
+    return completedFuture(views).thenCompose(all -> scanner.scan(plan, all));
+  }
+
+  /** Returns the memory that cached pages and indexes hold. */
+  public long cachedBytes() {
+    return resources.cache().heapBytes();
+  }
+}

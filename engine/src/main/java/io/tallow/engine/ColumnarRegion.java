@@ -1,0 +1,198 @@
+package io.tallow.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.memtable.Memtable;
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.Run;
+import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One region: runs of objects, then memtables that await a flush, then the one that takes writes.
+ */
+final class ColumnarRegion implements RegionStore {
+  private final ColumnarEngine.Resources resources;
+  private final KeyRange range;
+  private final RegionObjects folder;
+  private final Versions versions;
+  private final List<Memtable> frozen = new ArrayList<>();
+  private Memtable active;
+  private @Nullable ObjectName manifest;
+  private volatile boolean closed;
+
+  ColumnarRegion(
+      ColumnarEngine.Resources resources,
+      KeyRange range,
+      RegionObjects folder,
+      @Nullable ObjectName manifest,
+      List<Run> runs) {
+    this.resources = resources;
+    this.range = range;
+    this.folder = folder;
+    this.manifest = manifest;
+    // The child of a split starts from its parent's manifest.
+    versions = new Versions(Run.keeping(runs, extent -> range.overlaps(extent.keys())));
+    active = newMemtable();
+  }
+
+  private Memtable newMemtable() {
+    return new Memtable(resources.nanoClock().getAsLong());
+  }
+
+  @Override
+  public void apply(byte[] batch) {
+    active.apply(batch);
+  }
+
+  @Override
+  public Snapshot pin() {
+    Versions.Version version = versions.pin();
+    List<MemtableView> memtables = frozenViews();
+    if (!active.isEmpty()) {
+      memtables.add(active.view());
+    }
+    return new Pin(version, new RegionView(range, version.objects, memtables));
+  }
+
+  private List<MemtableView> frozenViews() {
+    List<MemtableView> views = new ArrayList<>(frozen.size() + 1);
+    frozen.forEach(memtable -> views.add(memtable.view()));
+    return views;
+  }
+
+  @Override
+  public long unflushedBytes() {
+    long bytes = active.heapBytes();
+    for (Memtable memtable : frozen) {
+      bytes += memtable.heapBytes();
+    }
+    return bytes;
+  }
+
+  @Override
+  public Rewrite flush(TableSchema schema, long nowNanos) {
+    if (!active.isEmpty()) {
+      frozen.add(active);
+      active = newMemtable();
+    }
+    List<Run> runs = versions.current().runs;
+    long flushTime = Math.max(nowNanos, runs.isEmpty() ? 0 : runs.getLast().lastFlush());
+    RegionView input = new RegionView(range, List.of(), frozenViews());
+    RewritePlan plan =
+        new RewritePlan(runs, input, List.of(), flushTime, flushTime, schema, nowNanos);
+    return new Replacement(plan);
+  }
+
+  @Override
+  public @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full) {
+    RewritePlan plan =
+        new CompactionPolicy(range, schema, nowNanos).plan(versions.current().runs, full);
+    return plan == null ? null : new Replacement(plan);
+  }
+
+  @Override
+  public List<ObjectName> liveObjects() {
+    return Stream.concat(
+            Stream.ofNullable(manifest), versions.liveObjects().stream().map(StoredObject::name))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<?> warm(long nowNanos) {
+    BooleanSupplier wanted = () -> !closed && !resources.cache().isNearlyFull();
+    CompletableFuture<Boolean> previous = completedFuture(true);
+    for (StoredObject object : versions.current().objects.reversed()) {
+      if (object.extent().maxTime() >= nowNanos - CompactionPolicy.HOT_NANOS) {
+        previous =
+            previous.thenCompose(
+                _ -> wanted.getAsBoolean() ? object.warm(wanted) : completedFuture(false));
+      }
+    }
+    return previous;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    frozen.clear();
+    active = newMemtable();
+    versions.install(List.of());
+  }
+
+  /** A snapshot, which is closed on the region's thread. */
+  final class Pin implements Snapshot {
+    private final Versions.Version version;
+    private final RegionView view;
+    private boolean released;
+
+    private Pin(Versions.Version version, RegionView view) {
+      this.version = version;
+      this.view = view;
+    }
+
+    RegionView view() {
+      return view;
+    }
+
+    @Override
+    public void close() {
+      if (!released) {
+        released = true;
+        versions.release(version);
+      }
+    }
+  }
+
+  /** Writes a plan's input again as one run, and then swaps that run in. */
+  private final class Replacement implements Rewrite {
+    private final RewritePlan plan;
+    private final RunRewriter rewriter;
+    private volatile @Nullable Written written;
+
+    private record Written(ObjectName manifest, List<Run> runs) {}
+
+    Replacement(RewritePlan plan) {
+      this.plan = plan;
+      rewriter = new RunRewriter(resources, folder, plan, () -> closed);
+    }
+
+    @Override
+    public CompletableFuture<ObjectName> write() {
+      return rewriter.run().thenApply(plan::runsWith).thenCompose(this::writeManifest);
+    }
+
+    private CompletableFuture<ObjectName> writeManifest(List<Run> runs) {
+      return folder
+          .write(Manifest.encode(runs))
+          .thenApply(name -> {
+            written = new Written(name, runs);
+            return name;
+          });
+    }
+
+    @Override
+    public void install() {
+      Written outcome = requireNonNull(written);
+      manifest = outcome.manifest();
+      versions.install(outcome.runs());
+      frozen.subList(0, plan.input().memtables().size()).clear();
+    }
+
+    @Override
+    public void abandon() {
+      rewriter.evictOutput();
+    }
+  }
+}

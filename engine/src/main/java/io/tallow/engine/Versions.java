@@ -1,0 +1,64 @@
+package io.tallow.engine;
+
+import io.tallow.engine.object.Run;
+import io.tallow.engine.object.StoredObject;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A region's installed runs, and the earlier lists of runs that snapshots still read. */
+final class Versions {
+  private final List<Version> retired = new ArrayList<>();
+  private Version current;
+
+  /** One list of runs, oldest first, and the number of snapshots that hold it. */
+  static final class Version {
+    final List<Run> runs;
+    final List<StoredObject> objects;
+    private int pins;
+
+    private Version(List<Run> runs) {
+      this.runs = runs;
+      objects = Run.objectsOf(runs);
+    }
+  }
+
+  Versions(List<Run> runs) {
+    current = new Version(runs);
+  }
+
+  Version current() {
+    return current;
+  }
+
+  Version pin() {
+    current.pins++;
+    return current;
+  }
+
+  void release(Version version) {
+    if (--version.pins == 0 && retired.remove(version)) {
+      evictUnused(version.objects);
+    }
+  }
+
+  void install(List<Run> runs) {
+    Version previous = pin();
+    retired.add(previous);
+    current = new Version(runs);
+    release(previous);
+  }
+
+  /** Returns the objects of the installed runs and of those that snapshots hold. */
+  Set<StoredObject> liveObjects() {
+    Set<StoredObject> live = new LinkedHashSet<>(current.objects);
+    retired.forEach(version -> live.addAll(version.objects));
+    return live;
+  }
+
+  private void evictUnused(List<StoredObject> objects) {
+    Set<StoredObject> live = liveObjects();
+    objects.stream().filter(object -> !live.contains(object)).forEach(StoredObject::evict);
+  }
+}

@@ -1,0 +1,140 @@
+package io.tallow.engine.codec;
+
+import io.tallow.model.bytes.ByteSink;
+import java.util.Arrays;
+
+/**
+ * Encodes doubles, given as raw bits, as a {@link DoubleForm}, any exceptions (their number, places
+ * and bits) and a sequence of integers. One thread uses it at a time.
+ */
+public final class DoubleEncoder {
+  private static final int SAMPLE_SIZE = 8;
+  private static final double BITS_PER_DECIMAL = 3.32;
+  private static final double BITS_PER_EXCEPTION = 72;
+  private static final int PLAUSIBLE_DECIMALS = 4;
+
+  private final IntegerEncoder encoder;
+  private final int[] samplesByDecimals = new int[DoubleForm.MOST_DECIMALS + 2];
+  private final ByteSink asBits = new ByteSink(64);
+  private long[] integers = {};
+  private long[] exceptionPlaces = {};
+  private long[] exceptionBits = {};
+  private int exceptionCount;
+  private int bestForm;
+  private double bestCost;
+
+  public DoubleEncoder(IntegerEncoder encoder) {
+    this.encoder = encoder;
+  }
+
+  /** Encodes a range of at least one value. */
+  public void encode(long[] bits, int from, int to, ByteSink sink) {
+    int count = to - from;
+    if (integers.length < count) {
+      integers = new long[count * 2];
+      exceptionPlaces = new long[count * 2];
+      exceptionBits = new long[count * 2];
+    }
+    int form = chooseDecimalForm(bits, from, to);
+    int start = sink.size();
+    write(form, count, sink);
+    if (exceptionCount * 16 > count || DoubleForm.decimals(form) > PLAUSIBLE_DECIMALS) {
+      form = DoubleForm.FLOAT_BITS;
+      convert(form, bits, from, to);
+      if (exceptionCount * 4 > count) {
+        form = DoubleForm.DOUBLE_BITS;
+        convert(form, bits, from, to);
+      }
+      asBits.clear();
+      write(form, count, asBits);
+      if (asBits.size() < sink.size() - start) {
+        sink.resize(start);
+        sink.put(asBits);
+      }
+    }
+  }
+
+  /** Picks a form from a sample, and leaves the values converted to it. */
+  private int chooseDecimalForm(long[] bits, int from, int to) {
+    int count = to - from;
+    consider(bits, from, to, 1, 0);
+    int form = bestForm;
+    convert(form, bits, from, to);
+    if (exceptionCount > 0) {
+      // The sample may have missed what the exceptions have in common.
+      int firstCount = exceptionCount;
+      consider(
+          exceptionBits, 0, firstCount, (double) firstCount / count, DoubleForm.decimals(form));
+      if (bestForm != form) {
+        convert(bestForm, bits, from, to);
+        if (exceptionCount < firstCount) {
+          return bestForm;
+        }
+        convert(form, bits, from, to);
+      }
+    }
+    return form;
+  }
+
+  /** Sets {@link #bestForm} from values that make up some share of the chunk. */
+  private void consider(long[] bits, int from, int to, double share, int leastDecimals) {
+    bestCost = Double.MAX_VALUE;
+    int sampleSize = Math.min(SAMPLE_SIZE, to - from);
+    for (int route = DoubleForm.DECIMAL; route <= DoubleForm.PRINTED_15; route += 0x10) {
+      Arrays.fill(samplesByDecimals, 0);
+      for (int i = 0; i < sampleSize; i++) {
+        long value = bits[from + i * (to - from) / sampleSize];
+        samplesByDecimals[decimalsNeeded(route, value, leastDecimals)]++;
+      }
+      int misses = sampleSize;
+      for (int decimals = leastDecimals;
+          misses > 0 && decimals <= DoubleForm.MOST_DECIMALS;
+          decimals++) {
+        misses -= samplesByDecimals[decimals];
+        double cost =
+            decimals * BITS_PER_DECIMAL + BITS_PER_EXCEPTION * share * misses / sampleSize;
+        if (cost < bestCost) {
+          bestCost = cost;
+          bestForm = route | decimals;
+        }
+      }
+      if (misses == 0 && bestCost <= PLAUSIBLE_DECIMALS * BITS_PER_DECIMAL) {
+        return;
+      }
+    }
+  }
+
+  private static int decimalsNeeded(int route, long bits, int least) {
+    int decimals = least;
+    while (decimals <= DoubleForm.MOST_DECIMALS
+        && DoubleForm.toDouble(route | decimals, DoubleForm.toInteger(route | decimals, bits))
+            != bits) {
+      decimals++;
+    }
+    return decimals;
+  }
+
+  private void convert(int form, long[] bits, int from, int to) {
+    exceptionCount = 0;
+    for (int i = 0; i < to - from; i++) {
+      long integer = DoubleForm.toInteger(form, bits[from + i]);
+      if (DoubleForm.toDouble(form, integer) != bits[from + i]) {
+        exceptionPlaces[exceptionCount] = i;
+        exceptionBits[exceptionCount++] = bits[from + i];
+        // Repeating the neighbour costs least.
+        integer = i == 0 ? 0 : integers[i - 1];
+      }
+      integers[i] = integer;
+    }
+  }
+
+  private void write(int form, int count, ByteSink sink) {
+    sink.putByte(exceptionCount == 0 ? form : form | DoubleForm.HAS_EXCEPTIONS);
+    if (exceptionCount > 0) {
+      sink.putUnsigned(exceptionCount);
+      encoder.encodeSized(exceptionPlaces, 0, exceptionCount, sink);
+      encoder.encodeSized(exceptionBits, 0, exceptionCount, sink);
+    }
+    encoder.encode(integers, 0, count, sink);
+  }
+}

@@ -1,0 +1,148 @@
+package io.tallow.engine.codec;
+
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.bytes.Bytes;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables that code one {@link Distribution} with tabled asymmetric numeral systems (tANS).
+ *
+ * <p>That coder decodes in the reverse order of encoding, so encoding oldest first lets a reader of
+ * recent values stop early.
+ */
+final class EntropyTable {
+  private static final int SLOTS = Distribution.SLOTS;
+  private static final int SLOT_BITS = Distribution.SLOT_BITS;
+  private static final int ESCAPE_WIDTH_BITS = 7;
+  private static final int FIELD_WIDTH_BITS = 6;
+  private static final int ESCAPED = 1 << 30;
+  private static final AtomicReferenceArray<@Nullable EntropyTable> BUILT =
+      new AtomicReferenceArray<>(Distribution.COUNT);
+
+  private final int[] slotCounts;
+  private final int[] firstSlots = new int[Distribution.TOKENS];
+  private final short[] nextStates = new short[SLOTS];
+
+  /** By state, from the lowest bit: state bits (6), raw bits (6), top bits (4), next state (10). */
+  private final int[] steps = new int[SLOTS];
+
+  private EntropyTable(int id) {
+    slotCounts = Distribution.slotCounts(id);
+    int[] tokenOfState = spread();
+    int[] seen = new int[Distribution.TOKENS];
+    for (int state = 0; state < SLOTS; state++) {
+      int token = tokenOfState[state];
+      nextStates[firstSlots[token] + seen[token]] = (short) (SLOTS + state);
+      int narrowed = slotCounts[token] + seen[token]++;
+      int stateBits = SLOT_BITS + 1 - Bits.width(narrowed);
+      int value =
+          token == Distribution.ESCAPE
+              ? ESCAPED
+              : Distribution.rawBits(token) << 6 | Distribution.topBits(token) << 12;
+      steps[state] = stateBits | value | ((narrowed << stateBits) - SLOTS) << 16;
+    }
+  }
+
+  static EntropyTable of(int id) {
+    EntropyTable table = BUILT.get(id);
+    if (table == null) {
+      table = new EntropyTable(id);
+      BUILT.set(id, table);
+    }
+    return table;
+  }
+
+  /** Deals each token's slots out over the states at even distances. */
+  private int[] spread() {
+    long[] places = new long[SLOTS];
+    int slot = 0;
+    for (int token = 0; token < Distribution.TOKENS; token++) {
+      firstSlots[token] = slot;
+      for (int i = 0; i < slotCounts[token]; i++) {
+        places[slot++] = (((2L * i + 1) << 24) / slotCounts[token]) << 8 | token;
+      }
+    }
+    Arrays.sort(places);
+    int[] tokens = new int[SLOTS];
+    for (int state = 0; state < SLOTS; state++) {
+      tokens[state] = (int) places[state] & 0xFF;
+    }
+    return tokens;
+  }
+
+  /** Returns the bits that each token of a distribution takes, raw bits included. */
+  static float[] costs(int id) {
+    int[] counts = Distribution.slotCounts(id);
+    float[] costs = new float[Distribution.TOKENS];
+    double escape = bitsFor(counts[Distribution.ESCAPE]) + ESCAPE_WIDTH_BITS + 4;
+    for (int token = 0; token < costs.length; token++) {
+      boolean escapes = counts[token] == 0 || token == Distribution.ESCAPE;
+      costs[token] =
+          (float) (escapes ? escape : bitsFor(counts[token])) + Distribution.rawBits(token);
+    }
+    return costs;
+  }
+
+  private static double bitsFor(int slotCount) {
+    return SLOT_BITS - StrictMath.log(slotCount) / StrictMath.log(2);
+  }
+
+  /** Writes zigzagged residuals, given oldest first. {@code fields} is scratch of their length. */
+  void encode(long[] residuals, int count, long[] fields, ByteSink sink) {
+    int state = SLOTS;
+    for (int i = 0; i < count; i++) {
+      int token = Distribution.token(residuals[i]);
+      token = slotCounts[token] == 0 ? Distribution.ESCAPE : token;
+      int slotCount = slotCounts[token];
+      int most = SLOT_BITS + 1 - Bits.width(slotCount);
+      int stateBits = most + ((state - (slotCount << most)) >> 31);
+      long field = state & ((1 << stateBits) - 1);
+      state = nextStates[firstSlots[token] + (state >> stateBits) - slotCount];
+      if (token == Distribution.ESCAPE) {
+        fields[i] = ~(field << FIELD_WIDTH_BITS | stateBits);
+      } else {
+        int rawBits = Distribution.rawBits(token);
+        field |= (residuals[i] & ((1L << rawBits) - 1)) << stateBits;
+        fields[i] = field << FIELD_WIDTH_BITS | (stateBits + rawBits);
+      }
+    }
+    Bits.Writer bits = new Bits.Writer(sink, count * 11 + 2);
+    bits.putNarrow(state - SLOTS, SLOT_BITS);
+    for (int i = count - 1; i >= 0; i--) {
+      long field = fields[i] ^ (fields[i] >> 63);
+      bits.putNarrow(field >>> FIELD_WIDTH_BITS, (int) field & 63);
+      if (fields[i] < 0) {
+        bits.putNarrow(Bits.width(residuals[i]), ESCAPE_WIDTH_BITS);
+        bits.put(residuals[i], Bits.width(residuals[i]));
+      }
+    }
+    bits.finish();
+  }
+
+  /** Reads the newest residuals into a range, filling it from its end. */
+  void decode(ByteSource source, long[] residuals, int from, int to) {
+    byte[] bytes = source.array();
+    int[] table = steps;
+    long position = source.position() * 8L + SLOT_BITS;
+    int state = (int) Bits.peek(bytes, position - SLOT_BITS);
+    for (int i = to - 1; i >= from; i--) {
+      int step = table[state & (SLOTS - 1)];
+      long window = Bits.peek(bytes, position);
+      // Shifts use only the low six bits of their count, which is how the fields are laid out.
+      state = (step >>> 16) + (int) (window & ~(-1L << step));
+      int rawBits = (step >>> 6) & 63;
+      long zigzag =
+          (long) ((step >>> 12) & 15) << rawBits | ((window >>> step) & ~(-1L << rawBits));
+      position += (step & 63) + rawBits;
+      if (step >= ESCAPED) {
+        int width = (int) Bits.get(bytes, position, ESCAPE_WIDTH_BITS);
+        zigzag = Bits.get(bytes, position + ESCAPE_WIDTH_BITS, width);
+        position += ESCAPE_WIDTH_BITS + width;
+      }
+      residuals[i] = Bytes.unzigzag(zigzag);
+    }
+  }
+}

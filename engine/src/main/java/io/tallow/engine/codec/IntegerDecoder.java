@@ -1,0 +1,106 @@
+package io.tallow.engine.codec;
+
+import io.tallow.model.bytes.ByteSource;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes an {@link IntegerFormat}. One thread uses it at a time. */
+public final class IntegerDecoder {
+  private long[] runLengths = {};
+  private long[] runValues = {};
+  private @Nullable IntegerDecoder nested;
+
+  /**
+   * Fills a range with the newest values of a sequence of {@code count}, oldest first. The source's
+   * position is arbitrary afterwards, and its array must go on for 8 bytes past the sequence.
+   */
+  public void decode(ByteSource source, int count, long[] values, int from, int to) {
+    int header = count == 1 ? IntegerFormat.CONSTANT : source.getByte();
+    int form = header & IntegerFormat.FORM_MASK;
+    if (form == IntegerFormat.RUNS) {
+      decodeRuns(source, values, from, to);
+      return;
+    }
+    long anchor = source.getSigned();
+    if (form == IntegerFormat.CONSTANT || to - from == 1) {
+      Arrays.fill(values, from, to, anchor);
+      return;
+    }
+    values[to - 1] = anchor;
+    if (form == IntegerFormat.STEPS) {
+      nested().decode(source, count - 1, values, from, to - 1);
+      chain(values, from, to - 1, 0, 1);
+    } else {
+      decodeResiduals(source, header, values, from, to - 1);
+    }
+  }
+
+  /** Decodes what {@link IntegerEncoder#encodeSized} wrote, and steps to its end. */
+  public void decodeSized(ByteSource source, int count, long[] values, int from, int to) {
+    int length = source.getCount();
+    int end = source.position() + length;
+    decode(source, count, values, from, to);
+    source.moveTo(end);
+  }
+
+  private static void decodeResiduals(
+      ByteSource source, int header, long[] values, int from, int anchorIndex) {
+    long center = (header & IntegerFormat.CENTERED) != 0 ? source.getSigned() : 0;
+    long factor = (header & IntegerFormat.SCALED) != 0 ? source.getUnsigned() : 1;
+    if ((header & IntegerFormat.FORM_MASK) == IntegerFormat.ENTROPY) {
+      EntropyTable.of(source.getCount()).decode(source, values, from, anchorIndex);
+    } else {
+      unpack(source, values, from, anchorIndex);
+    }
+    if ((header & IntegerFormat.CHAINED) != 0) {
+      chain(values, from, anchorIndex, center, factor);
+    } else {
+      long anchor = values[anchorIndex];
+      for (int i = from; i < anchorIndex; i++) {
+        values[i] = anchor - (values[i] + center) * factor;
+      }
+    }
+  }
+
+  private static void unpack(ByteSource source, long[] values, int from, int to) {
+    int width = source.getByte();
+    long position = source.position() * 8L;
+    for (int i = to - 1; i >= from; i--) {
+      values[i] = Bits.get(source.array(), position, width);
+      position += width;
+    }
+  }
+
+  /** Turns steps into values, walking back from the anchor. */
+  private static void chain(long[] values, int from, int anchorIndex, long center, long factor) {
+    long value = values[anchorIndex];
+    for (int i = anchorIndex - 1; i >= from; i--) {
+      value -= (values[i] + center) * factor;
+      values[i] = value;
+    }
+  }
+
+  private void decodeRuns(ByteSource source, long[] values, int from, int to) {
+    int runCount = source.getCount();
+    int needed = Math.min(runCount, to - from);
+    if (runLengths.length < needed) {
+      runLengths = new long[needed * 2];
+      runValues = new long[needed * 2];
+    }
+    nested().decodeSized(source, runCount, runLengths, 0, needed);
+    nested().decode(source, runCount, runValues, 0, needed);
+    int end = to;
+    for (int run = needed - 1; end > from; run--) {
+      int start = Math.max(from, end - (int) runLengths[run]);
+      Arrays.fill(values, start, end, runValues[run]);
+      end = start;
+    }
+  }
+
+  private IntegerDecoder nested() {
+    if (nested == null) {
+      nested = new IntegerDecoder();
+    }
+    return nested;
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallow.engine.memtable;
+
+import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.bytes.ByteInterner;
+import java.util.BitSet;
+
+/** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
+public final class MemtableView {
+  final RowArena arena;
+  final ByteInterner.Strings tagSets;
+  final ByteInterner.Strings shapes;
+
+  private final int lastAddress;
+  private final int[] heads;
+  private final long[] keys;
+  private final SeriesOrder.Cache order;
+  private final Extent extent;
+
+  MemtableView(
+      RowArena arena,
+      int lastAddress,
+      int[] heads,
+      long[] keys,
+      ByteInterner.Strings tagSets,
+      ByteInterner.Strings shapes,
+      SeriesOrder.Cache order,
+      Extent extent) {
+    this.arena = arena;
+    this.lastAddress = lastAddress;
+    this.heads = heads;
+    this.keys = keys;
+    this.tagSets = tagSets;
+    this.shapes = shapes;
+    this.order = order;
+    this.extent = extent;
+  }
+
+  public Extent extent() {
+    return extent;
+  }
+
+  public SeriesSource open(Selection selection) {
+    return new MemtableCursor(this, order.covering(keys, tagSets), selection);
+  }
+
+  /** Adds the code of every field that some row has. */
+  public void collectFields(BitSet fields) {
+    for (int shape = 0; shape < shapes.size(); shape++) {
+      for (int field : fieldsOf(shape)) {
+        fields.set(field);
+      }
+    }
+  }
+
+  int[] fieldsOf(int shape) {
+    return RowBatchReader.fieldsOfShape(shapes.text(), shapes.offset(shape));
+  }
+
+  /** Returns a series' last row in this view, stepping back over any that came later. */
+  int head(int series) {
+    int address = (int) Memtable.HEADS.getAcquire(heads, series);
+    while (address > lastAddress) {
+      address = RowArena.previous(arena.page(address), RowArena.offset(address));
+    }
+    return address;
+  }
+}

@@ -1,0 +1,96 @@
+package io.tallow.engine.object;
+
+import io.tallow.engine.codec.DoubleEncoder;
+import io.tallow.engine.codec.IntegerEncoder;
+import io.tallow.engine.codec.TextCodec;
+import io.tallow.model.batch.FieldKind;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.scan.Samples;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * Builds one field's block of a stripe, with an entry for each chunk in which the field has values.
+ *
+ * <p>An entry is its length with two flags, the number of chunks passed over if {@link #SKIPS}, the
+ * count and numbers of the rows that have a value if {@link #SPARSE}, and the values.
+ */
+final class FieldBlockWriter {
+  static final int SKIPS = 1;
+  static final int SPARSE = 2;
+  static final int FLAG_BITS = 2;
+
+  final ByteSink block = new ByteSink(64);
+  long textBytes;
+
+  private final FieldKind kind;
+  private final Encoders encoders;
+  private int nextChunk;
+
+  /** The scratch space that a writer's blocks share. */
+  static final class Encoders {
+    final IntegerEncoder integers = new IntegerEncoder();
+    final DoubleEncoder doubles = new DoubleEncoder(integers);
+    final ByteSink entry = new ByteSink(256);
+    long[] rowNumbers = {};
+  }
+
+  FieldBlockWriter(FieldKind kind, Encoders encoders) {
+    this.kind = kind;
+    this.encoders = encoders;
+  }
+
+  void clear() {
+    block.clear();
+    textBytes = 0;
+    nextChunk = 0;
+  }
+
+  /** Adds the samples that belong to a range of rows, and returns their size in bytes. */
+  int add(int chunk, Samples rows, int firstRow, int endRow, Samples samples) {
+    int from = samples.firstAtOrAfter(rows.times[firstRow]);
+    int to = samples.firstAfter(rows.times[endRow - 1]);
+    if (from == to) {
+      return 0;
+    }
+    ByteSink entry = encoders.entry;
+    entry.clear();
+    boolean sparse = to - from < endRow - firstRow;
+    if (sparse) {
+      entry.putUnsigned((long) to - from);
+      findRows(rows.times, firstRow, endRow, samples.times, from, to);
+      encoders.integers.encodeSized(encoders.rowNumbers, 0, to - from, entry);
+    }
+    switch (kind) {
+      case DOUBLE -> encoders.doubles.encode(samples.numbers, from, to, entry);
+      case INTEGER -> encoders.integers.encode(samples.numbers, from, to, entry);
+      case TEXT -> textBytes += TextCodec.encode(samples.texts, from, to, encoders.integers, entry);
+    }
+    boolean skips = chunk > nextChunk;
+    block.putUnsigned(
+        (long) entry.size() << FLAG_BITS | (sparse ? SPARSE : 0) | (skips ? SKIPS : 0));
+    if (skips) {
+      block.putUnsigned((long) chunk - nextChunk);
+    }
+    block.put(entry);
+    nextChunk = chunk + 1;
+    return entry.size();
+  }
+
+  /** A slow signal comes every so many rows, so the last stride is tried before a search. */
+  private void findRows(long[] rowTimes, int firstRow, int endRow, long[] times, int from, int to) {
+    long[] rowNumbers = LongArrays.grow(encoders.rowNumbers, to - from, 0);
+    encoders.rowNumbers = rowNumbers;
+    int previous = firstRow - 1;
+    int stride = 1;
+    for (int i = from; i < to; i++) {
+      int row = previous + stride;
+      if (row >= endRow || rowTimes[row] != times[i]) {
+        row = Arrays.binarySearch(rowTimes, previous + 1, endRow, times[i]);
+        stride = row - previous;
+      }
+      rowNumbers[i - from] = (long) row - firstRow;
+      previous = row;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.tallow.engine.object;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.Bytes;
+import java.util.zip.CRC32C;
+
+/** A frame is a version byte, contents, and a CRC-32C of both in 8 bytes. It is read as a whole. */
+final class Frames {
+  static final int CONTENTS = 1;
+
+  /** Eight, so that bit readers may look past the end of the contents. */
+  private static final int TRAILER_BYTES = Long.BYTES;
+
+  private static final int VERSION = 1;
+
+  private Frames() {}
+
+  /** Opens a frame, and returns where it starts. */
+  static int open(ByteSink sink) {
+    sink.putByte(VERSION);
+    return sink.size() - CONTENTS;
+  }
+
+  static void close(ByteSink sink, int start) {
+    sink.putLong(checksum(sink.array(), start, sink.size() - start));
+  }
+
+  /** Returns the frame if it is whole and of a known version. */
+  static byte[] checked(byte[] frame, ObjectName object) {
+    int length = frame.length - TRAILER_BYTES;
+    if (length < CONTENTS || Bytes.getLong(frame, length) != checksum(frame, 0, length)) {
+      throw new TallowException(ErrorCode.CORRUPT, "wrong checksum in " + object);
+    }
+    if (frame[0] != VERSION) {
+      throw new TallowException(
+          ErrorCode.CORRUPT, object + " has format version " + frame[0] + ", which is unknown");
+    }
+    return frame;
+  }
+
+  private static long checksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return checksum.getValue();
+  }
+}

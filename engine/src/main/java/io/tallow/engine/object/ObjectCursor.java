@@ -1,0 +1,136 @@
+package io.tallow.engine.object;
+
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.batch.FieldKind;
+import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.scan.Samples;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads some stripes of an object, whose pages are at hand, decoding only what is asked for. */
+final class ObjectCursor extends SeriesSource {
+  private static final byte[] NO_PAGE = {};
+
+  private final List<Stripe> stripes;
+  private final byte[][] pages;
+  private final Selection selection;
+  private final ByteSource seriesBlock = new ByteSource();
+  private final ChunkTimes chunks;
+  private final FieldBlockReader[] fieldBlocks;
+  private int nextStripe;
+  private long seriesLeft;
+  private long baseTime;
+  private int firstChunk;
+  private int nextChunk;
+  private int blocksOpened;
+
+  ObjectCursor(List<Stripe> stripes, byte[][] pages, Selection selection, Decoders decoders) {
+    this.stripes = stripes;
+    this.pages = pages;
+    this.selection = selection;
+    chunks = new ChunkTimes(decoders);
+    int[] fields = selection.fields();
+    fieldBlocks = new FieldBlockReader[fields.length];
+    Arrays.setAll(
+        fieldBlocks, field -> new FieldBlockReader(FieldKind.of(fields[field]), decoders));
+  }
+
+  @Override
+  public boolean next() {
+    while (seriesLeft > 0 || openNextStripe()) {
+      seriesLeft--;
+      long key = seriesBlock.getLong();
+      if (key > selection.keys().last()) {
+        return false;
+      }
+      int tagLength = seriesBlock.getCount();
+      int tagOffset = seriesBlock.skip(tagLength);
+      firstChunk = nextChunk;
+      nextChunk += seriesBlock.getCount();
+      int chunksStart = seriesBlock.skip(seriesBlock.getCount());
+      byte[] page = seriesBlock.array();
+      if (key >= selection.keys().first() && selection.tags().matches(page, tagOffset, tagLength)) {
+        setSeries(key, page, tagOffset, tagLength);
+        chunks.open(page, chunksStart, nextChunk - firstChunk, baseTime);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean openNextStripe() {
+    if (nextStripe == stripes.size()) {
+      return false;
+    }
+    Stripe stripe = stripes.get(nextStripe++);
+    baseTime = seriesBlock.moveTo(pages[stripe.page(0)], stripe.start(0)).getLong();
+    seriesLeft = stripe.extent().seriesCount();
+    nextChunk = 0;
+    blocksOpened++;
+    for (int field = 0; field < fieldBlocks.length; field++) {
+      int block = stripe.blockOf(selection.fields()[field]);
+      if (block < 0) {
+        fieldBlocks[field].open(NO_PAGE, 0, 0);
+      } else {
+        fieldBlocks[field].open(pages[stripe.page(block)], stripe.start(block), stripe.end(block));
+        blocksOpened++;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long windowEnd(long minTime) {
+    int chunk = chunks.firstReaching(minTime);
+    return chunk < chunks.count() - 1 ? chunks.maxTime(chunk) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void read(int field, long minTime, long maxTime, Samples into) {
+    for (int chunk = chunks.firstReaching(minTime);
+        chunk < chunks.count() && chunks.minTime(chunk) <= maxTime;
+        chunk++) {
+      if (choose(field, chunk)) {
+        readRows(field, chunks.firstRowAtOrAfter(minTime), chunks.firstRowAfter(maxTime), into);
+      }
+    }
+  }
+
+  @Override
+  public void readLast(int field, long minTime, long maxTime, Samples into) {
+    int start = into.size;
+    for (int chunk = Math.min(chunks.count() - 1, chunks.firstReaching(maxTime));
+        into.size == start && chunk >= 0 && chunks.maxTime(chunk) >= minTime;
+        chunk--) {
+      if (chunks.minTime(chunk) <= maxTime && choose(field, chunk)) {
+        int endRow = chunks.firstRowAfter(maxTime);
+        int lastRow = field == ROW_TIMES ? endRow - 1 : fieldBlocks[field].lastRow(chunks);
+        readRows(field, lastRow < endRow ? lastRow : 0, endRow, into);
+      }
+    }
+    if (into.size > start) {
+      into.set(start, into, into.size - 1);
+      into.size = into.times[start] >= minTime ? start + 1 : start;
+    }
+  }
+
+  /** Stands on a chunk, and tells whether it has the field. */
+  private boolean choose(int field, int chunk) {
+    chunks.choose(chunk);
+    return field == ROW_TIMES || fieldBlocks[field].seek(firstChunk + chunk, firstChunk);
+  }
+
+  private void readRows(int field, int firstRow, int endRow, Samples into) {
+    if (firstRow < endRow && field == ROW_TIMES) {
+      chunks.appendTimes(firstRow, endRow, into);
+    } else if (firstRow < endRow) {
+      fieldBlocks[field].read(chunks, firstRow, endRow, into);
+    }
+  }
+
+  @Override
+  public int blocksOpened() {
+    return blocksOpened;
+  }
+}

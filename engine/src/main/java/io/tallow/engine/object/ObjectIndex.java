@@ -1,0 +1,86 @@
+package io.tallow.engine.object;
+
+import io.tallow.engine.series.Selection;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.ByteSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The last frame of an object, which says where its blocks are. The frames before it are pages.
+ *
+ * @param pageOffsets where each page starts, and where the last one ends
+ */
+public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
+  private static final int STRIPE_BYTES = 128;
+  private static final int BLOCK_BYTES = 16;
+
+  int pageCount() {
+    return pageOffsets.length - 1;
+  }
+
+  int heapBytes() {
+    int bytes = pageOffsets.length * Integer.BYTES;
+    for (Stripe stripe : stripes) {
+      bytes += STRIPE_BYTES + stripe.fields().length * BLOCK_BYTES;
+    }
+    return bytes;
+  }
+
+  /** Returns the stripes that can hold selected rows, in order. */
+  public List<Stripe> stripesOf(Selection selection) {
+    int low = 0;
+    int high = stripes.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (stripes.get(middle).extent().lastKey() < selection.keys().first()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    List<Stripe> found = new ArrayList<>();
+    for (Stripe stripe : stripes.subList(low, stripes.size())) {
+      if (stripe.extent().firstKey() > selection.keys().last()) {
+        break;
+      }
+      if (selection.overlaps(stripe.extent())) {
+        found.add(stripe);
+      }
+    }
+    return found;
+  }
+
+  /** Adds the code of every field that has a block. */
+  public void collectFields(BitSet fields) {
+    for (Stripe stripe : stripes) {
+      Arrays.stream(stripe.fields()).skip(1).forEach(fields::set);
+    }
+  }
+
+  void writeTo(ByteSink sink) {
+    int start = Frames.open(sink);
+    sink.putUnsigned(pageCount());
+    for (int page = 0; page < pageCount(); page++) {
+      sink.putUnsigned((long) pageOffsets[page + 1] - pageOffsets[page]);
+    }
+    sink.putUnsigned(stripes.size());
+    stripes.forEach(stripe -> stripe.writeTo(sink));
+    Frames.close(sink, start);
+  }
+
+  static ObjectIndex decode(byte[] frame) {
+    ByteSource source = new ByteSource(frame, Frames.CONTENTS);
+    int[] pageOffsets = new int[source.getCount() + 1];
+    for (int page = 1; page < pageOffsets.length; page++) {
+      pageOffsets[page] = pageOffsets[page - 1] + source.getCount();
+    }
+    List<Stripe> stripes = new ArrayList<>();
+    for (int left = source.getCount(); left > 0; left--) {
+      stripes.add(Stripe.readFrom(source));
+    }
+    return new ObjectIndex(pageOffsets, stripes);
+  }
+}

@@ -1,0 +1,148 @@
+package io.tallow.engine.object;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.RegionObjects;
+import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.ObjectName;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** An object that a manifest lists. Its index and pages are read when first needed. */
+public final class StoredObject {
+  /** A page is closed by the first block that takes it past this size. */
+  static final int PAGE_BYTES = 64 << 10;
+
+  private final ObjectName name;
+  private final ObjectSummary summary;
+  private final RegionObjects folder;
+  private final PageCache cache;
+  private final long indexKey;
+
+  StoredObject(ObjectName name, ObjectSummary summary, RegionObjects folder, PageCache cache) {
+    this.name = name;
+    this.summary = summary;
+    this.folder = folder;
+    this.cache = cache;
+    indexKey = cache.allocateKeys(1 + mostPages());
+  }
+
+  /** Stores a new object. With {@code keep}, it also enters the cache. */
+  public static CompletableFuture<StoredObject> store(
+      ObjectBuilder.Built built, RegionObjects folder, PageCache cache, boolean keep) {
+    int[] offsets = built.index().pageOffsets();
+    byte[][] pages = new byte[keep ? built.index().pageCount() : 0][];
+    Arrays.setAll(
+        pages, page -> Arrays.copyOfRange(built.bytes(), offsets[page], offsets[page + 1]));
+    return folder
+        .write(built.bytes())
+        .thenApply(name -> {
+          StoredObject object = new StoredObject(name, built.summary(), folder, cache);
+          cache.put(object.indexKey, built.index());
+          for (int page = 0; page < pages.length; page++) {
+            cache.put(object.pageKey(page), pages[page]);
+          }
+          return object;
+        });
+  }
+
+  public ObjectName name() {
+    return name;
+  }
+
+  public ObjectSummary summary() {
+    return summary;
+  }
+
+  public Extent extent() {
+    return summary.extent();
+  }
+
+  private int mostPages() {
+    return summary.indexOffset() / PAGE_BYTES + 1;
+  }
+
+  private long pageKey(int page) {
+    return indexKey + 1 + page;
+  }
+
+  public CompletableFuture<ObjectIndex> index() {
+    if (cache.find(indexKey) instanceof ObjectIndex index) {
+      return completedFuture(index);
+    }
+    return cache
+        .load(
+            indexKey,
+            () -> frame(summary.indexOffset(), summary.bytes()).thenApply(ObjectIndex::decode))
+        .thenApply(ObjectIndex.class::cast);
+  }
+
+  /** Gathers the pages that a selection needs. Without {@code keep}, they pass the cache by. */
+  public CompletableFuture<SeriesSource> open(
+      ObjectIndex index,
+      List<Stripe> stripes,
+      Selection selection,
+      Decoders decoders,
+      boolean keep) {
+    BitSet needed = new BitSet();
+    for (Stripe stripe : stripes) {
+      needed.set(stripe.page(0));
+      for (int field : selection.fields()) {
+        needed.set(stripe.page(Math.max(0, stripe.blockOf(field))));
+      }
+    }
+    byte[][] pages = new byte[needed.length()][];
+    SeriesSource cursor = new ObjectCursor(stripes, pages, selection, decoders);
+    CompletableFuture<SeriesSource> ready = completedFuture(cursor);
+    for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
+      if (cache.find(pageKey(page)) instanceof byte[] bytes) {
+        pages[page] = bytes;
+      } else {
+        int missing = page;
+        CompletableFuture<?> read =
+            read(index, page, keep).thenAccept(bytes -> pages[missing] = bytes);
+        ready = ready.thenCombine(read, (source, _) -> source);
+      }
+    }
+    return ready;
+  }
+
+  private CompletableFuture<byte[]> read(ObjectIndex index, int page, boolean keep) {
+    int from = index.pageOffsets()[page];
+    int to = index.pageOffsets()[page + 1];
+    return keep
+        ? cache.load(pageKey(page), () -> frame(from, to)).thenApply(byte[].class::cast)
+        : frame(from, to);
+  }
+
+  private CompletableFuture<byte[]> frame(int from, int to) {
+    return folder.read(name, from, to - from).thenApply(bytes -> Frames.checked(bytes, name));
+  }
+
+  /** Brings the object into the cache a page at a time, for as long as that is wanted. */
+  public CompletableFuture<Boolean> warm(BooleanSupplier wanted) {
+    return index().thenCompose(index -> warm(index, 0, wanted));
+  }
+
+  private CompletableFuture<Boolean> warm(ObjectIndex index, int fromPage, BooleanSupplier wanted) {
+    for (int page = fromPage; page < index.pageCount() && wanted.getAsBoolean(); page++) {
+      if (cache.find(pageKey(page)) == null) {
+        int next = page + 1;
+        return read(index, page, true).thenCompose(_ -> warm(index, next, wanted));
+      }
+    }
+    return completedFuture(true);
+  }
+
+  /** Gives its room in the cache back. It can still be read. */
+  public void evict() {
+    for (long key = indexKey; key < pageKey(mostPages()); key++) {
+      cache.remove(key);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds one part of a scan's answer from the series of consecutive slices. */
+abstract sealed class Collector permits GroupCollector, PageCollector, TopRowsCollector {
+  final ScanColumns columns;
+  final SeriesTags tags;
+  final Samples[] buffers;
+
+  Collector(ScanColumns columns) {
+    this.columns = columns;
+    tags = new SeriesTags(columns.plan.table().tagIds());
+    buffers = new Samples[columns.fields.length];
+    Arrays.setAll(buffers, field -> Samples.of(columns.typeOf(field)));
+  }
+
+  /** Takes the merger's current series. Returns false when it has no room for more. */
+  abstract boolean addSeries(SeriesMerger series);
+
+  /** Returns the answer, given the slices that were not visited. */
+  abstract ScanResult finish(List<Slice> unvisited, ScanStatistics statistics);
+
+  final boolean addAll(SeriesMerger series) {
+    Expression filter = columns.plan.seriesFilter();
+    while (series.nextSeries()) {
+      tags.moveTo(series.series());
+      if ((filter == null || Evaluator.select(filter, tags).length > 0) && !addSeries(series)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  final WindowRows window(SeriesMerger series) {
+    return new WindowRows(columns, series, tags, buffers);
+  }
+
+  final long[] timesOf(Rows rows) {
+    return ((Vector.Longs) rows.column(columns.timeId())).values();
+  }
+}

@@ -1,0 +1,67 @@
+package io.tallow.engine.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.expression.VectorBuilder;
+import io.tallow.model.scan.Resume;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Copies of some columns of rows, with a count of the memory that they hold. */
+final class RowBuffer {
+  private final List<Expression.Column> columns;
+  private final VectorBuilder[] builders;
+  private int size;
+  private long bytes;
+
+  RowBuffer(List<Expression.Column> columns) {
+    this.columns = columns;
+    builders = new VectorBuilder[columns.size()];
+    Arrays.setAll(builders, i -> new VectorBuilder(columns.get(i).type(), 0));
+  }
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void add(Rows rows) {
+    for (int i = 0; i < builders.length; i++) {
+      Vector values = rows.column(columns.get(i).id());
+      builders[i].addAll(values);
+      bytes += (long) rows.size() * Long.BYTES;
+      for (int row = 0; values instanceof Vector.Texts texts && row < rows.size(); row++) {
+        bytes += texts.isNull(row) ? 0 : texts.get(row).length();
+      }
+    }
+    size += rows.size();
+  }
+
+  /** Returns the rows so far, with their columns under the same ids. */
+  Rows rows() {
+    Map<Integer, Vector> byId = new HashMap<>();
+    for (int i = 0; i < builders.length; i++) {
+      byId.put(columns.get(i).id(), builders[i].build());
+    }
+    return Rows.of(size, id -> requireNonNull(byId.get(id)));
+  }
+
+  ScanResult.Page toPage(List<Resume> unfinished, ScanStatistics statistics) {
+    List<Vector> vectors = new ArrayList<>(builders.length);
+    for (VectorBuilder builder : builders) {
+      vectors.add(builder.build());
+    }
+    return new ScanResult.Page(vectors, size, unfinished, statistics);
+  }
+}

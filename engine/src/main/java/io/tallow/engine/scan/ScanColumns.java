@@ -1,0 +1,109 @@
+package io.tallow.engine.scan;
+
+import io.tallow.model.batch.FieldKind;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts the columns that a plan reads into time, tags and fields. */
+final class ScanColumns {
+  final ScanPlan plan;
+
+  /** Ascending field codes. */
+  final int[] fields;
+
+  private final int[] fieldIds;
+  private final ValueType[] fieldTypes;
+
+  ScanColumns(ScanPlan plan) {
+    this.plan = plan;
+    NavigableMap<Integer, ValueType> types = new TreeMap<>();
+    collectFields(plan.rowFilter(), types);
+    switch (plan.output()) {
+      case ScanPlan.RawRows rows -> rows.columns().forEach(column -> collectFields(column, types));
+      case ScanPlan.Groups groups -> {
+        groups.keys().forEach(key -> collectFields(key, types));
+        for (Aggregate aggregate : groups.aggregates()) {
+          collectFields(aggregate.input(), types);
+          collectFields(aggregate.order(), types);
+        }
+      }
+    }
+    fieldIds = new IntArrayList(types.keySet()).toIntArray();
+    fieldTypes = types.values().toArray(ValueType[]::new);
+    fields = new int[fieldIds.length];
+    Arrays.setAll(fields, field -> kindOf(fieldTypes[field]).field(fieldIds[field]));
+  }
+
+  private static FieldKind kindOf(ValueType type) {
+    return switch (type) {
+      case DOUBLE -> FieldKind.DOUBLE;
+      case TEXT -> FieldKind.TEXT;
+      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> FieldKind.INTEGER;
+    };
+  }
+
+  private void collectFields(@Nullable Expression expression, Map<Integer, ValueType> types) {
+    if (expression instanceof Expression.Column column && !isTime(column) && !isTag(column.id())) {
+      types.put(column.id(), column.type());
+    } else if (expression != null) {
+      expression.children().forEach(child -> collectFields(child, types));
+    }
+  }
+
+  boolean isTime(@Nullable Expression expression) {
+    return expression instanceof Expression.Column column && column.id() == timeId();
+  }
+
+  int timeId() {
+    return plan.table().timeColumnId();
+  }
+
+  boolean isTag(int columnId) {
+    return plan.table().tagIds().contains(columnId);
+  }
+
+  boolean readsOnlyTags(Expression expression) {
+    return expression instanceof Expression.Column column
+        ? isTag(column.id())
+        : expression.children().stream().allMatch(this::readsOnlyTags);
+  }
+
+  /** Returns a column's index among the fields, or a negative number if it is not a field. */
+  int fieldOf(int columnId) {
+    return Arrays.binarySearch(fieldIds, columnId);
+  }
+
+  /** Returns the field that an expression merely names, or a negative number. */
+  int bareField(@Nullable Expression expression) {
+    return expression instanceof Expression.Column column ? fieldOf(column.id()) : -1;
+  }
+
+  ValueType typeOf(int field) {
+    return fieldTypes[field];
+  }
+
+  /** Tells whether the answer depends on nothing but each series' last values and last time. */
+  boolean needsOnlyLast() {
+    return plan.rowFilter() == null
+        && plan.output() instanceof ScanPlan.Groups groups
+        && groups.keys().stream().allMatch(this::readsOnlyTags)
+        && groups.aggregates().stream().allMatch(this::isLast);
+  }
+
+  private boolean isLast(Aggregate aggregate) {
+    boolean ofTime = isTime(aggregate.input());
+    return aggregate.function() == Aggregate.Function.MAX
+        ? ofTime
+        : aggregate.function() == Aggregate.Function.LAST
+            && isTime(aggregate.order())
+            && (ofTime || bareField(aggregate.input()) >= 0);
+  }
+}

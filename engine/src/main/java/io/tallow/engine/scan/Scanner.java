@@ -1,0 +1,164 @@
+package io.tallow.engine.scan;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.engine.series.TagMatcher;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import io.tallow.model.scan.ScanStatistics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** Runs plans over snapshots: small ones at once, and large ones spread over the workers. */
+public final class Scanner {
+  /** About a third of a millisecond. Handing less to another thread costs more than it frees. */
+  private static final long MOST_WORK_ON_CALLER = 64 << 10;
+
+  private static final long LEAST_WORK_PER_WORKER = 48 << 10;
+  private static final long PAGE_BYTES = 16 << 20;
+  private static final double SHARE_PER_TAG_FILTER = 1.0 / 16;
+  private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
+
+  private final Executor workers;
+  private final int parallelism;
+  private final LongSupplier nanoClock;
+
+  public Scanner(Executor workers, int parallelism, LongSupplier nanoClock) {
+    this.workers = workers;
+    this.parallelism = parallelism;
+    this.nanoClock = nanoClock;
+  }
+
+  public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views) {
+    ScanColumns columns = new ScanColumns(plan);
+    TagMatcher tags = new TagMatcher(plan.tagFilters());
+    double share = columns.needsOnlyLast() ? 0 : share(plan);
+    List<CompletableFuture<List<Slice>>> regions = new ArrayList<>();
+    for (RegionView view : views) {
+      Selection all =
+          new Selection(view.range(), plan.minTime(), plan.maxTime(), columns.fields, tags);
+      List<KeyRange> ranges = plan.keyRanges(view.range());
+      regions.add(view.indexes(all).thenApply(objects -> cut(view, objects, all, ranges, share)));
+    }
+    long deadline = nanoClock.getAsLong() + TIME_LIMIT.toNanos();
+    return Futures.all(regions)
+        .thenCompose(slices -> run(columns, slices, deadline))
+        .thenApply(parts -> ScanResults.merge(plan, parts));
+  }
+
+  private static double share(ScanPlan plan) {
+    double share = 1;
+    for (ScanPlan.TagFilter filter : plan.tagFilters()) {
+      if (filter.columnId() != plan.table().firstTagId()) {
+        share *= Math.min(1, filter.values().size() * SHARE_PER_TAG_FILTER);
+      }
+    }
+    return share;
+  }
+
+  private static List<Slice> cut(
+      RegionView view,
+      List<RegionView.Indexed> objects,
+      Selection all,
+      List<KeyRange> ranges,
+      double share) {
+    List<Slice> slices = new ArrayList<>();
+    ranges.forEach(keys -> slices.addAll(Slice.cut(view, objects, all.withKeys(keys), share)));
+    return slices;
+  }
+
+  private CompletableFuture<List<ScanResult>> run(
+      ScanColumns columns, List<List<Slice>> regions, long deadline) {
+    List<Slice> slices = new ArrayList<>();
+    regions.forEach(slices::addAll);
+    long work = slices.stream().mapToLong(Slice::work).sum();
+    List<List<Slice>> shares = divide(slices, work);
+    // Expressions, such as patterns, can cost anything.
+    boolean isSmall =
+        work <= MOST_WORK_ON_CALLER
+            && columns.plan.rowFilter() == null
+            && columns.plan.seriesFilter() == null;
+    List<CompletableFuture<ScanResult>> parts = new ArrayList<>();
+    for (List<Slice> share : shares) {
+      Part part = new Part(columns, share, shares.size(), deadline);
+      int regionCount = parts.isEmpty() ? regions.size() : 0;
+      parts.add(
+          completedFuture(regionCount)
+              .thenComposeAsync(part::run, isSmall ? Runnable::run : workers));
+    }
+    return Futures.all(parts);
+  }
+
+  /** Gives each worker consecutive slices, so the same data always gives the same sums. */
+  private List<List<Slice>> divide(List<Slice> slices, long work) {
+    int count = Math.clamp(work / LEAST_WORK_PER_WORKER, 1, parallelism);
+    List<List<Slice>> shares = new ArrayList<>();
+    int from = 0;
+    long done = 0;
+    for (int i = 0; i < slices.size(); i++) {
+      long middle = done + slices.get(i).work() / 2;
+      if (i > from && shares.size() + 1 < count && middle > work * (shares.size() + 1) / count) {
+        shares.add(slices.subList(from, i));
+        from = i;
+      }
+      done += slices.get(i).work();
+    }
+    shares.add(slices.subList(from, slices.size()));
+    return shares;
+  }
+
+  /** One worker's share of a scan. */
+  private final class Part implements SliceWalk.Visitor {
+    private final Collector collector;
+    private final List<Slice> slices;
+    private final long deadline;
+    private ScanStatistics statistics = ScanStatistics.NONE;
+
+    Part(ScanColumns columns, List<Slice> slices, int partCount, long deadline) {
+      this.slices = slices;
+      this.deadline = deadline;
+      collector =
+          switch (columns.plan.output()) {
+            case ScanPlan.Groups groups -> new GroupCollector(columns, groups);
+            case ScanPlan.RawRows rows
+                when rows.order() != ScanPlan.RowOrder.ANY
+                    && rows.limit() > 0
+                    && rows.limit() <= rows.pageRows() ->
+                new TopRowsCollector(columns, rows);
+            case ScanPlan.RawRows rows ->
+                new PageCollector(
+                    columns, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
+          };
+    }
+
+    CompletableFuture<ScanResult> run(int regionCount) {
+      statistics = new ScanStatistics(regionCount, 0, 0, 0);
+      return new SliceWalk(slices, workers, true, this)
+          .start()
+          .thenApply(
+              visited -> collector.finish(slices.subList(visited, slices.size()), statistics));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> visit(SeriesMerger series) {
+      if (nanoClock.getAsLong() - deadline > 0) {
+        throw new TallowException(
+            ErrorCode.CANCELLED,
+            "the scan ran for more than " + TIME_LIMIT.toSeconds() + " s: narrow its time range");
+      }
+      boolean hasRoom = collector.addAll(series);
+      statistics = statistics.plus(series.statistics());
+      return completedFuture(hasRoom);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Samples;
+import org.jspecify.annotations.Nullable;
+
+/** One window of one series as rows with nulls, for expressions. Columns are read on demand. */
+final class WindowRows implements Rows {
+  private final ScanColumns columns;
+  private final SeriesMerger series;
+  private final SeriesTags tags;
+  private final Samples[] buffers;
+  private final @Nullable Vector[] fields;
+
+  WindowRows(ScanColumns columns, SeriesMerger series, SeriesTags tags, Samples[] buffers) {
+    this.columns = columns;
+    this.series = series;
+    this.tags = tags;
+    this.buffers = buffers;
+    fields = new Vector[buffers.length];
+  }
+
+  @Override
+  public int size() {
+    return series.rowTimes().size;
+  }
+
+  /** The time vector shares the merger's array, so callers copy what they keep. */
+  @Override
+  public Vector column(int id) {
+    if (id == columns.timeId()) {
+      return new Vector.Longs(series.rowTimes().times, null, size());
+    }
+    int field = columns.fieldOf(id);
+    if (field < 0) {
+      return new Expression.Constant(ValueType.TEXT, null, tags.column(id).values()[0])
+          .repeat(size());
+    }
+    Vector vector = fields[field];
+    if (vector == null) {
+      series.read(field, buffers[field]);
+      vector = aligned(buffers[field], columns.typeOf(field));
+      fields[field] = vector;
+    }
+    return vector;
+  }
+
+  /** Returns the rows that pass the plan's row filter. */
+  Rows filtered() {
+    Expression filter = columns.plan.rowFilter();
+    return filter == null ? this : subset(Evaluator.select(filter, this));
+  }
+
+  private Vector aligned(Samples samples, ValueType type) {
+    int size = size();
+    long[] rowTimes = series.rowTimes().times;
+    if (type == ValueType.TEXT) {
+      @Nullable String[] texts = new String[size];
+      for (int row = 0, next = 0; next < samples.size; row++) {
+        texts[row] = rowTimes[row] == samples.times[next] ? samples.texts[next++] : null;
+      }
+      return new Vector.Texts(texts, size);
+    }
+    long[] numbers = samples.numbers;
+    boolean[] nulls = null;
+    if (samples.size < size) {
+      numbers = new long[size];
+      nulls = new boolean[size];
+      for (int row = 0, next = 0; row < size; row++) {
+        nulls[row] = next == samples.size || rowTimes[row] != samples.times[next];
+        numbers[row] = nulls[row] ? 0 : samples.numbers[next++];
+      }
+    }
+    if (type != ValueType.DOUBLE) {
+      return new Vector.Longs(numbers, nulls, size);
+    }
+    double[] doubles = new double[size];
+    for (int row = 0; row < size; row++) {
+      doubles[row] = Double.longBitsToDouble(numbers[row]);
+    }
+    return new Vector.Doubles(doubles, nulls, size);
+  }
+}

@@ -1,0 +1,31 @@
+package io.tallow.engine.series;
+
+import io.tallow.model.KeyRange;
+import io.tallow.model.batch.FieldKind;
+import io.tallow.model.scan.Samples;
+
+/**
+ * What to read from a source.
+ *
+ * @param minTime included
+ * @param maxTime included
+ * @param fields ascending field codes; readers name a field by its index here
+ */
+public record Selection(KeyRange keys, long minTime, long maxTime, int[] fields, TagMatcher tags) {
+  public Selection withKeys(KeyRange otherKeys) {
+    return new Selection(otherKeys, minTime, maxTime, fields, tags);
+  }
+
+  public boolean overlaps(Extent extent) {
+    return extent.firstKey() <= keys.last()
+        && extent.lastKey() >= keys.first()
+        && extent.minTime() <= maxTime
+        && extent.maxTime() >= minTime;
+  }
+
+  /** Returns a buffer that suits one of the fields. */
+  public Samples newSamples(int field) {
+    boolean isText = FieldKind.of(fields[field]) == FieldKind.TEXT;
+    return new Samples(isText ? Samples.Holds.TEXTS : Samples.Holds.NUMBERS);
+  }
+}

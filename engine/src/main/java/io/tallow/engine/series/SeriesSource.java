@@ -1,0 +1,69 @@
+package io.tallow.engine.series;
+
+import io.tallow.model.scan.Samples;
+import java.util.Arrays;
+
+/**
+ * A cursor over the selected series of one memtable or object, in order of key and then of tag set.
+ * Times given to it lie within its selection, and do not go back within a series.
+ */
+public abstract class SeriesSource {
+  /** Stands for a field, to read the times of the rows themselves. */
+  public static final int ROW_TIMES = -1;
+
+  /** The most rows of one series that are encoded together. */
+  public static final int CHUNK_ROWS = 4096;
+
+  private static final byte[] NO_TAGS = {};
+
+  private long key;
+  private byte[] tagBytes = NO_TAGS;
+  private int tagOffset;
+  private int tagLength;
+
+  /** Moves to the next series, if there is one. */
+  public abstract boolean next();
+
+  /** Returns a time up to which this source has at most a chunk of rows, from {@code minTime}. */
+  public abstract long windowEnd(long minTime);
+
+  /** Appends a field's samples between two times, both included, oldest first. */
+  public abstract void read(int field, long minTime, long maxTime, Samples into);
+
+  /** Appends only the last of those samples, if there is one. */
+  public abstract void readLast(int field, long minTime, long maxTime, Samples into);
+
+  /** Returns how many stored blocks this cursor has opened. */
+  public abstract int blocksOpened();
+
+  protected final void setSeries(long newKey, byte[] bytes, int offset, int length) {
+    key = newKey;
+    tagBytes = bytes;
+    tagOffset = offset;
+    tagLength = length;
+  }
+
+  public final long key() {
+    return key;
+  }
+
+  public final byte[] tagBytes() {
+    return tagBytes;
+  }
+
+  public final int tagOffset() {
+    return tagOffset;
+  }
+
+  public final int tagLength() {
+    return tagLength;
+  }
+
+  /** Compares the current series with another. */
+  public final int compareSeries(long otherKey, byte[] bytes, int offset, int length) {
+    return key != otherKey
+        ? Long.compare(key, otherKey)
+        : Arrays.compare(
+            tagBytes, tagOffset, tagOffset + tagLength, bytes, offset, offset + length);
+  }
+}

@@ -1,0 +1,58 @@
+package io.tallow.engine.series;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.model.batch.SeriesKey;
+import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.scan.ScanPlan;
+import java.util.Arrays;
+import java.util.List;
+
+/** Checks a plan's tag filters on encoded tag sets, before any merging or decoding. */
+public final class TagMatcher {
+  public static final TagMatcher ANY = new TagMatcher(List.of());
+
+  private final int[] columnIds;
+  private final byte[][][] sortedValues;
+
+  public TagMatcher(List<ScanPlan.TagFilter> filters) {
+    columnIds = new int[filters.size()];
+    sortedValues = new byte[filters.size()][][];
+    for (int i = 0; i < columnIds.length; i++) {
+      List<String> texts = filters.get(i).values();
+      columnIds[i] = filters.get(i).columnId();
+      sortedValues[i] = new byte[texts.size()][];
+      Arrays.setAll(sortedValues[i], value -> texts.get(value).getBytes(UTF_8));
+      Arrays.sort(sortedValues[i], Arrays::compare);
+    }
+  }
+
+  public boolean matches(byte[] tagSet, int offset, int length) {
+    for (int i = 0; i < columnIds.length; i++) {
+      ByteSource tags = new ByteSource(tagSet, offset);
+      int valueLength = SeriesKey.findTag(tags, length, columnIds[i]);
+      if (valueLength < 0 || !contains(sortedValues[i], tagSet, tags.position(), valueLength)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean contains(byte[][] values, byte[] bytes, int offset, int length) {
+    int low = 0;
+    int high = values.length - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      byte[] value = values[middle];
+      int order = Arrays.compare(value, 0, value.length, bytes, offset, offset + length);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return false;
+  }
+}

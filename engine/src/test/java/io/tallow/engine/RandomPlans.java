@@ -1,0 +1,110 @@
+package io.tallow.engine;
+
+import static io.tallow.engine.Turbines.ALARM;
+import static io.tallow.engine.Turbines.BLADE;
+import static io.tallow.engine.Turbines.FARM;
+import static io.tallow.engine.Turbines.STATUS;
+import static io.tallow.engine.Turbines.TIME;
+import static io.tallow.engine.Turbines.TURBINE;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Aggregate.Function;
+import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** Draws plans that between them take every path of a scan. */
+final class RandomPlans {
+  private static final Expression NEXT_STATUS =
+      Expression.Call.of(
+          Operation.ADD, ValueType.BIGINT, STATUS, Expression.Constant.of(ValueType.BIGINT, 1));
+
+  private final Random random;
+
+  RandomPlans(Random random) {
+    this.random = random;
+  }
+
+  ScanPlan next(List<Expression.Column> columns, long now) {
+    long minTime = random.nextBoolean() ? Long.MIN_VALUE : random.nextLong(-10, now + 1);
+    long maxTime = random.nextBoolean() ? Long.MAX_VALUE : random.nextLong(-10, now + 1);
+    List<ScanPlan.TagFilter> filters = new ArrayList<>();
+    if (random.nextInt(4) == 0) {
+      filters.add(new ScanPlan.TagFilter(FARM.id(), some(List.of("f0", "f1", "f2", "absent"))));
+    }
+    if (random.nextInt(4) == 0) {
+      filters.add(new ScanPlan.TagFilter(TURBINE.id(), some(List.of("t0", "t1", "t17"))));
+    }
+    Expression seriesFilter =
+        random.nextInt(6) == 0 ? greater(TURBINE, Expression.Constant.of("t0")) : null;
+    Expression rowFilter =
+        random.nextInt(4) == 0
+            ? greater(STATUS, Expression.Constant.of(ValueType.BIGINT, 1))
+            : null;
+    ScanPlan.Output output =
+        switch (random.nextInt(4)) {
+          case 0 -> rawRows(columns);
+          case 1 -> lastValues(columns);
+          default -> groups(columns, now);
+        };
+    return ScanPlan.of(Turbines.SCHEMA, minTime, maxTime, filters, seriesFilter, rowFilter, output);
+  }
+
+  private ScanPlan.RawRows rawRows(List<Expression.Column> columns) {
+    List<Expression.Column> wanted = new ArrayList<>(List.of(TIME));
+    wanted.addAll(some(columns));
+    long limit = random.nextBoolean() ? ScanPlan.RawRows.NO_LIMIT : random.nextInt(40);
+    return new ScanPlan.RawRows(
+        wanted, one(List.of(ScanPlan.RowOrder.values())), limit, one(List.of(30, 700, 100_000)));
+  }
+
+  private ScanPlan.Groups lastValues(List<Expression.Column> columns) {
+    List<Aggregate> aggregates = new ArrayList<>(List.of(Turbines.aggregate(Function.MAX, TIME)));
+    some(columns).stream()
+        .filter(column -> !Turbines.TAGS.contains(column))
+        .forEach(column -> aggregates.add(Turbines.aggregate(Function.LAST, column)));
+    return new ScanPlan.Groups(some(List.of(FARM, TURBINE, BLADE)), aggregates, 1 << 20);
+  }
+
+  private ScanPlan.Groups groups(List<Expression.Column> columns, long now) {
+    long width = random.nextLong(1, random.nextBoolean() ? 20 : now + 2);
+    List<Expression> keys =
+        some(
+            List.of(
+                FARM, new Expression.Bucket(TIME, width, random.nextLong(width)), TURBINE, BLADE));
+    if (random.nextInt(5) == 0) {
+      keys.add(one(List.of(ALARM, NEXT_STATUS)));
+    }
+    List<Aggregate> aggregates =
+        new ArrayList<>(some(List.of(new Aggregate(Function.COUNT, null, null))));
+    for (int i = random.nextInt(4); i > 0; i--) {
+      Expression input = random.nextInt(6) == 0 ? NEXT_STATUS : one(columns);
+      Function function =
+          input.type().isNumber() && random.nextBoolean()
+              ? one(List.of(Function.SUM, Function.AVG))
+              : one(
+                  List.of(
+                      Function.COUNT, Function.MIN, Function.MAX, Function.FIRST, Function.LAST));
+      aggregates.add(Turbines.aggregate(function, input));
+    }
+    return new ScanPlan.Groups(keys, aggregates, 1 << 20);
+  }
+
+  private static Expression greater(Expression left, Expression right) {
+    return Expression.Call.of(Operation.GREATER, ValueType.BOOLEAN, left, right);
+  }
+
+  private <T> T one(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private <T> List<T> some(List<? extends T> choices) {
+    List<T> chosen = new ArrayList<>(choices);
+    chosen.removeIf(_ -> random.nextBoolean());
+    return chosen;
+  }
+}

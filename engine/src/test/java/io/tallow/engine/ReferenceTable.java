@@ -1,0 +1,133 @@
+package io.tallow.engine;
+
+import io.tallow.model.KeyRange;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The plainest table that could work: a map of rows, and queries over all of them. */
+final class ReferenceTable {
+  private final Map<List<Object>, Object[]> rows = new LinkedHashMap<>();
+
+  void write(Object[] row) {
+    List<Object> identity = new ArrayList<>(List.of(row[Turbines.TIME.id()]));
+    Turbines.TAGS.forEach(tag -> identity.add(row[tag.id()]));
+    Object[] stored = rows.computeIfAbsent(identity, _ -> new Object[row.length]);
+    Arrays.setAll(stored, id -> row[id] == null ? stored[id] : row[id]);
+  }
+
+  void keepOnly(KeyRange range) {
+    rows.values().removeIf(row -> !range.contains(Turbines.encode(row).key(Turbines.FARM.id())));
+  }
+
+  /** Answers a plan, ignoring its order and limit. */
+  List<List<Object>> query(ScanPlan plan) {
+    List<Object[]> matching = rows.values().stream().filter(row -> matches(plan, row)).toList();
+    return switch (plan.output()) {
+      case ScanPlan.RawRows raw ->
+          matching.stream().map(row -> values(raw.columns(), row)).toList();
+      case ScanPlan.Groups groups -> group(groups, matching);
+    };
+  }
+
+  private static boolean matches(ScanPlan plan, Object[] row) {
+    long time = (Long) row[Turbines.TIME.id()];
+    return time >= plan.minTime()
+        && time <= plan.maxTime()
+        && plan.tagFilters().stream()
+            .allMatch(filter ->
+                row[filter.columnId()] instanceof String tag && filter.values().contains(tag))
+        && Stream.of(plan.seriesFilter(), plan.rowFilter())
+            .allMatch(filter -> filter == null || Objects.equals(value(filter, row), 1L));
+  }
+
+  private static List<List<Object>> group(ScanPlan.Groups plan, List<Object[]> rows) {
+    Map<List<Object>, List<Object[]>> groups = new LinkedHashMap<>();
+    if (plan.keys().isEmpty()) {
+      groups.put(List.of(), new ArrayList<>());
+    }
+    rows.forEach(
+        row -> groups.computeIfAbsent(values(plan.keys(), row), _ -> new ArrayList<>()).add(row));
+    List<List<Object>> answer = new ArrayList<>();
+    groups.forEach((key, members) -> {
+      List<Object> line = new ArrayList<>(key);
+      plan.aggregates().forEach(aggregate -> line.add(aggregate(aggregate, members)));
+      answer.add(line);
+    });
+    return answer;
+  }
+
+  private static Object aggregate(Aggregate aggregate, List<Object[]> members) {
+    Expression input = aggregate.input() == null ? Turbines.TIME : aggregate.input();
+    List<Object[]> present = members.stream().filter(row -> value(input, row) != null).toList();
+    if (present.isEmpty() && aggregate.function() != Aggregate.Function.COUNT) {
+      return null;
+    }
+    Comparator<Object[]> byValue = (one, other) -> compare(value(input, one), value(input, other));
+    Comparator<Object[]> byTime =
+        Comparator.<Object[]>comparingLong(row -> (Long) row[Turbines.TIME.id()])
+            .thenComparing(byValue);
+    double sum =
+        present.stream()
+            .mapToDouble(
+                row -> value(input, row) instanceof Number number ? number.doubleValue() : 0)
+            .sum();
+    return switch (aggregate.function()) {
+      case COUNT -> Long.valueOf(present.size());
+      case SUM -> input.type() == ValueType.DOUBLE ? (Object) sum : (Object) (long) sum;
+      case AVG -> Double.valueOf(sum / present.size());
+      case MIN -> value(input, Collections.min(present, byValue));
+      case MAX -> value(input, Collections.max(present, byValue));
+      case FIRST -> value(input, Collections.min(present, byTime));
+      case LAST -> value(input, Collections.max(present, byTime));
+      case VAR_SAMP, VAR_POP ->
+          throw new AssertionError("variance is not exact; see AggregatorTest");
+    };
+  }
+
+  private static int compare(Object one, Object other) {
+    return one instanceof String text
+        ? text.compareTo((String) other)
+        : Double.compare(((Number) one).doubleValue(), ((Number) other).doubleValue());
+  }
+
+  private static List<Object> values(List<? extends Expression> expressions, Object[] row) {
+    return Arrays.asList(expressions.stream().map(expression -> value(expression, row)).toArray());
+  }
+
+  /** Evaluates the few expressions that {@link RandomPlans} makes. */
+  private static Object value(Expression expression, Object[] row) {
+    return switch (expression) {
+      case Expression.Column column -> row[column.id()];
+      case Expression.Constant constant ->
+          constant.type() == ValueType.TEXT ? constant.text() : constant.bits();
+      case Expression.Bucket bucket ->
+          Math.floorDiv((Long) value(bucket.input(), row) - bucket.origin(), bucket.width())
+                  * bucket.width()
+              + bucket.origin();
+      case Expression.Call call -> call(call.operation(), values(call.arguments(), row));
+    };
+  }
+
+  private static Object call(Operation operation, List<Object> arguments) {
+    if (arguments.contains(null)) {
+      return null;
+    }
+    return switch (operation) {
+      case GREATER -> compare(arguments.get(0), arguments.get(1)) > 0 ? 1L : 0L;
+      case ADD -> (Long) arguments.get(0) + (Long) arguments.get(1);
+      default -> throw new AssertionError(operation);
+    };
+  }
+}

@@ -1,0 +1,183 @@
+package io.tallow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded histories of writes, flushes, compactions and reopenings, checked against a plain map. */
+class RegionModelTest {
+  private final ReferenceTable reference = new ReferenceTable();
+  private final List<Expression.Column> columns = new ArrayList<>(Turbines.ALL);
+  private Random random;
+  private TestRegion region;
+  private KeyRange range = KeyRange.ALL;
+  private int turbines;
+  private int mostRowsPerBatch;
+  private long ttl;
+  private long now;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("tallow.seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void answersAsTheReferenceDoes(int seed) {
+    random = new Random(seed * 7919L);
+    // Few long series cross chunks; many short ones cross stripes.
+    turbines = seed % 4 == 0 ? 1 : seed % 4 == 1 ? 60 : 3;
+    mostRowsPerBatch = seed % 8 == 0 ? 6000 : seed % 4 == 1 ? 600 : 60;
+    try (ExecutorService workers = Executors.newFixedThreadPool(2)) {
+      region = new TestRegion(workers, seed % 3 == 0 ? 0 : 1 << 26, seed % 5 < 2 ? 500 : 1 << 23);
+      for (int step = 0; step < 50; step++) {
+        change();
+        check();
+      }
+    }
+  }
+
+  private void change() {
+    switch (random.nextInt(22)) {
+      case 0, 1, 2, 3 -> region.flush(schema(), now);
+      case 4 -> region.flush(schema(), now, this::writeAndCheck);
+      case 5 -> abandonFlush();
+      case 6, 7 -> region.compact(schema(), now, random.nextInt(3) == 0);
+      case 8 -> region.reopen(range);
+      case 9 -> checkOldSnapshot();
+      case 10 -> changeRarely();
+      default -> write();
+    }
+  }
+
+  private void changeRarely() {
+    switch (random.nextInt(4)) {
+      case 0 -> columns.remove(Turbines.PITCH);
+      case 1 -> ttl = ttl == 0 ? now / 2 + 1 : ttl;
+      case 2 -> split();
+      default -> region.store.warm(now).join();
+    }
+  }
+
+  private void split() {
+    long middle = (range.first() >> 1) + (range.last() >> 1);
+    range =
+        random.nextBoolean()
+            ? new KeyRange(range.first(), middle)
+            : new KeyRange(middle + 1, range.last());
+    region.reopen(range);
+    reference.keepOnly(range);
+  }
+
+  private TableSchema schema() {
+    return Turbines.schema(columns, ttl);
+  }
+
+  private void abandonFlush() {
+    RegionStore.Rewrite flush = region.store.flush(schema(), now);
+    flush.write().join();
+    flush.abandon();
+  }
+
+  private void checkOldSnapshot() {
+    ScanPlan plan =
+        Turbines.rows(Turbines.TIME, Turbines.TURBINE, Turbines.POWER)
+            .notBefore(schema().oldestLiveTime(now));
+    List<List<Object>> expected = reference.query(plan);
+    try (RegionStore.Snapshot snapshot = region.store.pin()) {
+      write();
+      region.flush(schema(), now);
+      region.compact(schema(), now, true);
+      assertThat(counted(region.query(plan, snapshot))).isEqualTo(counted(expected));
+    }
+  }
+
+  private void writeAndCheck() {
+    write();
+    check();
+  }
+
+  private void write() {
+    List<Object[]> rows = new ArrayList<>();
+    int sparseness = random.nextInt(4);
+    for (int i = random.nextInt(mostRowsPerBatch); i >= 0; i--) {
+      Object[] row = randomRow(sparseness);
+      rows.add(row);
+      if (range.contains(Turbines.encode(row).key(Turbines.FARM.id()))) {
+        reference.write(row);
+      }
+    }
+    region.apply(Turbines.batch(rows));
+  }
+
+  /** Doubles are quarters, so that their sums are exact in any order. */
+  private Object[] randomRow(int sparseness) {
+    now += random.nextInt(3);
+    long late = random.nextInt(10) > 0 ? 0 : random.nextLong(random.nextBoolean() ? 20 : now + 10);
+    boolean varied = turbines > 1;
+    Object[] row = {
+      now - late,
+      varied && random.nextInt(50) == 0 ? null : "f" + random.nextInt(varied ? 3 : 2),
+      "t" + random.nextInt(turbines),
+      random.nextInt(-400, 400) / 4.0,
+      random.nextInt(30) == 0 ? 1L << 33 : (long) random.nextInt(4),
+      "alarm é" + random.nextInt(3),
+      varied && now > 200 && random.nextBoolean() ? "b" + random.nextInt(2) : null,
+      Math.floorDiv(now, 500) / 4.0
+    };
+    for (Expression.Column field :
+        List.of(Turbines.POWER, Turbines.STATUS, Turbines.ALARM, Turbines.PITCH)) {
+      if (!columns.contains(field) || random.nextInt(3) < sparseness - field.id() % 2) {
+        row[field.id()] = null;
+      }
+    }
+    return row;
+  }
+
+  private void check() {
+    ScanPlan plan =
+        new RandomPlans(random).next(columns, now).notBefore(schema().oldestLiveTime(now));
+    List<List<Object>> expected = reference.query(plan);
+    List<List<Object>> actual = region.query(plan);
+    if (plan.output() instanceof ScanPlan.RawRows raw && raw.limit() < expected.size()) {
+      Map<List<Object>, Long> available = counted(expected);
+      counted(actual)
+          .forEach((row, count) ->
+              assertThat(count).isLessThanOrEqualTo(available.getOrDefault(row, 0L)));
+      assertThat(actual).as("%s", plan).hasSizeGreaterThanOrEqualTo((int) raw.limit());
+      assertThat(topTimes(raw, actual)).as("%s", plan).isEqualTo(topTimes(raw, expected));
+    } else {
+      assertThat(counted(actual)).as("%s", plan).isEqualTo(counted(expected));
+    }
+  }
+
+  private static List<Long> topTimes(ScanPlan.RawRows plan, List<List<Object>> rows) {
+    int direction =
+        switch (plan.order()) {
+          case ANY -> 0;
+          case OLDEST_FIRST -> 1;
+          case NEWEST_FIRST -> -1;
+        };
+    return rows.stream()
+        .map(row -> direction * (Long) row.getFirst())
+        .sorted()
+        .limit(plan.limit())
+        .toList();
+  }
+
+  private static Map<List<Object>, Long> counted(List<List<Object>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+}

@@ -1,0 +1,115 @@
+package io.tallow.engine;
+
+import io.tallow.engine.object.PageCache;
+import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Drives one region as a storage node does, deleting every object that it calls dead. */
+final class TestRegion {
+  final MemoryFolder folder;
+  final ColumnarEngine engine;
+  RegionStore store;
+
+  private final List<byte[]> log = new ArrayList<>();
+  private ObjectName manifest;
+
+  TestRegion(Executor workers, long cacheBytes, int objectBytes) {
+    folder = new MemoryFolder(workers);
+    engine =
+        new ColumnarEngine(
+            new ColumnarEngine.Resources(workers, new PageCache(cacheBytes), () -> 0, objectBytes),
+            3);
+    store = engine.open(KeyRange.ALL, null, folder).join();
+  }
+
+  TestRegion() {
+    this(Runnable::run, 256 << 20, 8 << 20);
+  }
+
+  void apply(byte[] batch) {
+    log.add(batch);
+    store.apply(batch);
+  }
+
+  void flush(TableSchema schema, long now) {
+    flush(schema, now, () -> {});
+  }
+
+  void flush(TableSchema schema, long now, Runnable meanwhile) {
+    int flushed = log.size();
+    run(store.flush(schema, now), meanwhile);
+    log.subList(0, flushed).clear();
+  }
+
+  boolean compact(TableSchema schema, long now, boolean full) {
+    RegionStore.Rewrite compaction = store.compact(schema, now, full);
+    if (compaction != null) {
+      run(compaction, () -> {});
+    }
+    return compaction != null;
+  }
+
+  private void run(RegionStore.Rewrite rewrite, Runnable meanwhile) {
+    CompletableFuture<ObjectName> written = rewrite.write();
+    meanwhile.run();
+    manifest = written.join();
+    rewrite.install();
+    collectGarbage();
+  }
+
+  void collectGarbage() {
+    folder.objects.keySet().retainAll(store.liveObjects());
+  }
+
+  void reopen(KeyRange range) {
+    store.close();
+    store = engine.open(range, manifest, folder).join();
+    log.forEach(store::apply);
+  }
+
+  /** Returns the whole answer, over as many pages as it takes. */
+  List<List<Object>> query(ScanPlan plan) {
+    try (RegionStore.Snapshot snapshot = store.pin()) {
+      return query(plan, snapshot);
+    }
+  }
+
+  List<List<Object>> query(ScanPlan plan, RegionStore.Snapshot snapshot) {
+    List<List<Object>> rows = new ArrayList<>();
+    Deque<ScanPlan> left = new ArrayDeque<>(List.of(plan));
+    while (!left.isEmpty()) {
+      ScanResult result = engine.scan(left.pop(), List.of(snapshot)).join();
+      ScanResult.Page page = ScanResults.finish(plan, List.of(result));
+      for (int row = 0; row < page.size(); row++) {
+        rows.add(rowOf(page, row));
+      }
+      page.unfinished().reversed().forEach(resume -> left.push(plan.resuming(resume)));
+    }
+    return rows;
+  }
+
+  private static List<Object> rowOf(ScanResult.Page page, int row) {
+    List<Object> values = new ArrayList<>();
+    for (Vector column : page.columns()) {
+      values.add(
+          switch (column) {
+            case Vector any when any.isNull(row) -> null;
+            case Vector.Longs longs -> Long.valueOf(longs.values()[row]);
+            case Vector.Doubles doubles -> Double.valueOf(doubles.values()[row]);
+            case Vector.Texts texts -> texts.get(row);
+          });
+    }
+    return values;
+  }
+}

@@ -11,6 +11,7 @@ import io.tallow.disk.DiskNode;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.QuorumLog;
 import io.tallow.disk.client.ReplicatedObjects;
+import io.tallow.engine.ColumnarEngine;
 import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
 import io.tallow.storage.StorageConfig;
@@ -122,7 +123,12 @@ final class Roles {
               config.flushBytes(),
               config.parallelRewrites());
     }
-    var engine = new PendingEngine();
+    var engine =
+        new ColumnarEngine(
+            loop.workers(),
+            Runtime.getRuntime().availableProcessors(),
+            heap() / 4,
+            System::nanoTime);
     var node =
         new StorageNode(
             environment,

@@ -34,6 +34,10 @@
       <artifactId>snappy-java</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <!-- ConsoleEndpoints names this version in the path of its files. -->
       <groupId>org.webjars.npm</groupId>
       <artifactId>uplot</artifactId>

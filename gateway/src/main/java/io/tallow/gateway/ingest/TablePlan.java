@@ -27,17 +27,27 @@ public final class TablePlan {
   private final String name;
   private final @Nullable TableView table;
   private final @Nullable String whyFixed;
+  private final @Nullable ActiveSeries activeSeries;
+  private final long nowNanos;
   private final long oldestLiveTime;
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
   private final Map<String, ColumnDefinition> wanted = new LinkedHashMap<>();
   private boolean incomplete;
   private boolean hasRows;
+  private boolean overSeriesQuota;
   private boolean refusedBySchema;
   private boolean refusedUnknownName;
 
-  TablePlan(String name, @Nullable TableView table, long nowNanos, @Nullable String whyFixed) {
+  TablePlan(
+      String name,
+      @Nullable TableView table,
+      long nowNanos,
+      @Nullable String whyFixed,
+      @Nullable ActiveSeries activeSeries) {
     this.name = name;
+    this.activeSeries = activeSeries;
+    this.nowNanos = nowNanos;
     this.table = table;
     this.whyFixed = whyFixed;
     oldestLiveTime = table == null ? Long.MIN_VALUE : table.schema().oldestLiveTime(nowNanos);
@@ -87,7 +97,13 @@ public final class TablePlan {
 
   /** Adds a row, all of whose columns were found, to the batch of its region. */
   public void append(RowBuilder row, long time) {
-    int region = writers.length == 1 ? 0 : requireNonNull(table).indexOf(row.key(firstTagId));
+    TableView view = requireNonNull(table);
+    if (activeSeries != null
+        && !activeSeries.admit(view.schema().id(), row.key(firstTagId), nowNanos)) {
+      overSeriesQuota = true;
+      return;
+    }
+    int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));
     RowBatchWriter writer = writers[region];
     if (writer == null) {
       writer = new RowBatchWriter(firstTagId, FIRST_BATCH_BYTES);
@@ -143,6 +159,10 @@ public final class TablePlan {
       }
     }
     return samples;
+  }
+
+  boolean isOverSeriesQuota() {
+    return overSeriesQuota;
   }
 
   boolean isIncomplete() {

@@ -18,6 +18,7 @@ public final class WritePlan {
   private final Map<String, TablePlan> tables = new LinkedHashMap<>();
   private final Refusals refusals = new Refusals();
   private final List<RegionBatch> batches = new ArrayList<>();
+  private @Nullable ActiveSeries activeSeries;
   private long samples;
 
   /** {@code unalterable} says, by table, why the coordinator would not make or extend it. */
@@ -34,13 +35,25 @@ public final class WritePlan {
 
   public TablePlan table(String name) {
     return tables.computeIfAbsent(
-        name, _ -> new TablePlan(name, database.tables().get(name), nowNanos, whyFixed(name)));
+        name,
+        _ ->
+            new TablePlan(
+                name, database.tables().get(name), nowNanos, whyFixed(name), activeSeries));
   }
 
   private @Nullable String whyFixed(String table) {
     return database.database().options().autoCreate()
         ? unalterable.get(table)
         : "auto_create is off";
+  }
+
+  void limitTo(@Nullable ActiveSeries series) {
+    activeSeries = series;
+  }
+
+  /** Whether rows were left out because their series would pass the quota. */
+  boolean isOverSeriesQuota() {
+    return tables.values().stream().anyMatch(TablePlan::isOverSeriesQuota);
   }
 
   public Refusals refusals() {

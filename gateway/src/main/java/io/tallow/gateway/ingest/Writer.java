@@ -27,14 +27,14 @@ public final class Writer {
 
   private final Router router;
   private final Loop loop;
-  private final IngestRates rates;
+  private final Quotas quotas;
   private final IngestCounts counts = new IngestCounts();
   private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
   public Writer(Router router) {
     this.router = router;
     this.loop = router.loop();
-    this.rates = new IngestRates(loop);
+    this.quotas = new Quotas(loop);
   }
 
   /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */
@@ -92,6 +92,7 @@ public final class Writer {
         return;
       }
       WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
+      plan.limitTo(quotas.seriesOf(catalog, plan.database()));
       waitingFor = "a free thread; the gateway is overloaded";
       then(
           loop.adopt(CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder)),
@@ -136,7 +137,7 @@ public final class Writer {
 
     void deliver(WritePlan plan) {
       if (!charged) {
-        rates.charge(plan.database(), plan.samples());
+        quotas.charge(plan.database(), plan.samples());
         charged = true;
       }
       waitingFor = null;
@@ -146,6 +147,12 @@ public final class Writer {
             if (delivered.stale()) {
               waitingFor = "a schema change";
               then(loop.sleep(PAUSE_WHEN_STALE), _ -> confirmThenPlan());
+            } else if (plan.isOverSeriesQuota()) {
+              throw new TallowException(
+                  ErrorCode.OVERLOADED,
+                  "the database is at its quota of "
+                      + plan.database().options().maxSeries()
+                      + " series; only rows of series written in the last hour were stored");
             } else {
               result.complete(
                   new WriteOutcome(delivered.stored(), plan.samples(), plan.refusals()));

@@ -142,6 +142,19 @@ class WriterTest {
     assertThat(cluster.world.await(cluster.send("metered", "m v=1")).samples()).isEqualTo(1);
   }
 
+  @Test
+  void atTheSeriesQuotaKnownSeriesGoOnAndNewOnesWait() {
+    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 2, 0, 0));
+    cluster.world.await(cluster.send("small", "m,t=a v=1 1\nm,t=b v=1 2"));
+
+    var overQuota = cluster.send("small", "m,t=c v=1 3\nm,t=a v=1 4");
+    assertThat(cluster.failureOf(overQuota).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(cluster.owner.firstValues()).containsOnlyKeys(1L, 2L, 4L);
+
+    cluster.world.runFor(Duration.ofMinutes(62));
+    assertThat(cluster.world.await(cluster.send("small", "m,t=c v=1 3")).samples()).isEqualTo(1);
+  }
+
   private void addColumn(String database, String table, String name) {
     var column = new ColumnDefinition(name, ColumnType.DOUBLE, ColumnRole.FIELD);
     cluster.coordinator.ensure(new SchemaChange.EnsureTable(database, table, List.of(column)));

@@ -1,5 +1,6 @@
 package io.tallow.gateway.ingest;
 
+import io.tallow.gateway.catalog.Catalog;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -7,9 +8,10 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Holds each database to its quota of samples a second, on this gateway. */
-final class IngestRates {
+/** Holds each database to its quotas of samples a second and of series, on this gateway. */
+final class Quotas {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
   /** Collectors flush every ten seconds, so that much may come at once. */
@@ -20,8 +22,21 @@ final class IngestRates {
   /** By database: when its samples so far will have been paid for. */
   private final Map<Long, Long> paidAt = new HashMap<>();
 
-  IngestRates(Loop loop) {
+  private final Map<Long, ActiveSeries> series = new HashMap<>();
+
+  Quotas(Loop loop) {
     this.loop = loop;
+  }
+
+  /** Gives null for a database whose series are not limited. */
+  @Nullable ActiveSeries seriesOf(Catalog catalog, Database database) {
+    long quota = database.options().maxSeries();
+    ActiveSeries known = series.get(database.id());
+    if (quota == (known == null ? 0 : known.quota())) {
+      return known;
+    }
+    series.keySet().retainAll(catalog.databaseNames().keySet());
+    return series.compute(database.id(), (_, _) -> quota == 0 ? null : new ActiveSeries(quota));
   }
 
   /** A request is let into debt, so that one larger than the burst is not refused for ever. */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Testbed implements AutoCloseable {
   private static final int PORTS_PER_NODE = 4;
   private static final int SPARE_SLOTS = 8;
+  // Many short-lived nodes share a machine, where the optimising compiler costs more than it saves.
+  private static final String JAVA_OPTIONS =
+      "-Xms32m -Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
 
   /**
    * How the nodes are started.
@@ -162,6 +165,11 @@ public final class Testbed implements AutoCloseable {
     }
     words.addAll(Programs.tallow(serverArguments(node, data)));
     var command = new ProcessBuilder(words);
+    command
+        .environment()
+        .put(
+            "TALLOW_JAVA_OPTIONS",
+            System.getenv().getOrDefault("TALLOW_CHECK_NODE_OPTIONS", JAVA_OPTIONS));
     if (setup.fakeClocks()) {
       FakeClock.shift(NodeProcess.clockFile(data), Duration.ZERO);
       command.environment().putAll(FakeClock.environment(NodeProcess.clockFile(data)));

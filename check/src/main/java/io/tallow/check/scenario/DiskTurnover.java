@@ -1,7 +1,6 @@
 package io.tallow.check.scenario;
 
 import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Pause;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
@@ -12,7 +11,6 @@ import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 
@@ -22,7 +20,6 @@ import picocli.CommandLine.Command;
     description =
         "Destroys and replaces the disk nodes one by one, until none of the first is left.")
 final class DiskTurnover extends Scenario {
-  private static final Duration REPAIR_LIMIT = Duration.ofMinutes(5);
 
   @Override
   List<Trial> trials() {
@@ -42,11 +39,8 @@ final class DiskTurnover extends Scenario {
       Active loss = run.faults().declare("destroy", List.of(disk));
       testbed.add(Role.DISK, disk.host());
       run.awaitHealth();
+      // The removal ends only once the node's copies are restored.
       run.admin().order(Admin.remove(disk.name()));
-      Pause.until(
-          "the copies of " + disk.name() + " to be restored",
-          REPAIR_LIMIT,
-          run.admin()::hasAllCopies);
       slowest = Math.max(slowest, RunClock.now() - loss.start());
       run.say(loss.end().describe());
     }

@@ -2,14 +2,18 @@ package io.tallow.check.promises.load;
 
 import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Request.Owner;
+import io.tallow.check.promises.history.RunClock;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** What an operator can see and order. */
 public final class Admin {
   static final String OPEN_REGIONS =
       "SELECT region_id, epoch, node FROM system.regions WHERE state = 'open'";
+
+  private static final int STILL_RUNNING = 202;
 
   private final Gateways gateways;
 
@@ -62,7 +66,18 @@ public final class Admin {
 
   /** Gives an order and waits for its outcome. */
   public void order(String order) throws IOException {
-    gateways.untilDecided(ordering(order)).orThrow();
+    Gateways.Attempt attempt = ordering(order + "&wait=5");
+    String key = UUID.randomUUID().toString();
+    long deadline = RunClock.now() + 300 * RunClock.SECOND;
+    while (gateways
+            .untilDecided(client -> attempt.send(client.withHeader("Idempotency-Key", key)))
+            .orThrow()
+            .status()
+        == STILL_RUNNING) {
+      if (RunClock.now() > deadline) {
+        throw new IOException(order + " did not finish within five minutes");
+      }
+    }
   }
 
   static Gateways.Attempt ordering(String order) {
@@ -112,10 +127,6 @@ public final class Admin {
 
   public static String remove(String node) {
     return "nodes/remove?node=" + node;
-  }
-
-  public boolean hasAllCopies() throws IOException {
-    return unfinishedProcedures().isEmpty();
   }
 
   private String first(String query) throws IOException {

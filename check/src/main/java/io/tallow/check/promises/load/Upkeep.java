@@ -133,7 +133,7 @@ final class Upkeep {
   }
 
   private void order(int gateway, String order) {
-    send(gateway, order, Admin.ordering(order));
+    send(gateway, order, Admin.ordering(order + "&wait=5"));
   }
 
   private Exchange send(int gateway, String subject, Attempt attempt) {

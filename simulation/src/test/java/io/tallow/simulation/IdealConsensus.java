@@ -1,0 +1,239 @@
+package io.tallow.simulation;
+
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.consensus.Replica;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A replicated log that keeps Raft's guarantees and nothing more. A deposed leader may not know,
+ * followers lag, and a proposal may commit twice, late, or although it was reported as failed.
+ */
+final class IdealConsensus {
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  private record Snapshot(int index, byte[] bytes) {}
+
+  private final World world;
+  private final Invariant.Violations violations;
+  private final List<byte[]> entries = new ArrayList<>();
+  private final Map<String, Participant> participants = new TreeMap<>();
+  private final Map<String, Snapshot> savedSnapshots = new HashMap<>();
+  private final Map<Integer, byte[]> expectedSnapshots = new HashMap<>();
+  private final List<byte[]> undecided = new ArrayList<>();
+  private Replica witness;
+  private Runnable afterCommit = () -> {};
+  private Participant leader;
+  private long term;
+  private int leaderlessTicks;
+
+  IdealConsensus(World world, Invariant.Violations violations) {
+    this.world = world;
+    this.violations = violations;
+    tick();
+  }
+
+  Consensus join(String name, Machine machine, Loop loop) {
+    Participant participant = new Participant(name, machine, loop);
+    participants.put(name, participant);
+    return participant;
+  }
+
+  /** Returns a member that never leads, and applies each entry at the moment that it commits. */
+  Consensus witness() {
+    return new Participant("witness", null, null) {
+      @Override
+      public void start(Replica replica) {
+        witness = replica;
+      }
+    };
+  }
+
+  void afterEachCommit(Runnable action) {
+    afterCommit = action;
+  }
+
+  Optional<String> leaderName() {
+    return Optional.ofNullable(leader).map(participant -> participant.name);
+  }
+
+  private void tick() {
+    world.schedule(TICK, this::tick);
+    leaderlessTicks = leader != null && leader.hasMajority() ? 0 : leaderlessTicks + 1;
+    if (leaderlessTicks > world.random().nextInt(2, 7)) {
+      List<Participant> able =
+          participants.values().stream().filter(Participant::hasMajority).toList();
+      if (!able.isEmpty()) {
+        elect(able.get(world.random().nextInt(able.size())));
+      } else if (leader != null && leaderlessTicks > 10) {
+        leader = null;
+      }
+    }
+    participants.values().forEach(Participant::inform);
+  }
+
+  private void elect(Participant winner) {
+    leader = winner;
+    term++;
+    leaderlessTicks = 0;
+    List<byte[]> inherited = List.copyOf(undecided);
+    undecided.clear();
+    inherited.stream().filter(_ -> world.random().nextBoolean()).forEach(this::commit);
+    participants.values().forEach(Participant::inform);
+  }
+
+  private void commit(byte[] entry) {
+    entries.add(entry);
+    witness.apply(entry);
+    if (world.random().nextInt(100) == 0) {
+      expectedSnapshots.put(entries.size(), witness.snapshot().get());
+    }
+    afterCommit.run();
+    participants.values().forEach(Participant::inform);
+  }
+
+  private class Participant implements Consensus {
+    final String name;
+    final Machine machine;
+    final Loop loop;
+    Replica replica;
+    int applied;
+    int sent;
+    long toldTerm = -1;
+    boolean toldToLead;
+
+    Participant(String name, Machine machine, Loop loop) {
+      this.name = name;
+      this.machine = machine;
+      this.loop = loop;
+    }
+
+    boolean isAwake() {
+      return replica != null && participants.get(name) == this && machine.isAwake();
+    }
+
+    boolean hears(Participant other) {
+      return isAwake()
+          && other.isAwake()
+          && !world.links().isCut(machine.address(), other.machine.address())
+          && !world.links().isCut(other.machine.address(), machine.address());
+    }
+
+    boolean hasMajority() {
+      return participants.values().stream().filter(this::hears).count() >= 2;
+    }
+
+    /** Passes on what this member could know by now. */
+    void inform() {
+      boolean inTouch = leader != null && hears(leader);
+      if (toldToLead
+          && isAwake()
+          && (inTouch ? toldTerm != term : world.random().nextInt(10) == 0 && leader != this)) {
+        toldToLead = false;
+        toldTerm = -1;
+        loop.execute(() -> replica.follow(null));
+      }
+      if (!inTouch) {
+        return;
+      }
+      if (sent < entries.size() && (leader == this || world.random().nextInt(4) > 0)) {
+        int end = entries.size();
+        sent = end;
+        loop.execute(() -> applyUpTo(end));
+      }
+      if (toldTerm != term) {
+        long current = term;
+        String leaderName = leader.name;
+        toldTerm = term;
+        toldToLead = leader == this;
+        loop.execute(toldToLead ? () -> replica.lead(current) : () -> replica.follow(leaderName));
+      }
+    }
+
+    void applyUpTo(int end) {
+      while (applied < end) {
+        replica.apply(entries.get(applied++));
+        byte[] expected = expectedSnapshots.get(applied);
+        if (expected != null) {
+          byte[] own = replica.snapshot().get();
+          savedSnapshots.put(name, new Snapshot(applied, own));
+          violations.check(
+              Invariant.REPLICAS_AGREE,
+              Arrays.equals(own, expected),
+              () -> name + " differs at entry " + applied);
+        }
+      }
+    }
+
+    @Override
+    public void start(Replica replica) {
+      this.replica = replica;
+      Snapshot saved = savedSnapshots.get(name);
+      if (saved != null) {
+        replica.restore(saved.bytes());
+        applied = saved.index();
+        sent = applied;
+      }
+    }
+
+    @Override
+    public CompletableFuture<Void> propose(long proposedIn, byte[] entry) {
+      CompletableFuture<Void> outcome = new CompletableFuture<>();
+      world.schedule(
+          Duration.ofNanos(world.random().nextLong(500_000, 5_000_000)),
+          () -> {
+            boolean current = leader == this && proposedIn == term;
+            boolean commits = current && hasMajority();
+            if (commits) {
+              commit(entry);
+            } else if (current) {
+              undecided.add(entry);
+            }
+            if (commits && world.random().nextInt(100) > 0) {
+              loop.execute(() -> outcome.complete(null));
+            } else {
+              loop.schedule(
+                  TICK,
+                  () ->
+                      outcome.completeExceptionally(
+                          new TallowException(ErrorCode.NOT_LEADER, "no majority")));
+            }
+          });
+      return outcome;
+    }
+
+    @Override
+    public void handOver(String member) {
+      Participant heir = participants.get(member);
+      world.schedule(
+          Duration.ofMillis(10),
+          () -> {
+            if (leader == this && heir != null && hears(heir)) {
+              elect(heir);
+            }
+          });
+    }
+
+    @Override
+    public List<Member> members() {
+      return participants.values().stream()
+          .map(other -> new Member(other.name, other.isAwake()))
+          .toList();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

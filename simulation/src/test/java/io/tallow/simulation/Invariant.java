@@ -1,0 +1,57 @@
+package io.tallow.simulation;
+
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** What must hold in every run, by name. */
+enum Invariant {
+  /** A query returns every write that was acknowledged, or seen, before it began (S10, S13). */
+  ACKNOWLEDGED_WRITES_ARE_READ,
+  /** A query returns only values that were written there, and each row once. */
+  NOTHING_IS_INVENTED,
+  /** No write that began after a region's epoch was raised is stored under the old one (S8, S9). */
+  ONE_WRITER,
+  /** No request that began after a change committed is served under the old version (S5, S6). */
+  CURRENT_SCHEMA,
+  /** A query sees no row that was written under a later version than its own (S5). */
+  NO_MIXED_SCHEMA,
+  /** A change is in the catalog wholly, once, and exactly if its client is told so (S1). */
+  ATOMIC_CHANGES,
+  /** Each table's regions cover every key exactly once. */
+  REGIONS_TILE_KEYS,
+  /** Epochs and versions never go back, and an epoch has one owner. */
+  MONOTONIC_CATALOG,
+  /** Restoring a snapshot and replaying gives the state that replaying alone gives. */
+  REPLICAS_AGREE,
+  /** No node throws, logs an error or answers with an internal one. */
+  NO_INTERNAL_ERRORS,
+  /** Once faults stop, every procedure finishes, every lock is freed and every region serves. */
+  EVERYTHING_FINISHES;
+
+  /** Keeps a run's first violation, since one thrown inside a future would be swallowed. */
+  static final class Violations {
+    private final World world;
+    private String first;
+
+    Violations(World world) {
+      this.world = world;
+    }
+
+    void check(Invariant invariant, boolean holds, Supplier<String> evidence) {
+      if (!holds && first == null) {
+        first = invariant + " at " + Duration.ofNanos(world.nanoTime()) + ": " + evidence.get();
+      }
+    }
+
+    void report(Invariant invariant, String evidence) {
+      check(invariant, false, () -> evidence);
+    }
+
+    void throwFirst() {
+      if (first != null) {
+        throw new AssertionError(first);
+      }
+    }
+  }
+}

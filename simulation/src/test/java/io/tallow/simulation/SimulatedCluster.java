@@ -1,0 +1,138 @@
+package io.tallow.simulation;
+
+import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.CoordinatorNode;
+import io.tallow.disk.DiskNode;
+import io.tallow.disk.DiskSettings;
+import io.tallow.disk.client.QuorumLog;
+import io.tallow.disk.client.ReplicatedObjects;
+import io.tallow.engine.ColumnarEngine;
+import io.tallow.gateway.routing.Router;
+import io.tallow.storage.StorageConfig;
+import io.tallow.storage.StorageNode;
+import io.tallow.wire.Address;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** Wires the real nodes to simulated machines. */
+final class SimulatedCluster {
+  private static final int HOSTS = 4;
+
+  private record Node(String name, Role role, String host) {}
+
+  private final World world;
+  private final IdealConsensus consensus;
+  private final Map<Machine, Node> nodes = new LinkedHashMap<>();
+  private final Map<Machine, Router> routers = new LinkedHashMap<>();
+  private final List<Address> coordinators;
+  private final CoordinatorNode witness;
+  private final Duration flushAge;
+
+  SimulatedCluster(World world, IdealConsensus consensus) {
+    this.world = world;
+    this.consensus = consensus;
+    add(Role.COORDINATOR, 3);
+    add(Role.DISK, HOSTS);
+    add(Role.STORAGE, HOSTS);
+    add(Role.GATEWAY, 2);
+    coordinators = machines(Role.COORDINATOR).stream().map(Machine::address).toList();
+    flushAge = Duration.ofSeconds(world.random().nextInt(1, 12));
+
+    Machine apart = world.machine("witness");
+    NodeIdentity identity =
+        new NodeIdentity("witness", Role.COORDINATOR, "none", apart.address(), 0);
+    witness =
+        new CoordinatorNode(
+            apart.boot(), CoordinatorConfig.of(identity, coordinators, 3), consensus.witness());
+    consensus.witness().start(witness);
+  }
+
+  private void add(Role role, int count) {
+    for (int i = 1; i <= count; i++) {
+      String name = role.name().toLowerCase(Locale.ROOT) + "-" + i;
+      nodes.put(world.machine(name), new Node(name, role, "host-" + i));
+    }
+  }
+
+  List<Machine> machines() {
+    return List.copyOf(nodes.keySet());
+  }
+
+  List<Machine> machines(Role role) {
+    return nodes.keySet().stream().filter(machine -> nodes.get(machine).role() == role).toList();
+  }
+
+  List<Machine> sameHost(Machine one) {
+    return nodes.keySet().stream()
+        .filter(other -> nodes.get(other).host().equals(nodes.get(one).host()))
+        .toList();
+  }
+
+  /** Returns the one host that is ever drained, so that three always remain. */
+  String drainableHost() {
+    return "host-" + HOSTS;
+  }
+
+  CatalogDelta committedSince(long index) {
+    return witness.committed().history().since(index);
+  }
+
+  /** Runs a client's request on a gateway's loop. It is lost if that gateway is down. */
+  void onAnyGateway(Consumer<Router> request) {
+    List<Router> started = List.copyOf(routers.values());
+    Router router = started.get(world.random().nextInt(started.size()));
+    router.loop().execute(() -> request.accept(router));
+  }
+
+  void bootIfDown(Machine machine) {
+    if (machine.isRunning()) {
+      return;
+    }
+    Node node = nodes.get(machine);
+    LoggerFactory.getLogger(SimulatedCluster.class).info("boot {}", node.name());
+    Environment environment = machine.boot();
+    Loop loop = environment.loop();
+    Network network = environment.network();
+    NodeIdentity identity =
+        new NodeIdentity(
+            node.name(), node.role(), node.host(), machine.address(), world.random().nextLong());
+    CoordinatorClient client = new CoordinatorClient(loop, network, coordinators);
+    switch (node.role()) {
+      case COORDINATOR ->
+          new CoordinatorNode(
+                  environment,
+                  CoordinatorConfig.of(identity, coordinators, 3),
+                  consensus.join(node.name(), machine, loop))
+              .start();
+      case DISK -> new DiskNode(environment, identity, client, DiskSettings.SMALL).start();
+      case STORAGE ->
+          new StorageNode(
+                  environment,
+                  new StorageConfig(identity, 64 << 20, flushAge, 1 << 10, 2),
+                  client,
+                  new QuorumLog(loop, network, client),
+                  new ReplicatedObjects(loop, network),
+                  new ColumnarEngine(loop.workers(), 2, 1 << 20, loop::nanoTime))
+              .start();
+      case GATEWAY -> {
+        Router router = new Router(loop, network, identity, coordinators);
+        routers.put(machine, router);
+        router.start();
+      }
+    }
+  }
+}

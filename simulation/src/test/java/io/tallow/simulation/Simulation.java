@@ -1,0 +1,208 @@
+package io.tallow.simulation;
+
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Request;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seeded run: load under faults, then recovery, then a power cut of everything. */
+final class Simulation {
+  private static final Logger logger = LoggerFactory.getLogger(Simulation.class);
+  private static final Duration FAULTY_TIME = Duration.ofSeconds(20);
+  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+
+  private final World world;
+  private final Invariant.Violations violations;
+  private final CommittedCatalog catalog;
+  private final SimulatedCluster cluster;
+  private final RowClient client;
+  private final Operator operator;
+  private final Faults faults;
+  private boolean loaded = true;
+  private int acknowledgedWrites;
+  private int checkedAnswers;
+
+  /** How much a run did, which two runs of one seed agree on. */
+  record Summary(long events, int acknowledgedWrites, int checkedAnswers, long catalogIndex) {}
+
+  Simulation(long seed) {
+    world = new World(seed);
+    violations = new Invariant.Violations(world);
+    catalog = new CommittedCatalog(world, violations);
+    IdealConsensus consensus = new IdealConsensus(world, violations);
+    cluster = new SimulatedCluster(world, consensus);
+    client = new RowClient(world, violations, new RowHistory(world, violations, catalog));
+    operator = new Operator(world, violations, catalog, cluster);
+    faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
+    consensus.afterEachCommit(() -> {
+      catalog.apply(cluster.committedSince(catalog.index()));
+      faults.afterCommit();
+    });
+    world.links().observeWith(this::observe);
+    world.afterEachEvent(violations::throwFirst);
+  }
+
+  Summary run() {
+    RunLog.attach(world, error -> violations.report(Invariant.NO_INTERNAL_ERRORS, error));
+    cluster.machines().forEach(cluster::bootIfDown);
+    world.runFor(Duration.ofSeconds(2));
+    operator.createDatabases();
+    awaitAnswers();
+    operator.createTables();
+    awaitAnswers();
+
+    repeat(
+        80,
+        () ->
+            onAnyTable(
+                (router, table) -> client.write(router, table).thenAccept(this::countWrite)));
+    repeat(
+        150,
+        () ->
+            onAnyTable((router, table) ->
+                client
+                    .read(router, table, world.random().nextInt(3) == 0)
+                    .thenAccept(this::countAnswer)));
+    repeat(world.random().nextInt(200, 2000), operator::changeSchema);
+    repeat(world.random().nextInt(300, 4000), operator::reshape);
+    repeat(4000, operator::resend);
+    repeat(world.random().nextInt(400, 4000), faults::inject);
+    world.runFor(FAULTY_TIME);
+    loaded = false;
+    faults.stop();
+    logger.info("Faults have stopped");
+    awaitRecovery();
+
+    logger.info("FAULT: cut all power");
+    cluster.machines().forEach(Machine::losePower);
+    cluster.machines().forEach(cluster::bootIfDown);
+    awaitRecovery();
+    operator.checkCatalog();
+    violations.throwFirst();
+    return new Summary(world.eventCount(), acknowledgedWrites, checkedAnswers, catalog.index());
+  }
+
+  private void observe(Address node, Request<?> request, Object reply, Throwable failure) {
+    logger.debug("{} answers {} with {}", node, request, failure == null ? reply : failure);
+    if (failure != null && !(TallowException.unwrap(failure) instanceof IOException)) {
+      TallowException error = TallowException.of(failure);
+      violations.check(
+          Invariant.NO_INTERNAL_ERRORS,
+          error.code() != ErrorCode.INTERNAL,
+          () ->
+              node
+                  + " answered "
+                  + request
+                  + " with "
+                  + error.getMessage()
+                  + " "
+                  + Arrays.toString(TallowException.unwrap(failure).getStackTrace()));
+    }
+  }
+
+  private void countWrite(boolean acknowledged) {
+    acknowledgedWrites += acknowledged ? 1 : 0;
+  }
+
+  private void countAnswer(boolean answered) {
+    checkedAnswers += answered ? 1 : 0;
+  }
+
+  private void repeat(int meanMillis, Runnable action) {
+    world.schedule(
+        Duration.ofMillis((long) (meanMillis * world.random().nextExponential())),
+        () -> {
+          if (loaded) {
+            action.run();
+            repeat(meanMillis, action);
+          }
+        });
+  }
+
+  private void onAnyTable(BiConsumer<Router, TableView> action) {
+    cluster.onAnyGateway(router -> {
+      List<TableView> tables = tablesOf(router);
+      if (!tables.isEmpty()) {
+        action.accept(router, tables.get(world.random().nextInt(tables.size())));
+      }
+    });
+  }
+
+  private static List<TableView> tablesOf(Router router) {
+    return router.mirror().current().databases().values().stream()
+        .flatMap(database -> database.tables().values().stream())
+        .sorted(Comparator.comparingLong(table -> table.schema().id()))
+        .toList();
+  }
+
+  private void awaitAnswers() {
+    eventually(
+        () -> "schema changes are unanswered",
+        () -> {
+          operator.resend();
+          return CompletableFuture.completedFuture(operator.isAnswered());
+        });
+  }
+
+  private void awaitRecovery() {
+    awaitAnswers();
+    Object[] last = {null};
+    eventually(
+        () -> "procedures or locks remain: " + last[0],
+        () ->
+            operator
+                .ask(new AdminRequest.ListProcedures(null, 0))
+                .thenApply(report -> {
+                  last[0] = report;
+                  return report.procedures().isEmpty() && report.locks().isEmpty();
+                }));
+    for (TableSchema table : catalog.liveTables()) {
+      eventually(() -> "table " + table.id() + " does not serve", () -> serves(table));
+    }
+  }
+
+  private CompletableFuture<Boolean> serves(TableSchema schema) {
+    CompletableFuture<Boolean> served = new CompletableFuture<>();
+    cluster.onAnyGateway(router ->
+        tablesOf(router).stream()
+            .filter(table -> table.schema().id() == schema.id())
+            .forEach(table ->
+                client
+                    .write(router, table)
+                    .thenCompose(written ->
+                        client.read(router, table, true).thenApply(read -> written && read))
+                    .thenAccept(served::complete)));
+    return served;
+  }
+
+  private void eventually(
+      Supplier<String> complaint, Supplier<CompletableFuture<Boolean>> attempt) {
+    long limit = world.nanoTime() + RECOVERY_LIMIT.toNanos();
+    while (true) {
+      CompletableFuture<Boolean> holds = attempt.get();
+      world.runUntil(holds::isDone, Duration.ofSeconds(4));
+      if (holds.getNow(false)) {
+        return;
+      }
+      violations.check(Invariant.EVERYTHING_FINISHES, world.nanoTime() < limit, complaint);
+      violations.throwFirst();
+      world.runFor(Duration.ofMillis(250));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs seeds in parallel. {@code -Dtallow.seeds=FIRST-LAST} picks others, and {@code
+ * -Dtallow.trace=info} or {@code debug} prints a run's faults or all of its messages.
+ */
+final class SimulationTest {
+  /** Every seed that has ever failed. */
+  private static final long[] ONCE_FAILED = {};
+
+  @Test
+  void invariantsHoldUnderRandomFaults() {
+    assertThat(failuresOf(seeds())).isEmpty();
+  }
+
+  @Test
+  void seedsThatOnceFailedPass() {
+    assertThat(failuresOf(LongStream.of(ONCE_FAILED))).isEmpty();
+  }
+
+  @Test
+  void aSeedReproducesItsRun() {
+    Simulation.Summary first = new Simulation(7).run();
+
+    assertThat(new Simulation(7).run()).isEqualTo(first);
+    assertThat(first.acknowledgedWrites()).isPositive();
+    assertThat(first.checkedAnswers()).isPositive();
+  }
+
+  /** Runs without Maven, for long runs on other machines. */
+  public static void main(String[] arguments) {
+    List<String> failures = failuresOf(seeds());
+    failures.forEach(System.out::println);
+    System.out.println(
+        seeds().count() - failures.size() + " passed, " + failures.size() + " failed");
+    System.exit(failures.isEmpty() ? 0 : 1);
+  }
+
+  private static LongStream seeds() {
+    String[] range = System.getProperty("tallow.seeds", "1-300").split("-", 2);
+    return LongStream.rangeClosed(
+        Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]));
+  }
+
+  private static List<String> failuresOf(LongStream seeds) {
+    return seeds.parallel().mapToObj(SimulationTest::failureOf).flatMap(Optional::stream).toList();
+  }
+
+  private static Optional<String> failureOf(long seed) {
+    try {
+      Simulation.Summary summary = new Simulation(seed).run();
+      LoggerFactory.getLogger(SimulationTest.class).info("{}", summary);
+      return Optional.empty();
+    } catch (AssertionError violation) {
+      return Optional.of("seed " + seed + ": " + violation.getMessage());
+    } catch (RuntimeException crash) {
+      return Optional.of(
+          "seed " + seed + ": " + crash + " " + Arrays.toString(crash.getStackTrace()));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.tallow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.ObjectName;
+import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.CoordinatorRequest.TrimLog;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionSpec.Goal;
+import io.tallow.wire.RegionSpec.Mark;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class StorageNodeTest {
+  private final Bench bench = new Bench(64 << 20);
+  private final World world = bench.world;
+
+  @Test
+  void aLateCommandDoesNotReopenAClosedRegion() {
+    bench.serve(10);
+    bench.closeRegion(20);
+
+    assertThat(bench.serve(15).state()).isEqualTo(RegionState.CLOSED);
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.NOT_SERVING);
+  }
+
+  @Test
+  void aLateCommandDoesNotRemoveAMark() {
+    world.await(bench.command(20, Goal.SERVE, Mark.FULL));
+    bench.currentVersion = 2;
+
+    assertThat(bench.serve(10).index()).isEqualTo(20);
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.STALE_SCHEMA);
+  }
+
+  @Test
+  void otherEpochsAreRefused() {
+    bench.serve(10);
+
+    assertThat(world.await(bench.write(2, 1))).isEqualTo(Outcome.NOT_SERVING);
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void underAnAdditiveMarkOnlyScansAskTheCoordinator() {
+    world.await(bench.command(10, Goal.SERVE, Mark.ADDITIVE));
+    bench.currentVersion = 2;
+
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.DONE);
+    assertThat(world.await(bench.scan(1))).isEqualTo(Outcome.STALE_SCHEMA);
+    assertThat(world.await(bench.scan(2))).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void aReleaseWaitsForWritesThatAreInTheLog() {
+    bench.serve(10);
+    bench.disksAnswer = new CompletableFuture<>();
+    CompletableFuture<Outcome> inFlight = bench.write(1, 1);
+
+    assertThat(world.await(bench.command(11, Goal.RELEASE, Mark.NONE)).state())
+        .isEqualTo(RegionState.RELEASING);
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.NOT_SERVING);
+
+    bench.disksAnswer.complete(Done.DONE);
+    StorageRequest.RegionStatus released = world.await(bench.command(11, Goal.RELEASE, Mark.NONE));
+    assertThat(world.await(inFlight)).isEqualTo(Outcome.DONE);
+    assertThat(released.state()).isEqualTo(RegionState.RELEASED);
+    assertThat(released.endEntry()).isEqualTo(1);
+  }
+
+  @Test
+  void aReleasedRegionPinsTheLogUntilItIsClosed() {
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    world.await(bench.command(11, Goal.RELEASE, Mark.NONE));
+    world.runFor(Duration.ofMinutes(10));
+    assertThat(bench.asked(TrimLog.class)).isEmpty();
+
+    bench.closeRegion(12);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(bench.asked(TrimLog.class)).containsExactly(new TrimLog(1, 1));
+  }
+
+  @Test
+  void theLogIsTrimmedOnlyAfterAFlushCommits() {
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    bench.acceptsCommit = _ -> false;
+    world.runFor(Duration.ofMinutes(5));
+    assertThat(bench.asked(CommitManifest.class)).isNotEmpty();
+    assertThat(bench.asked(TrimLog.class)).isEmpty();
+
+    bench.acceptsCommit = _ -> true;
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(bench.asked(TrimLog.class)).containsExactly(new TrimLog(1, 1));
+  }
+
+  @Test
+  void aRefusedCommitDeletesNothingSinceAnEarlierTryMayHaveBeenAccepted() {
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    world.await(bench.write(1, 1));
+    bench.acceptsCommit = _ -> false;
+
+    assertThat(bench.flush()).isEqualTo(Outcome.BUSY);
+    ObjectName inDoubt = bench.asked(CommitManifest.class).getLast().manifest();
+    world.runFor(Duration.ofMinutes(3));
+    assertThat(bench.objects).containsKey(inDoubt);
+  }
+
+  @Test
+  void aFencedNodeAnswersNothingAndRejoins() {
+    bench.serve(10);
+    bench.disksAnswer = new CompletableFuture<>();
+    CompletableFuture<Outcome> write = bench.write(1, 1);
+    CompletableFuture<Outcome> scan = bench.scan(1);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(scan).isNotDone();
+
+    bench.close();
+    assertThat(world.await(write)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(world.await(scan)).isEqualTo(Outcome.NOT_SERVING);
+    assertThat(world.runUntil(() -> bench.lease == 2, Duration.ofSeconds(1))).isTrue();
+  }
+
+  @Test
+  void aFullNodeRefusesWritesUntilItHasFlushed() {
+    Bench small = new Bench(16);
+    small.serve(10);
+    small.acceptsCommit = _ -> false;
+    assertThat(small.world.await(small.write(1, 1))).isEqualTo(Outcome.DONE);
+    small.world.runFor(Duration.ofSeconds(2));
+    assertThat(small.world.await(small.write(1, 1))).isEqualTo(Outcome.BUSY);
+
+    small.acceptsCommit = _ -> true;
+    small.world.runFor(Duration.ofSeconds(3));
+    assertThat(small.world.await(small.write(1, 1))).isEqualTo(Outcome.DONE);
+  }
+}

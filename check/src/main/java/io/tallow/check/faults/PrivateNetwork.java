@@ -50,7 +50,7 @@ public final class PrivateNetwork implements AutoCloseable {
   /** Whether this user can make namespaces and drop packets in them. */
   public static boolean isAvailable() {
     String trial =
-        "ip link add hub type bridge && ip link add a type veth peer name b && nft add table bridge trial && command -v nsenter";
+        "ip link add hub type bridge && ip link add one type veth peer name two && nft add table bridge trial && command -v nsenter";
     try {
       Programs.run(enterCommand(List.of("sh", "-c", trial)));
       return true;

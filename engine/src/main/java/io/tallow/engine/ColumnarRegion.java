@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * One region: runs of objects, then memtables that await a flush, then the one that takes writes.
  */
 final class ColumnarRegion implements RegionStore {
+  private static final int KEY_SAMPLE = 256;
+
   private final ColumnarEngine.Resources resources;
   private final KeyRange range;
   private final RegionObjects folder;
@@ -79,6 +81,25 @@ final class ColumnarRegion implements RegionStore {
       bytes += memtable.heapBytes();
     }
     return bytes;
+  }
+
+  @Override
+  public long storedBytes() {
+    // The child of a split still lists objects that are partly its sibling's.
+    return versions.current().objects.stream()
+        .filter(o -> range.contains(o.extent().firstKey()) && range.contains(o.extent().lastKey()))
+        .mapToLong(object -> object.summary().bytes())
+        .sum();
+  }
+
+  @Override
+  public long[] sampleKeys() {
+    if (!active.isEmpty()) {
+      return active.sampleKeys(KEY_SAMPLE);
+    }
+    return versions.current().objects.stream()
+        .mapToLong(object -> object.extent().keys().middle())
+        .toArray();
   }
 
   @Override

@@ -36,6 +36,12 @@ public interface RegionStore {
   /** Returns the memory that unflushed rows hold. */
   long unflushedBytes();
 
+  /** Returns the size of the objects that the installed manifest lists. */
+  long storedBytes();
+
+  /** Returns a few keys, in no order, that show where in the range the series lie. No I/O. */
+  long[] sampleKeys();
+
   /** Starts to flush exactly the batches applied so far. */
   Rewrite flush(TableSchema schema, long nowNanos);
 

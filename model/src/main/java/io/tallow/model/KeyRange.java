@@ -24,6 +24,11 @@ public record KeyRange(long first, long last) {
     return first <= key && key <= last;
   }
 
+  /** Returns the first key of the upper half. */
+  public long middle() {
+    return last - ((last - first) >>> 1);
+  }
+
   public boolean overlaps(KeyRange other) {
     return first <= other.last && other.first <= last;
   }

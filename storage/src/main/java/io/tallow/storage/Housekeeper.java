@@ -91,7 +91,7 @@ final class Housekeeper {
       if (region == null) {
         return CompletableFuture.completedFuture(Outcome.NOT_SERVING);
       }
-      Rewriter rewriter = chores.computeIfAbsent(region, Chores::new).rewriter;
+      Rewriter rewriter = rewriterOf(region);
       all =
           all.thenCompose(
               done -> done ? rewriter.flush() : CompletableFuture.completedFuture(false));
@@ -102,6 +102,10 @@ final class Housekeeper {
       }
     }
     return all.thenApply(done -> done ? Outcome.DONE : Outcome.BUSY);
+  }
+
+  Rewriter rewriterOf(Region region) {
+    return chores.computeIfAbsent(region, Chores::new).rewriter;
   }
 
   private boolean isCrowded() {
@@ -137,7 +141,7 @@ final class Housekeeper {
    * Recounts memory, and returns the regions that could start a rewrite, the largest tail first.
    */
   private List<Chores> survey() {
-    chores.keySet().removeIf(region -> region.state() != RegionState.SERVING);
+    chores.keySet().removeIf(region -> region.state() == RegionState.CLOSED);
     unflushedBytes = 0;
     List<Chores> idle = new ArrayList<>();
     for (Region region : regions.all()) {

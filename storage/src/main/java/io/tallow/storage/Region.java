@@ -3,6 +3,7 @@ package io.tallow.storage;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.util.Objects;
@@ -19,6 +20,8 @@ final class Region {
   private CompletableFuture<Done> settled = new CompletableFuture<>();
   private @Nullable RegionStore store;
   private int writesInLog;
+  private long writtenBytes;
+  private long scans;
 
   Region(RegionSpec spec, RegionFolder folder) {
     this.spec = spec;
@@ -49,6 +52,19 @@ final class Region {
 
   RegionStore store() {
     return Objects.requireNonNull(store);
+  }
+
+  boolean hasOpened() {
+    return store != null;
+  }
+
+  RegionRequest.RegionLoad load() {
+    return new RegionRequest.RegionLoad(
+        spec.regionId(), spec.epoch(), writtenBytes, scans, store().storedBytes());
+  }
+
+  void scanned() {
+    scans++;
   }
 
   long unflushedBytes() {
@@ -92,6 +108,7 @@ final class Region {
     writesInLog--;
     if (state != RegionState.CLOSED) {
       tail.add(entry, rows.length);
+      writtenBytes += rows.length;
       store().apply(rows);
       releaseOnceDrained();
     }

@@ -53,7 +53,7 @@ final class Regions {
     return region != null && region.state() == RegionState.SERVING ? region : null;
   }
 
-  private @Nullable Region find(Target target) {
+  @Nullable Region find(Target target) {
     Region region = held.get(target.regionId());
     return region != null && region.spec().epoch() == target.epoch() ? region : null;
   }

@@ -65,7 +65,7 @@ final class Rewriter {
     latest =
         latest
             .thenCompose(_ ->
-                region.state() == RegionState.SERVING
+                region.state() != RegionState.CLOSED
                     ? rewrite.get()
                     : CompletableFuture.completedFuture(false))
             .exceptionally(this::failed);

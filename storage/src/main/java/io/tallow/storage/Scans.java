@@ -45,6 +45,7 @@ final class Scans {
       if (region == null) {
         return refusal(Outcome.NOT_SERVING);
       }
+      region.scanned();
       targets.add(region);
     }
     // Pinned before the version check, so that no row of a later version is seen (S5).

@@ -6,6 +6,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
+import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,12 +19,14 @@ final class Tenure {
   private final Writes writes;
   private final Scans scans;
   private final Housekeeper housekeeper;
+  private final ProcedureWork procedureWork;
 
   Tenure(Services services, Lease lease) {
     this.lease = lease;
     log = services.log().openWriter(lease.id());
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions);
+    procedureWork = new ProcedureWork(services, regions, housekeeper);
     VersionCheck versions = new VersionCheck(services.coordinator());
     writes = new Writes(log, regions, versions, housekeeper);
     scans = new Scans(services, log, regions, versions);
@@ -66,6 +69,7 @@ final class Tenure {
       case StorageRequest.Write write -> writes.write(write);
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
+      case RegionRequest<?> work -> procedureWork.handle(work);
       case StorageRequest.ApplyRegions command -> {
         if (command.lease() != lease.id()) {
           throw new TallowException(ErrorCode.UNAVAILABLE, "the node holds another lease");

@@ -18,6 +18,12 @@ public sealed interface Operation {
   /** Lets a drained node, or a drained host's nodes, be used again. */
   record Undrain(String nodeOrHost) implements Operation {}
 
+  /** Copies a database to a new or empty folder, which all coordinators and storage nodes share. */
+  record Backup(String database, String folder) implements Operation {}
+
+  /** Makes a new database from such a folder. */
+  record Restore(String database, String folder) implements Operation {}
+
   /** Forgets a node that is down for good, once nothing depends on it. */
   record RemoveNode(String node) implements Operation {}
 

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands leadership to a peer when this leader hears few nodes and the peer hears more. */
+/** Hands leadership to a peer when this leader is draining, or hears fewer nodes than the peer. */
 public final class Lookout {
   private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
   private static final Duration PERIOD = Duration.ofMillis(200);
@@ -62,10 +62,30 @@ public final class Lookout {
   }
 
   private void check() {
-    if (surveys == 0) {
+    Node self = state.findNode(config.self().name());
+    if (self != null && self.draining()) {
+      retire();
+    } else if (surveys == 0) {
       List<Node> unheard = unheardIfMost(Role.STORAGE);
       survey(unheard.isEmpty() ? unheardIfMost(Role.DISK) : unheard);
     }
+  }
+
+  /** A draining coordinator is about to be stopped, and a hand-over is quicker than an election. */
+  private void retire() {
+    peers().stream()
+        .filter(peer -> !peer.draining() && liveness.isUp(peer.name()))
+        .findFirst()
+        .ifPresent(peer -> consensus.handOver(peer.name()));
+  }
+
+  /** The other coordinators that could lead. */
+  private List<Node> peers() {
+    List<Consensus.Member> members = consensus.members();
+    return state.nodes(Role.COORDINATOR).stream()
+        .filter(peer -> !peer.name().equals(config.self().name()))
+        .filter(peer -> members.contains(new Consensus.Member(peer.name(), true)))
+        .toList();
   }
 
   private List<Node> unheardIfMost(Role role) {
@@ -77,12 +97,7 @@ public final class Lookout {
   private void survey(List<Node> unheard) {
     List<Node> sample = unheard.subList(0, Math.min(SAMPLE, unheard.size()));
     List<Address> addresses = sample.stream().map(node -> node.identity().address()).toList();
-    for (Consensus.Member member :
-        sample.isEmpty() ? List.<Consensus.Member>of() : consensus.members()) {
-      Node peer = state.findNode(member.name());
-      if (peer == null || !member.caughtUp() || member.name().equals(config.self().name())) {
-        continue;
-      }
+    for (Node peer : sample.isEmpty() ? List.<Node>of() : peers()) {
       surveys++;
       term.call(
           peer.identity().address(),
@@ -92,8 +107,8 @@ public final class Lookout {
             surveys--;
             long own = sample.stream().filter(node -> liveness.isUp(node.name())).count();
             if (reply != null && (reply.answered() - own) * 2 > sample.size()) {
-              LOG.warn("handing leadership to {}, which hears more nodes", member.name());
-              consensus.handOver(member.name());
+              LOG.warn("handing leadership to {}, which hears more nodes", peer.name());
+              consensus.handOver(peer.name());
             }
           });
     }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.balance.Balancer;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
@@ -12,10 +13,10 @@ import io.tallow.procedure.Hold;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Status;
-import io.tallow.procedure.Submission;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Token;
 import java.time.Duration;
@@ -27,14 +28,17 @@ import org.jspecify.annotations.Nullable;
 /** Answers operators. */
 final class AdminRequests {
   private static final int LONGEST_WAIT_MILLIS = 60_000;
+  private static final int MOST_UNFINISHED = 100_000;
   private static final int MOST_HOLDS = 100;
 
   private final Workspace workspace;
   private final Reporter reporter;
+  private final Balancer balancer;
   private final Executor<Task, Change> executor;
   private final Catalog catalog;
 
-  AdminRequests(Workspace workspace, Reporter reporter) {
+  AdminRequests(Workspace workspace, Reporter reporter, Balancer balancer) {
+    this.balancer = balancer;
     this.workspace = workspace;
     this.reporter = reporter;
     executor = workspace.executor();
@@ -47,11 +51,7 @@ final class AdminRequests {
       case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
       case AdminRequest.ListProcedures r ->
           report(reporter.procedures(r.database(), r.finishedLimit()));
-      case AdminRequest.StartOperation r -> {
-        Submission<Task> submission = Operations.submission(workspace.state(), r.operation());
-        long id = executor.submit(submission.withKey("operation:" + r.idempotencyKey()));
-        yield report(reporter.procedure(id));
-      }
+      case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());
       case AdminRequest.CancelProcedure r -> cancel(r.id());
       case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended());
@@ -64,6 +64,19 @@ final class AdminRequests {
   /** What was read from the working state is sent only once that state has committed. */
   private <R> CompletableFuture<R> report(R report) {
     return workspace.answer(() -> report);
+  }
+
+  private CompletableFuture<Reports.Procedure> start(Operation operation, String key) {
+    CatalogLimits.checkCount(
+        "characters in an idempotency key", key.length(), CatalogLimits.NAME_LENGTH);
+    if (workspace.ledger().unfinished().size() >= MOST_UNFINISHED) {
+      throw new TallowException(ErrorCode.OVERLOADED, "too many procedures are unfinished");
+    }
+    if (operation instanceof Operation.MoveRegion move && workspace.config().autoBalance()) {
+      balancer.rest(move.regionId());
+    }
+    long id = executor.submit(Operations.submission(operation).withKey("operation:" + key));
+    return report(reporter.procedure(id));
   }
 
   private CompletableFuture<Reports.Procedure> await(long id, int waitMillis) {

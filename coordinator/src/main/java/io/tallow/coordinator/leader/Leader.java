@@ -1,6 +1,7 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.balance.Balancer;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
@@ -29,6 +30,7 @@ public final class Leader {
   private final StorageRequests storage;
   private final SchemaRequests schemas;
   private final Reporter reporter;
+  private final Balancer balancer;
   private final AdminRequests admin;
 
   /** {@code restart} is called if the working state can no longer be trusted. */
@@ -48,7 +50,14 @@ public final class Leader {
     storage = new StorageRequests(workspace);
     schemas = new SchemaRequests(workspace);
     reporter = new Reporter(workspace, consensus);
-    admin = new AdminRequests(workspace, reporter);
+    balancer =
+        new Balancer(
+            term,
+            workspace.state(),
+            workspace.liveness(),
+            workspace.ledger(),
+            workspace.executor());
+    admin = new AdminRequests(workspace, reporter, balancer);
   }
 
   public static TallowException notLeader() {
@@ -64,6 +73,9 @@ public final class Leader {
     reconciler.start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
+    if (workspace.config().autoBalance()) {
+      balancer.start();
+    }
   }
 
   public List<Metric> metrics() {

@@ -1,11 +1,13 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.disks.ForceSeal;
+import io.tallow.coordinator.procedures.Backup;
+import io.tallow.coordinator.procedures.Drain;
 import io.tallow.coordinator.procedures.MoveRegion;
+import io.tallow.coordinator.procedures.RemoveNode;
+import io.tallow.coordinator.procedures.Restore;
+import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
-import io.tallow.coordinator.state.ClusterState;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Operation;
 
@@ -13,15 +15,16 @@ import io.tallow.wire.Operation;
 final class Operations {
   private Operations() {}
 
-  static Submission<Task> submission(ClusterState state, Operation operation) {
+  static Submission<Task> submission(Operation operation) {
     return switch (operation) {
       case Operation.ForceSeal o -> ForceSeal.of(o.lease());
       case Operation.MoveRegion o -> MoveRegion.of(o.regionId(), o.node());
-      case Operation.SplitRegion _,
-          Operation.Drain _,
-          Operation.Undrain _,
-          Operation.RemoveNode _ ->
-          throw new TallowException(ErrorCode.NOT_SUPPORTED, "this operation is not built yet");
+      case Operation.SplitRegion o -> SplitRegion.of(o.regionId());
+      case Operation.Drain o -> Drain.of(o.nodeOrHost());
+      case Operation.Undrain o -> Drain.undo(o.nodeOrHost());
+      case Operation.RemoveNode o -> RemoveNode.of(o.node());
+      case Operation.Backup o -> Backup.of(o.database(), o.folder());
+      case Operation.Restore o -> Restore.of(o.database(), o.folder());
     };
   }
 }

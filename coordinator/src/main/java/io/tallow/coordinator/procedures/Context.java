@@ -113,8 +113,9 @@ public final class Context {
   }
 
   /**
-   * Talks to other nodes once the checkpoint has committed, and goes on with their reply. The step
-   * runs again if that fails. {@code then} must read the state afresh.
+   * Talks to other nodes once the checkpoint has committed, and goes on with their reply, for which
+   * {@code then} must read the state afresh. A refusal of the request itself fails the procedure.
+   * After any other failure the step runs again.
    */
   public <R> Outcome<Task, Change> call(
       String reason,
@@ -122,7 +123,26 @@ public final class Context {
       Function<R, Outcome<Task, Change>> then) {
     return new Outcome.Call<>(
         reason,
-        () -> call.apply(environment).thenApply(reply -> () -> attempt(() -> then.apply(reply))));
+        () ->
+            call.apply(environment)
+                .<Supplier<Outcome<Task, Change>>>thenApply(
+                    reply -> () -> attempt(() -> then.apply(reply)))
+                .exceptionallyCompose(Context::failIfRefused));
+  }
+
+  /** Makes several calls at once, and goes on with all their replies, in order. */
+  public <R> Outcome<Task, Change> callAll(
+      String reason,
+      List<Function<Environment, CompletableFuture<R>>> calls,
+      Function<List<R>, Outcome<Task, Change>> then) {
+    return call(
+        reason,
+        io -> {
+          List<CompletableFuture<R>> replies = calls.stream().map(call -> call.apply(io)).toList();
+          return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+              .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
+        },
+        then);
   }
 
   /** Runs part of a step, and turns a coded error into the procedure's failure. */
@@ -130,7 +150,18 @@ public final class Context {
     try {
       return step.get();
     } catch (TallowException refusal) {
-      return new Outcome.Fail<>(new Failure(refusal.code().name(), refusal.getMessage()));
+      return failure(refusal);
     }
+  }
+
+  private static CompletableFuture<Supplier<Outcome<Task, Change>>> failIfRefused(Throwable cause) {
+    TallowException error = TallowException.of(cause);
+    return error.code().httpStatus() < 500
+        ? CompletableFuture.completedFuture(() -> failure(error))
+        : CompletableFuture.failedFuture(cause);
+  }
+
+  private static Outcome<Task, Change> failure(TallowException error) {
+    return new Outcome.Fail<>(new Failure(error.code().name(), error.getMessage()));
   }
 }

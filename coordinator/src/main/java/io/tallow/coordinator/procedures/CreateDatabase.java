@@ -12,23 +12,26 @@ sealed interface CreateDatabase extends Task {
   record Plan(SchemaChange.CreateDatabase request) implements CreateDatabase, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      String name = request.database();
-      if (context.catalog().findDatabase(name) != null) {
-        if (request.ifNotExists()) {
-          return context.done();
-        }
-        throw new TallowException(
-            ErrorCode.DUPLICATE_DATABASE, "database \"" + name + "\" already exists");
+      if (request.ifNotExists() && context.catalog().findDatabase(request.database()) != null) {
+        return context.done();
       }
-      if (name.equals("system")) {
-        throw new TallowException(ErrorCode.INVALID_DEFINITION, "the name \"system\" is reserved");
-      }
-      CatalogLimits.checkName("database", name);
-      CatalogLimits.check(request.options());
-      CatalogLimits.checkCount(
-          "databases", context.catalog().databases().size() + 1L, CatalogLimits.DATABASES);
-      Database database = new Database(context.state().nextId(), name, request.options());
-      return context.done(new Change.DatabaseSet(database));
+      return context.done(
+          new Change.DatabaseSet(define(context, request.database(), request.options())));
     }
+  }
+
+  static Database define(Context context, String name, Database.Options options) {
+    if (context.catalog().findDatabase(name) != null) {
+      throw new TallowException(
+          ErrorCode.DUPLICATE_DATABASE, "database \"" + name + "\" already exists");
+    }
+    if (name.equals("system")) {
+      throw new TallowException(ErrorCode.INVALID_DEFINITION, "the name \"system\" is reserved");
+    }
+    CatalogLimits.checkName("database", name);
+    CatalogLimits.check(options);
+    CatalogLimits.checkCount(
+        "databases", context.catalog().databases().size() + 1L, CatalogLimits.DATABASES);
+    return new Database(context.state().nextId(), name, options);
   }
 }

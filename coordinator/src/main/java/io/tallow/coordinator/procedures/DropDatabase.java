@@ -23,10 +23,7 @@ sealed interface DropDatabase extends Task {
   record AwaitMarks(long databaseId) implements DropDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      List<Region> regions =
-          context.catalog().tablesOf(databaseId).stream()
-              .flatMap(table -> context.regions().ofTable(table.id()).stream())
-              .toList();
+      List<Region> regions = context.state().regionsOf(databaseId);
       return context.whenConfirmed(regions, () -> context.next(new Commit(databaseId)));
     }
 

@@ -25,7 +25,7 @@ public sealed interface MoveRegion extends Task {
    */
   record Move(long regionId, @Nullable String target) {
     Region region(Context context) {
-      return RegionSteps.visible(context, regionId);
+      return RegionSteps.owned(context, regionId);
     }
 
     /** The leases that the region could go to now. */
@@ -60,8 +60,7 @@ public sealed interface MoveRegion extends Task {
         return context.done();
       }
       move.requireTarget(context, region);
-      return RegionSteps.flush(
-          context, region, _ -> context.next(new Release(move, region.epoch())));
+      return RegionSteps.flush(context, region, new Release(move, region.epoch()));
     }
   }
 
@@ -103,8 +102,7 @@ public sealed interface MoveRegion extends Task {
   record AwaitOpen(long regionId) implements MoveRegion, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      Region region = context.regions().find(regionId);
-      return context.whenConfirmed(region == null ? List.of() : List.of(region), context::done);
+      return context.whenConfirmed(context.regions().findAll(List.of(regionId)), context::done);
     }
   }
 

@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
@@ -14,6 +15,7 @@ import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** Places a table's new, hidden regions on storage nodes and disk nodes. */
 final class NewRegions {
@@ -35,6 +37,27 @@ final class NewRegions {
       return context.waitForNodes("a storage node");
     }
     OwnerChooser owners = new OwnerChooser(state.regions(), leases, ranges.size());
+    return place(context, table, ranges, firstId, owners::choose, then);
+  }
+
+  /** The same, for regions whose folders must be filled before anyone opens them. */
+  static Outcome<Task, Change> prepareUnowned(
+      Context context,
+      TableSchema table,
+      List<KeyRange> ranges,
+      long firstId,
+      Function<List<Change>, Outcome<Task, Change>> then) {
+    return place(context, table, ranges, firstId, _ -> Tenure.NO_OWNER, then);
+  }
+
+  private static Outcome<Task, Change> place(
+      Context context,
+      TableSchema table,
+      List<KeyRange> ranges,
+      long firstId,
+      ToLongFunction<Region.Group> owners,
+      Function<List<Change>, Outcome<Task, Change>> then) {
+    ClusterState state = context.state();
     DiskChooser disks =
         DiskChooser.forRegions(
             state,
@@ -47,7 +70,7 @@ final class NewRegions {
       if (names.size() < context.config().fewestCopies()) {
         return context.waitForNodes("disk nodes on " + context.config().fewestCopies() + " hosts");
       }
-      long owner = owners.choose(new Region.Group(table.databaseId(), range.first()));
+      long owner = owners.applyAsLong(new Region.Group(table.databaseId(), range.first()));
       changes.add(
           new Change.RegionPrepared(firstId + changes.size(), table.id(), range, owner, names));
     }

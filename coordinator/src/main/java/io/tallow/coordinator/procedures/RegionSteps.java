@@ -4,6 +4,7 @@ import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
@@ -14,39 +15,63 @@ import java.util.function.Function;
 
 /** What procedures that work on one region have in common. */
 final class RegionSteps {
-  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private RegionSteps() {}
 
-  /** Returns the region, or fails the procedure. */
-  static Region visible(Context context, long regionId) {
+  /** Returns a region that has an owner, or fails the procedure. */
+  static Region owned(Context context, long regionId) {
     Region region = context.regions().find(regionId);
-    if (region == null || region.hidden()) {
-      throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "region " + regionId + " does not exist");
+    if (region == null || region.lease() == Tenure.NO_OWNER) {
+      throw unknown(regionId);
     }
     return region;
   }
 
-  /** Asks the owner for a flush once the region is open, and tells {@code then} if it was done. */
-  static Outcome<Task, Change> flush(
-      Context context, Region region, Function<Boolean, Outcome<Task, Change>> then) {
-    Lease owner = context.state().leases().get(region.lease());
-    if (!owner.isLive()) {
-      return context.waitOn(region.id(), "failover of region " + region.id());
+  /** Returns a region that gateways know of, or fails the procedure. */
+  static Region visible(Context context, long regionId) {
+    Region region = owned(context, regionId);
+    if (region.hidden()) {
+      throw unknown(regionId);
     }
+    return region;
+  }
+
+  static StorageRequest.Target target(Context context, Region region) {
     long version = context.catalog().table(region.tableId()).schema().version();
-    var target = new StorageRequest.Target(region.id(), region.epoch(), region.tableId(), version);
-    var request = new StorageRequest.Flush(List.of(target), false);
-    return context.whenConfirmed(
-        List.of(region),
-        () ->
-            context.call(
-                "flush of region " + region.id() + " on " + owner.node().name(),
-                io ->
-                    io.network()
-                        .call(owner.node().address(), request, FLUSH_TIMEOUT)
-                        .handle((outcome, _) -> outcome == StorageRequest.Outcome.DONE),
-                then));
+    return new StorageRequest.Target(region.id(), region.epoch(), region.tableId(), version);
+  }
+
+  /** Asks the region's owner, once there is one that has opened it. */
+  static <R> Outcome<Task, Change> ask(
+      Context context,
+      Region region,
+      String what,
+      Function<StorageRequest.Target, StorageRequest<R>> request,
+      Function<R, Outcome<Task, Change>> then) {
+    Lease owner = context.state().leases().get(region.lease());
+    if (!owner.isLive() || region.tenure().confirmedAt() == 0) {
+      return context.waitOn(region.id(), "opening of region " + region.id());
+    }
+    StorageRequest<R> message = request.apply(target(context, region));
+    return context.call(
+        what + " of region " + region.id() + " on " + owner.node().name(),
+        io -> io.network().call(owner.node().address(), message, CALL_TIMEOUT),
+        then);
+  }
+
+  /** Has the region flushed, unless its owner says that it cannot, and goes on at the step. */
+  static Outcome<Task, Change> flush(Context context, Region region, Task next) {
+    return ask(
+        context,
+        region,
+        "flush",
+        target -> new StorageRequest.Flush(List.of(target), false),
+        _ -> context.next(next));
+  }
+
+  private static TallowException unknown(long regionId) {
+    return new TallowException(ErrorCode.UNKNOWN_OBJECT, "region " + regionId + " does not exist");
   }
 
   /** Gives a released region to one of the leases, as a failover would. */

@@ -76,6 +76,21 @@ final class SchemaEditor {
     return editor.successorOf(old, 0);
   }
 
+  /** The same columns under the same ids, for a table that is restored from a backup. */
+  static TableSchema transplant(TableSchema source, long id, long databaseId) {
+    return new TableSchema(
+        id,
+        databaseId,
+        source.name(),
+        1,
+        1,
+        source.columns(),
+        source.firstTagId(),
+        source.nextColumnId(),
+        source.ttlNanos(),
+        source.expiredBefore());
+  }
+
   private TableSchema successorOf(TableSchema old, long nowNanos) {
     long version = old.version() + 1;
     return new TableSchema(

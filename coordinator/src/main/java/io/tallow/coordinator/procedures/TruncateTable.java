@@ -71,6 +71,7 @@ sealed interface TruncateTable extends Task {
         changes.add(swap.isNew(region) ? new Change.RegionShown(id) : new Change.RegionRemoved(id));
       }
       TableSchema old = context.catalog().table(swap.tableId()).schema();
+      changes.add(new Change.TableTruncated(swap.tableId()));
       changes.add(new Change.TableAltered(SchemaEditor.supersede(old)));
       return context.next(new AlterTable.Publish(swap.tableId()), changes);
     }

@@ -62,11 +62,17 @@ public sealed interface Change {
   /** Commits a table's next version, and removes its mark. */
   record TableAltered(TableSchema schema) implements Change {}
 
+  record TableTruncated(long id) implements Change {}
+
   /** Takes the table's regions with it. */
   record TableRemoved(long id) implements Change {}
 
   /** Adds an empty, hidden region. */
   record RegionPrepared(long id, long tableId, KeyRange range, long lease, List<String> disks)
+      implements Change {}
+
+  /** Gives a region without an owner its first, and the manifest that was put in its folder. */
+  record RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch)
       implements Change {}
 
   record RegionShown(long id) implements Change {}

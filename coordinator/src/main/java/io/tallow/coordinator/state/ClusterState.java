@@ -119,6 +119,23 @@ public final class ClusterState {
     return Objects.requireNonNull(nodes.get(name), "no such node");
   }
 
+  /** Hidden ones included. */
+  public List<Region> regionsOf(long databaseId) {
+    return catalog.tablesOf(databaseId).stream()
+        .flatMap(table -> regions.ofTable(table.id()).stream())
+        .toList();
+  }
+
+  /** Whether a node holds a lease, or a copy of a region or of a log. */
+  public boolean isNeeded(Node node) {
+    return leases.findLive(node.lease()) != null
+        || regions.countPlacedOn(node.name()) > 0
+        || leases.all().stream()
+            .flatMap(lease -> lease.segments().stream())
+            .flatMap(segment -> segment.replicas().stream())
+            .anyMatch(replica -> replica.name().equals(node.name()));
+  }
+
   /** The first entry of a lease's log that anyone may still read. It never goes down. */
   public long retainedFrom(Lease lease) {
     boolean ownsNothing = regions.countOwnedBy(lease.id()) == 0;

@@ -26,7 +26,7 @@ public record Contents(
     return new Contents(placementVersion + 1, newDisks, manifest, replay, flushedBefore);
   }
 
-  Contents commit(ObjectName newManifest, @Nullable Long newFlushedBefore) {
+  Contents commit(@Nullable ObjectName newManifest, @Nullable Long newFlushedBefore) {
     return newFlushedBefore == null
         ? new Contents(placementVersion, disks, newManifest, replay, flushedBefore)
         : new Contents(placementVersion, disks, newManifest, List.of(), newFlushedBefore);

@@ -31,6 +31,11 @@ public final class Regions {
     return Objects.requireNonNull(byId.get(id), "no such region");
   }
 
+  /** Those of the ids that still exist. */
+  public List<Region> findAll(List<Long> ids) {
+    return resolve(ids.stream().filter(byId::containsKey).toList());
+  }
+
   public Collection<Region> all() {
     return Collections.unmodifiableCollection(byId.values());
   }

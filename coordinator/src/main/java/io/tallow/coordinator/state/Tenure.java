@@ -18,7 +18,7 @@ public record Tenure(
     long changedAt,
     long confirmedAt,
     @Nullable Long releasedAt) {
-  /** The lease of a split's child before the split commits. */
+  /** The lease of a hidden region while a split or a restore fills its folder. */
   public static final long NO_OWNER = 0;
 
   static Tenure begin(long lease, long epoch, long index) {

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.Database;
+import io.tallow.model.TableSchema;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
@@ -62,19 +63,29 @@ final class Transition {
       case Change.TokenRemoved c -> removeToken(c.id());
       case Change.TablePrepared c -> {
         state.useId(c.schema().id());
-        catalog.put(new Table(c.schema(), RegionSpec.Mark.NONE, false));
+        catalog.put(new Table(c.schema(), RegionSpec.Mark.NONE, false, 0));
       }
       case Change.TableShown c -> {
-        catalog.put(new Table(catalog.table(c.id()).schema(), RegionSpec.Mark.NONE, true));
+        Table table = catalog.table(c.id());
+        catalog.put(table.with(table.schema(), RegionSpec.Mark.NONE));
         announce(c.id());
       }
-      case Change.TableMarked c -> alter(new Table(catalog.table(c.id()).schema(), c.mark(), true));
+      case Change.TableMarked c -> alter(catalog.table(c.id()).schema(), c.mark());
       case Change.TableAltered c -> {
-        alter(new Table(c.schema(), RegionSpec.Mark.NONE, true));
+        alter(c.schema(), RegionSpec.Mark.NONE);
         announce(c.schema().id());
+      }
+      case Change.TableTruncated c -> {
+        Table table = catalog.table(c.id());
+        catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1));
       }
       case Change.TableRemoved c -> remove(catalog.table(c.id()));
       case Change.RegionPrepared c -> prepare(c);
+      case Change.RegionFilled c -> {
+        Region region = regions.get(c.id());
+        Tenure tenure = Tenure.begin(c.lease(), c.epoch(), state.index());
+        put(region.with(region.contents().commit(c.manifest(), null)).with(tenure));
+      }
       case Change.RegionShown c -> {
         Region region = regions.get(c.id()).shown();
         put(region);
@@ -183,9 +194,9 @@ final class Transition {
     }
   }
 
-  private void alter(Table table) {
-    catalog.put(table);
-    regions.ofTable(table.id()).forEach(this::reorder);
+  private void alter(TableSchema schema, RegionSpec.Mark mark) {
+    catalog.put(catalog.table(schema.id()).with(schema, mark));
+    regions.ofTable(schema.id()).forEach(this::reorder);
   }
 
   private void prepare(Change.RegionPrepared c) {

@@ -80,6 +80,13 @@ public final class Memtable {
     rowCount++;
   }
 
+  /** Returns the keys of up to {@code count} series, at even steps in order of arrival. */
+  public long[] sampleKeys(int count) {
+    long[] sample = new long[Math.min(count, tagSets.size())];
+    Arrays.setAll(sample, i -> keys[(int) ((long) i * tagSets.size() / sample.length)]);
+    return sample;
+  }
+
   public boolean isEmpty() {
     return rowCount == 0;
   }

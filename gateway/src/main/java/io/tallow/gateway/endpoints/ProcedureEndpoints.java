@@ -46,6 +46,11 @@ public final class ProcedureEndpoints {
             operation("/admin/nodes/drain", c -> new Operation.Drain(c.required("node"))),
             operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
             operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
+            operation(
+                "/admin/backup", c -> new Operation.Backup(c.required("db"), c.required("folder"))),
+            operation(
+                "/admin/restore",
+                c -> new Operation.Restore(c.required("db"), c.required("folder"))),
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",

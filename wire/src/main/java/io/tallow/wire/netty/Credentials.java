@@ -1,15 +1,15 @@
 package io.tallow.wire.netty;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslProvider;
-import javax.net.ssl.SSLSocketFactory;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import javax.net.ssl.SSLSocketFactory;
 
 /** Mutual TLS between nodes: each side must show a certificate from the cluster's own authority. */
 public final class Credentials {
@@ -37,7 +37,8 @@ public final class Credentials {
       // The authority signs only this cluster's nodes, and all are equally trusted. So host names
       // are not compared, and a host can be added without a new certificate.
       outbound =
-          SslContextBuilder.forClient().sslProvider(SslProvider.JDK)
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
               .keyManager(certificate, key)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)

@@ -1,0 +1,135 @@
+package io.tallow.coordinator.balance;
+
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.procedures.MoveRegion;
+import io.tallow.coordinator.procedures.SplitRegion;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Ledger;
+import io.tallow.procedure.Submission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Every few seconds, splits the regions that are too much for a node, or else evens nodes out. */
+public final class Balancer {
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+
+  /** A region that has been moved, or whose split was tried, is left alone for this long. */
+  private static final Duration REST = Duration.ofMinutes(5);
+
+  private static final int FEWEST_MOVES_A_ROUND = 16;
+  private static final int SPLITS_A_ROUND = 4;
+
+  /** Below this much work for an average node, in bytes a second, only region counts matter. */
+  private static final double NEGLIGIBLE_RATE = 32 << 10;
+
+  private static final double HOT_RATE = 512 << 10;
+  private static final long LARGE_BYTES = 4L << 30;
+
+  private final Term term;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Ledger<Task> ledger;
+  private final Executor<Task, Change> executor;
+  private final LoadSurvey survey;
+  private final Probation probation = new Probation();
+  private final Map<Long, Long> restingUntil = new HashMap<>();
+  private final List<Long> started = new ArrayList<>();
+
+  public Balancer(
+      Term term,
+      ClusterState state,
+      Liveness liveness,
+      Ledger<Task> ledger,
+      Executor<Task, Change> executor) {
+    this.term = term;
+    this.state = state;
+    this.liveness = liveness;
+    this.ledger = ledger;
+    this.executor = executor;
+    survey = new LoadSurvey(term, state);
+  }
+
+  public void start() {
+    term.every(PERIOD, this::round);
+  }
+
+  /** Keeps a region where it is for a while, as when an operator has just put it there. */
+  public void rest(long regionId) {
+    restingUntil.put(regionId, term.nanoTime() + REST.toNanos());
+  }
+
+  private void round() {
+    long now = term.nanoTime();
+    restingUntil.values().removeIf(until -> until - now < 0);
+    started.removeIf(id -> ledger.find(id) == null);
+    List<Lease> leases =
+        OwnerChooser.eligible(state, liveness).stream()
+            .filter(lease -> !state.node(lease.node().name()).draining())
+            .toList();
+    List<Boolean> trusted = leases.stream().map(lease -> probation.isOver(lease, now)).toList();
+    if (leases.isEmpty()) {
+      return;
+    }
+    survey.refresh(leases, PERIOD);
+    if (!started.isEmpty()) {
+      return;
+    }
+    double totalRate = state.regions().all().stream().mapToDouble(survey::rate).sum();
+    split(totalRate / leases.size(), leases.size());
+    if (started.isEmpty()) {
+      move(leases, trusted, totalRate);
+    }
+  }
+
+  /** A region that is busier than the average node cannot be balanced by moving it. */
+  private void split(double averageNodeRate, int nodes) {
+    double hot = nodes == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, averageNodeRate);
+    List<Region> due =
+        state.regions().all().stream()
+            .filter(region -> survey.rate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
+            .filter(region -> isMovable(region) && region.range().first() < region.range().last())
+            .limit(SPLITS_A_ROUND)
+            .toList();
+    due.forEach(region -> begin(region.id(), SplitRegion.of(region.id())));
+  }
+
+  private void move(List<Lease> leases, List<Boolean> trusted, double totalRate) {
+    // Half of a region's weight is its mere presence: memory, flushes and work at a failover.
+    boolean busy = totalRate > NEGLIGIBLE_RATE * leases.size();
+    double weightPerRate = busy ? 0.5 * state.regions().all().size() / totalRate : 0;
+    List<MovePlanner.Carrier> carriers = new ArrayList<>();
+    for (int i = 0; i < leases.size(); i++) {
+      List<MovePlanner.Item> items = new ArrayList<>();
+      for (Region region : state.regions().ownedBy(leases.get(i).id())) {
+        double weight = busy ? 0.5 + weightPerRate * survey.rate(region) : 1;
+        items.add(new MovePlanner.Item(region.id(), region.group(), weight, isMovable(region)));
+      }
+      carriers.add(new MovePlanner.Carrier(leases.get(i).node().name(), trusted.get(i), items));
+    }
+    int most = Math.max(FEWEST_MOVES_A_ROUND, leases.size() / 8);
+    for (MovePlanner.Move move : MovePlanner.plan(carriers, most)) {
+      begin(move.regionId(), MoveRegion.of(move.regionId(), move.target()));
+    }
+  }
+
+  private boolean isMovable(Region region) {
+    return !region.hidden()
+        && region.tenure().isConfirmed()
+        && !restingUntil.containsKey(region.id());
+  }
+
+  private void begin(long regionId, Submission<Task> submission) {
+    rest(regionId);
+    started.add(executor.submit(submission));
+  }
+}

@@ -1,0 +1,83 @@
+package io.tallow.coordinator.balance;
+
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.RegionRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Asks each storage node now and then how busy its regions are. */
+final class LoadSurvey {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A scan counts as much as writing this many bytes. */
+  private static final long SCAN_BYTES = 8 << 10;
+
+  /** The share of a rate that the latest interval decides, so that one burst moves nothing. */
+  private static final double SMOOTHING = 0.3;
+
+  private record Reading(RegionRequest.RegionLoad counters, long at, double rate) {}
+
+  private final Term term;
+  private final ClusterState state;
+  private final Map<Long, Reading> readings = new HashMap<>();
+
+  LoadSurvey(Term term, ClusterState state) {
+    this.term = term;
+    this.state = state;
+  }
+
+  /** Asks every lease once, at moments spread over the period. */
+  void refresh(List<Lease> leases, Duration period) {
+    readings.keySet().removeIf(id -> state.regions().find(id) == null);
+    for (Lease lease : leases) {
+      term.schedule(Duration.ofNanos(term.random().nextLong(period.toNanos())), () -> ask(lease));
+    }
+  }
+
+  /** The region's recent work, in bytes a second. */
+  double rate(Region region) {
+    Reading reading = readings.get(region.id());
+    return reading == null ? 0 : reading.rate();
+  }
+
+  long storedBytes(Region region) {
+    Reading reading = readings.get(region.id());
+    return reading == null ? 0 : reading.counters().storedBytes();
+  }
+
+  private void ask(Lease lease) {
+    term.call(
+        lease.node().address(),
+        new RegionRequest.ReportLoad(),
+        TIMEOUT,
+        (load, _) -> {
+          if (load != null) {
+            load.regions().forEach(this::note);
+          }
+        });
+  }
+
+  private void note(RegionRequest.RegionLoad now) {
+    Reading last = readings.get(now.regionId());
+    double rate = last == null ? 0 : last.rate();
+    long at = term.nanoTime();
+    if (last != null && last.counters().epoch() == now.epoch()) {
+      // Two readings can come close together, and a short interval would exaggerate a burst.
+      double seconds = (at - last.at()) / 1e9;
+      if (seconds < 1 || work(now) < work(last.counters())) {
+        return;
+      }
+      rate += SMOOTHING * ((work(now) - work(last.counters())) / seconds - rate);
+    }
+    readings.put(now.regionId(), new Reading(now, at, rate));
+  }
+
+  private static long work(RegionRequest.RegionLoad load) {
+    return load.writtenBytes() + SCAN_BYTES * load.scans();
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallow.coordinator.balance;
+
+import io.tallow.coordinator.state.Region;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Works out one round of moves. Each makes two nodes more alike, so none is ever undone. */
+final class MovePlanner {
+  /** Nodes within these shares of the average are left alone. */
+  private static final double HEAVY = 1.25;
+
+  private static final double LIGHT = 0.75;
+  private static final int MOVES_PER_NODE = 8;
+
+  /** A region, weighed so that the average one weighs 1. */
+  record Item(long regionId, Region.Group group, double weight, boolean movable) {}
+
+  /** A storage node and what it carries. */
+  record Carrier(String node, boolean mayReceive, List<Item> items, double weight) {
+    Carrier(String node, boolean mayReceive, List<Item> items) {
+      this(node, mayReceive, items, items.stream().mapToDouble(Item::weight).sum());
+    }
+  }
+
+  record Move(long regionId, String target) {}
+
+  private MovePlanner() {}
+
+  /** Pairs the heaviest nodes with the lightest, each node at most once. */
+  static List<Move> plan(List<Carrier> carriers, int mostMoves) {
+    double average = carriers.stream().mapToDouble(Carrier::weight).average().orElse(0);
+    List<Carrier> lightestFirst =
+        carriers.stream().sorted(Comparator.comparingDouble(Carrier::weight)).toList();
+    Iterator<Carrier> receivers = lightestFirst.stream().filter(Carrier::mayReceive).iterator();
+    Carrier light = receivers.hasNext() ? receivers.next() : null;
+    List<Move> moves = new ArrayList<>();
+    for (Carrier heavy : lightestFirst.reversed()) {
+      if (light == null
+          || moves.size() >= mostMoves
+          || heavy.weight() <= average
+          || (heavy.weight() < HEAVY * average && light.weight() > LIGHT * average)) {
+        break;
+      }
+      List<Item> chosen = choose(heavy, (heavy.weight() - light.weight()) / 2);
+      for (Item item : chosen) {
+        moves.add(new Move(item.regionId(), light.node()));
+      }
+      if (!chosen.isEmpty()) {
+        light = receivers.hasNext() ? receivers.next() : null;
+      }
+    }
+    return moves;
+  }
+
+  /** Takes regions up to a total weight: whole groups if any fits, else the heaviest regions. */
+  private static List<Item> choose(Carrier from, double budget) {
+    List<Item> movable = from.items().stream().filter(Item::movable).toList();
+    Collection<List<Item>> groups =
+        movable.stream()
+            .collect(Collectors.groupingBy(Item::group, LinkedHashMap::new, Collectors.toList()))
+            .values();
+    List<Item> whole = fill(groups, budget);
+    return whole.isEmpty() ? fill(movable.stream().map(List::of).toList(), budget) : whole;
+  }
+
+  private static List<Item> fill(Collection<List<Item>> lots, double budget) {
+    List<Item> chosen = new ArrayList<>();
+    double left = budget;
+    for (List<Item> lot :
+        lots.stream().sorted(Comparator.comparingDouble(lot -> -weigh(lot))).toList()) {
+      boolean fewEnough = chosen.size() + lot.size() <= MOVES_PER_NODE;
+      if (weigh(lot) <= left
+          && (fewEnough || (chosen.isEmpty() && lot.size() <= 4 * MOVES_PER_NODE))) {
+        chosen.addAll(lot);
+        left -= weigh(lot);
+      }
+    }
+    return chosen;
+  }
+
+  private static double weigh(List<Item> items) {
+    return items.stream().mapToDouble(Item::weight).sum();
+  }
+}

@@ -1,0 +1,72 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.disk.backup.BackupFolder;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Codec;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.runtime.Environment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The files that describe a backup. Its header is written last, and makes it complete. */
+record BackupIndex(BackupFolder folder) {
+  private static final int FORMAT = 1;
+  private static final String HEADER = "header";
+
+  record Header(int format, Database database, int tables) {}
+
+  /** One region's copy. */
+  record Part(long regionId, KeyRange range, RegionRequest.Exported contents) {}
+
+  record Parts(List<Part> parts) {}
+
+  record TableCopy(TableSchema schema, List<Part> parts) {}
+
+  BackupIndex(Environment environment, String path) {
+    this(new BackupFolder(environment.loop(), path));
+  }
+
+  CompletableFuture<Done> writeParts(long tableId, List<Part> parts) {
+    return folder.write("parts/" + tableId, Codec.encode(new Parts(parts)));
+  }
+
+  /** Numbers the tables, joins each one's schema to its parts, and writes the header. */
+  CompletableFuture<Done> complete(Database database, List<TableSchema> tables) {
+    CompletableFuture<Done> written = CompletableFuture.completedFuture(Done.DONE);
+    for (int number = 0; number < tables.size(); number++) {
+      TableSchema schema = tables.get(number);
+      String file = "tables/" + number;
+      written =
+          written
+              .thenCompose(_ -> read("parts/" + schema.id(), Parts.class))
+              .thenCompose(p -> folder.write(file, Codec.encode(new TableCopy(schema, p.parts()))));
+    }
+    Header header = new Header(FORMAT, database, tables.size());
+    return written.thenCompose(_ -> folder.write(HEADER, Codec.encode(header)));
+  }
+
+  CompletableFuture<Header> readHeader() {
+    return read(HEADER, Header.class)
+        .thenApply(header -> {
+          if (header.format() != FORMAT) {
+            throw new TallowException(
+                ErrorCode.NOT_SUPPORTED,
+                "the backup has format " + header.format() + "; this version reads " + FORMAT);
+          }
+          return header;
+        });
+  }
+
+  CompletableFuture<TableCopy> readTable(int number) {
+    return read("tables/" + number, TableCopy.class);
+  }
+
+  private <T> CompletableFuture<T> read(String file, Class<T> type) {
+    return folder.read(file).thenApply(bytes -> Codec.decode(bytes, type));
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Node;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import java.util.List;
+
+/** Forgets a node that is down for good, once its regions and copies are elsewhere. */
+public sealed interface RemoveNode extends Task {
+  static Submission<Task> of(String node) {
+    return Submission.system("remove_node", node, List.of(), new Check(node));
+  }
+
+  record Check(String name) implements RemoveNode, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      if (context.state().findNode(name) == null) {
+        throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "no node is named \"" + name + "\"");
+      }
+      requireDown(context, name);
+      return context.after(List.of(Drain.of(name)), new Forget(name));
+    }
+  }
+
+  record Forget(String name) implements RemoveNode, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Node node = context.state().findNode(name);
+      if (node == null) {
+        return context.done();
+      }
+      requireDown(context, name);
+      if (!node.draining()) {
+        throw new TallowException(ErrorCode.CANCELLED, "the drain of " + name + " was given up");
+      }
+      return context.state().isNeeded(node)
+          ? context.waitForNodes("everything to leave " + name)
+          : context.done(new Change.NodeRemoved(name));
+    }
+  }
+
+  private static void requireDown(Context context, String name) {
+    if (context.liveness().isUp(name) && context.liveness().lastReply(name) != null) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE, name + " is running; drain it and stop it first");
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Contents;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import io.tallow.wire.Address;
+import io.tallow.wire.RegionRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a region in two without copying its data. The owner releases it (S8), flushes what is left,
+ * and links its objects into both children's folders. Each child ignores the keys of the other
+ * until compaction drops them. If anything goes wrong, the parent simply opens again.
+ */
+public sealed interface SplitRegion extends Task {
+  String TYPE = "split_region";
+
+  /** The region is not serving while this runs, so it is tried once and briefly. */
+  Duration HAND_DOWN_TIMEOUT = Duration.ofSeconds(3);
+
+  static Submission<Task> of(long regionId) {
+    return Submission.system(
+        TYPE, "region " + regionId, Locks.region(regionId), new ChooseKey(regionId));
+  }
+
+  /** A parent at one epoch, and its two hidden children. */
+  record Family(long parentId, long epoch, List<Long> children) {
+    /** The parent, unless a failover or a schema change has taken it since. */
+    @Nullable Region findParent(Context context) {
+      Region parent = context.regions().find(parentId);
+      return parent != null && parent.epoch() == epoch ? parent : null;
+    }
+
+    Region parent(Context context) {
+      Region parent = findParent(context);
+      if (parent == null) {
+        throw interrupted(parentId, "it failed over or was dropped");
+      }
+      return parent;
+    }
+  }
+
+  record ChooseKey(long regionId) implements SplitRegion, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = RegionSteps.visible(context, regionId);
+      int siblings = context.regions().ofTable(region.tableId()).size();
+      CatalogLimits.checkCount("regions in a table", siblings + 1L, CatalogLimits.REGIONS);
+      return RegionSteps.ask(
+          context,
+          region,
+          "keys",
+          RegionRequest.SampleKeys::new,
+          sample ->
+              context.next(new Flush(regionId, SplitPoint.halves(region.range(), sample.keys()))));
+    }
+  }
+
+  /** A flush first leaves little to flush while the region is not serving. */
+  record Flush(long regionId, List<KeyRange> halves) implements SplitRegion, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = RegionSteps.visible(context, regionId);
+      return RegionSteps.flush(context, region, new Release(regionId, region.epoch(), halves));
+    }
+  }
+
+  record Release(long regionId, long epoch, List<KeyRange> halves) implements SplitRegion, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      long id = context.state().nextId();
+      Family family = new Family(regionId, epoch, List.of(id, id + 1));
+      Region parent = family.parent(context);
+      List<Change> changes = new ArrayList<>();
+      for (KeyRange half : halves) {
+        changes.add(
+            new Change.RegionPrepared(
+                id++, parent.tableId(), half, Tenure.NO_OWNER, parent.contents().disks()));
+      }
+      changes.add(new Change.RegionReleasing(regionId));
+      return context.next(new HandDown(family), changes);
+    }
+  }
+
+  /** Ends at the commit point: one entry removes the parent and gives the children owners. */
+  record HandDown(Family family) implements SplitRegion, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region parent = family.parent(context);
+      if (parent.tenure().releasedAt() == null) {
+        return context.waitOn(parent.id(), "release of region " + parent.id());
+      }
+      Address owner = context.state().leases().get(parent.lease()).node().address();
+      var request =
+          new RegionRequest.HandDown(RegionSteps.target(context, parent), family.children());
+      return context.call(
+          "last flush of region " + parent.id(),
+          io ->
+              io.network()
+                  .call(owner, request, HAND_DOWN_TIMEOUT)
+                  .handle((reply, _) -> Optional.ofNullable(reply)),
+          reply ->
+              commit(
+                  context,
+                  reply.orElseThrow(() -> interrupted(parent.id(), "its last flush failed"))));
+    }
+
+    private Outcome<Task, Change> commit(Context context, RegionRequest.HandedDown handed) {
+      Region parent = family.parent(context);
+      Contents contents = parent.contents();
+      List<Region> children = family.children().stream().map(context.regions()::get).toList();
+      Contents untouched = Contents.empty(contents.disks());
+      if (contents.placementVersion() != handed.placementVersion()
+          || !Objects.equals(contents.manifest(), handed.manifest())
+          || children.stream().anyMatch(child -> !child.contents().equals(untouched))) {
+        throw interrupted(parent.id(), "its objects were moved meanwhile"); // S14
+      }
+      List<Lease> leases = OwnerChooser.eligible(context.state(), context.liveness());
+      if (leases.isEmpty()) {
+        throw interrupted(parent.id(), "no storage node is usable");
+      }
+      List<Change> changes = new ArrayList<>(List.of(new Change.RegionRemoved(parent.id())));
+      for (Region child : children) {
+        // The lower half stays with its group; the upper half takes its load elsewhere.
+        boolean stays = child.group().equals(parent.group());
+        List<Lease> preferred =
+            leases.stream().filter(lease -> (lease.id() == parent.lease()) == stays).toList();
+        long owner =
+            new OwnerChooser(context.regions(), preferred.isEmpty() ? leases : preferred, 1)
+                .choose(child.group());
+        changes.add(
+            new Change.RegionFilled(child.id(), handed.manifest(), owner, parent.epoch() + 1));
+        changes.add(new Change.RegionShown(child.id()));
+      }
+      return context.next(new AwaitOpen(family.children()), changes);
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(family);
+    }
+  }
+
+  record AwaitOpen(List<Long> children) implements SplitRegion, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.whenConfirmed(context.regions().findAll(children), context::done);
+    }
+  }
+
+  /** An order to release cannot be taken back, so the parent opens again under a new epoch. */
+  record Rollback(Family family) implements SplitRegion, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region parent = family.findParent(context);
+      if (parent == null) {
+        return context.done(
+            context.regions().findAll(family.children()).stream()
+                .<Change>map(child -> new Change.RegionRemoved(child.id()))
+                .toList());
+      }
+      return parent.tenure().releasedAt() == null
+          ? context.waitOn(parent.id(), "release of region " + parent.id())
+          : RegionSteps.reopen(context, parent, this);
+    }
+  }
+
+  private static TallowException interrupted(long regionId, String reason) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "region " + regionId + " was not split: " + reason);
+  }
+}

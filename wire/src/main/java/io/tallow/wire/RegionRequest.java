@@ -1,0 +1,37 @@
+package io.tallow.wire;
+
+import io.tallow.model.ObjectName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the coordinator asks of a storage node when it balances, splits or backs up regions. */
+public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> {
+  record ReportLoad() implements RegionRequest<Load> {}
+
+  record Load(List<RegionLoad> regions) {}
+
+  /** The bytes written and the scans are counted since this epoch opened. */
+  record RegionLoad(long regionId, long epoch, long writtenBytes, long scans, long storedBytes) {}
+
+  record SampleKeys(StorageRequest.Target region) implements RegionRequest<Keys> {}
+
+  /** Keys that show where in its range a region's series lie. */
+  record Keys(List<Long> keys) {}
+
+  /** Flushes a released region, and links all its objects into its children's folders. */
+  record HandDown(StorageRequest.Target parent, List<Long> children)
+      implements RegionRequest<HandedDown> {}
+
+  /** {@code manifest} holds all of the parent's rows. It is null if there are none. */
+  record HandedDown(long placementVersion, @Nullable ObjectName manifest) {}
+
+  /** Flushes a region, and copies those of its objects that a backup's folder lacks. */
+  record Export(StorageRequest.Target region, String folder, String backupId)
+      implements RegionRequest<Exported> {}
+
+  record Exported(@Nullable ObjectName manifest, List<ObjectName> objects) {}
+
+  /** Copies one object of a backed-up region into a region that has no owner yet. */
+  record Import(String folder, long sourceId, ObjectName object, long regionId, Placement placement)
+      implements RegionRequest<Done> {}
+}

@@ -11,6 +11,7 @@ import io.tallow.cli.admin.SqlCommand;
 import io.tallow.cli.admin.TokensCommand;
 import io.tallow.cli.cluster.ClusterCommand;
 import io.tallow.cli.cluster.HostCommand;
+import io.tallow.cli.cluster.OptimizeCommand;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
 import io.tallow.model.TallowException;
@@ -67,12 +68,14 @@ public final class Tallow {
         RegionsCommand.class,
         TokensCommand.class,
         CoordinatorsCommand.class,
+        OptimizeCommand.class,
         DemoCommand.class,
         BenchCommand.class,
         CheckCommand.class);
   }
 
-  static CommandLine commandLine(String... arguments) {
+  /** Returns the command, ready to execute these arguments. */
+  public static CommandLine commandLine(String... arguments) {
     var commandLine = new CommandLine(new Tallow());
     // Reading every subcommand's options would slow the start of every node.
     List<Class<?>> named =

@@ -5,6 +5,7 @@ import io.tallow.cli.Output;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Lists, empties and forgets nodes. */
@@ -37,5 +38,26 @@ public final class NodesCommand {
   void remove(@Parameters(paramLabel = "NODE") String name, @Mixin AdminApi api)
       throws IOException {
     api.run("nodes/remove", "node", name);
+  }
+
+  @Command(
+      name = "force-seal",
+      description = {
+        "Finish a failover that waits for disk nodes which will never return.",
+        "Acknowledged writes that only those disk nodes hold are lost for good."
+      })
+  void forceSeal(
+      @Parameters(paramLabel = "LEASE", description = "From the stuck failover's target.")
+          long lease,
+      @Option(
+              names = "--accept-loss",
+              required = true,
+              description = "Confirm that the risk is understood.")
+          boolean accepted,
+      @Mixin AdminApi api)
+      throws IOException {
+    if (accepted) {
+      api.run("logs/force-seal", "lease", lease);
+    }
   }
 }

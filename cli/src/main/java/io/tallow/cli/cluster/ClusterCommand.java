@@ -1,5 +1,6 @@
 package io.tallow.cli.cluster;
 
+import io.tallow.cli.server.NodeKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,11 @@ public final class ClusterCommand {
       throws IOException {
     Layout layout = folder.read();
     Member node = layout.node(name);
+    if ((node.kind() == NodeKind.COORDINATOR && layout.coordinators().size() == 1)
+        || (node.kind() == NodeKind.DISK && layout.shared().copies() == 1)) {
+      throw new IOException(
+          name + " holds the only copy of its data, and has nobody to catch up from");
+    }
     ClusterFolder.stop(List.of(node));
     if (Files.exists(folder.data(node))) {
       Path aside = Path.of(folder.data(node) + ".replaced-" + System.currentTimeMillis());

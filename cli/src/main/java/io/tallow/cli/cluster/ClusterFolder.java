@@ -116,8 +116,11 @@ final class ClusterFolder {
   IOException stopped(Member node) throws IOException {
     List<String> lines =
         new String(Files.readAllBytes(log(node)), StandardCharsets.UTF_8).lines().toList();
-    String last = lines.isEmpty() ? "no output" : lines.getLast().replaceFirst("^tallow: ", "");
-    return new IOException(node.name() + " stopped: " + last + " (see " + log(node) + ")");
+    String last =
+        lines.isEmpty() || lines.getLast().contains(" INFO ")
+            ? ""
+            : ": " + lines.getLast().replaceFirst("^tallow: ", "");
+    return new IOException(node.name() + " stopped" + last + " (see " + log(node) + ")");
   }
 
   /** The nodes of a copied folder are not running, whatever those of the original do. */

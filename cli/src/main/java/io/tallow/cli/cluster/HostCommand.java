@@ -143,7 +143,7 @@ public final class HostCommand implements Callable<Integer> {
     Planner.checkPortsAreFree(nodes.subList(existing.size(), nodes.size()), network.listen());
     long memory = Objects.requireNonNullElse(memoryMegabytes, JvmSizing.machineMegabytes() * 3 / 4);
     return new Layout(
-        nodes, null, network.address(), network.listen(), coordinators, memory, shared.arguments());
+        nodes, network.address(), network.listen(), coordinators, memory, shared.arguments());
   }
 
   private void grow(Planner planner, NodeKind kind, @Nullable Integer given, int standard) {

@@ -6,19 +6,16 @@ import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.wire.Address;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of {@code cluster.json}: the nodes of one folder, and what they have in common.
  *
- * @param clusterId null if the nodes learn it from coordinators elsewhere
  * @param memoryMegabytes what all of the nodes may use together
  * @param options the flags of {@link SharedOptions}
  */
 @JsonPropertyOrder({"http", "postgres", "nodes"})
 record Layout(
     List<Member> nodes,
-    @Nullable String clusterId,
     String address,
     String listen,
     List<Address> coordinators,
@@ -61,6 +58,6 @@ record Layout(
   }
 
   Layout withNodes(List<Member> changed) {
-    return new Layout(changed, clusterId, address, listen, coordinators, memoryMegabytes, options);
+    return new Layout(changed, address, listen, coordinators, memoryMegabytes, options);
   }
 }

@@ -28,24 +28,7 @@ final class NodeLauncher {
 
   static Member launch(Layout layout, Member node, Path folder, Path log) throws IOException {
     List<String> command = new ArrayList<>(Java.command(jvmFlags(layout, node.kind())));
-    command.addAll(
-        List.of(
-            "server",
-            "--dir=" + folder,
-            "--role=" + node.role(),
-            "--name=" + node.name(),
-            "--host=" + node.host(),
-            "--address=" + layout.address(),
-            "--listen=" + layout.listen(),
-            "--port=" + node.port(),
-            "--coordinators="
-                + layout.coordinators().stream()
-                    .map(Address::toString)
-                    .collect(Collectors.joining(","))));
-    if (layout.clusterId() != null) {
-      command.add("--cluster-id=" + layout.clusterId());
-    }
-    command.addAll(layout.options());
+    command.addAll(arguments(layout, node, folder));
 
     if (log.toFile().length() > MAX_LOG_BYTES) {
       Files.move(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);
@@ -78,6 +61,26 @@ final class NodeLauncher {
     return started;
   }
 
+  static List<String> arguments(Layout layout, Member node, Path folder) {
+    List<String> arguments = new ArrayList<>();
+    arguments.addAll(
+        List.of(
+            "server",
+            "--dir=" + folder,
+            "--role=" + node.role(),
+            "--name=" + node.name(),
+            "--host=" + node.host(),
+            "--address=" + layout.address(),
+            "--listen=" + layout.listen(),
+            "--port=" + node.port(),
+            "--coordinators="
+                + layout.coordinators().stream()
+                    .map(Address::toString)
+                    .collect(Collectors.joining(","))));
+    arguments.addAll(layout.options());
+    return arguments;
+  }
+
   private static List<String> jvmFlags(Layout layout, NodeKind kind) {
     List<String> chosen =
         Stream.of("TALLOW_JAVA_OPTIONS", "TALLOW_" + kind.name() + "_JAVA_OPTIONS")
@@ -91,6 +94,7 @@ final class NodeLauncher {
     if (chosen.stream().anyMatch(NodeLauncher::picksCollector)) {
       flags.removeIf(NodeLauncher::picksCollector);
     }
+    flags.addAll(OptimizeCommand.flags());
     flags.addAll(chosen);
     return flags;
   }

@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.server.NodeKind;
+import io.tallow.wire.Address;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -23,6 +24,13 @@ final class Planner {
 
   List<Member> nodes() {
     return List.copyOf(nodes);
+  }
+
+  List<Address> coordinators(String address) {
+    return nodes.stream()
+        .filter(node -> node.kind() == NodeKind.COORDINATOR)
+        .map(node -> new Address(address, node.port()))
+        .toList();
   }
 
   int count(NodeKind kind) {

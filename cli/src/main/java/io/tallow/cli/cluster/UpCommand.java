@@ -1,11 +1,9 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.Units;
-import io.tallow.cli.server.ClusterIds;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
-import io.tallow.wire.Address;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +28,8 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  tallow cluster up --dir /tmp/tallow --storage 6 --disk 4 --gateways 2")
 final class UpCommand implements Callable<Integer> {
+  private static final int NODES_WORTH_OPTIMIZING = 32;
+
   @Mixin ClusterFolder folder = new ClusterFolder();
 
   @Option(names = "--storage", paramLabel = "N", description = "Storage nodes. Default: 3.")
@@ -81,7 +81,11 @@ final class UpCommand implements Callable<Integer> {
                   old.nodes().stream()
                       .filter(Member::running)
                       .forEach(node -> alreadyRunning.add(node.name())));
-              return plan(current);
+              Layout planned = plan(current);
+              if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
+                OptimizeCommand.buildIfPossible();
+              }
+              return planned;
             },
             _ -> true);
     try (var health = new Health(folder, layout)) {
@@ -142,13 +146,9 @@ final class UpCommand implements Callable<Integer> {
     }
     return new Layout(
         nodes,
-        current.isPresent() ? current.get().clusterId() : ClusterIds.random(),
         NetworkOptions.LOOPBACK,
         NetworkOptions.LOOPBACK,
-        nodes.stream()
-            .filter(node -> node.kind() == NodeKind.COORDINATOR)
-            .map(node -> new Address(NetworkOptions.LOOPBACK, node.port()))
-            .toList(),
+        planner.coordinators(NetworkOptions.LOOPBACK),
         memoryMegabytes != null
             ? memoryMegabytes
             : current.map(Layout::memoryMegabytes).orElse(JvmSizing.machineMegabytes() / 2),

@@ -43,7 +43,8 @@ public final class ClusterIds {
 
   /**
    * Waits until a node with an empty folder knows its cluster. The first coordinator founds a new
-   * one, but only once both of the others say that they belong to none.
+   * one, but only once both of the others say that they belong to none. So coordinators that have
+   * all lost their disks cannot tell the old disk nodes to delete their data.
    */
   String learn(Address self) throws IOException {
     int position = coordinators.indexOf(self);

@@ -49,8 +49,14 @@ final class NodeProcess {
     network.listen(options.network.listen());
 
     var ids = new ClusterIds(loop, network, coordinators);
+    Optional<String> stored = folder.clusterId();
     String clusterId =
-        chooseCluster(whole ? ClusterIds::random : () -> ids.learn(options.address()));
+        stored.isPresent()
+            ? stored.get()
+            : whole ? ClusterIds.random() : ids.learn(options.address());
+    if (stored.isEmpty()) {
+      folder.label(clusterId);
+    }
     transport.join(clusterId);
 
     var roles = new Roles(options, transport, coordinators, failure::complete);
@@ -63,10 +69,7 @@ final class NodeProcess {
     } else {
       NodeIdentity self = identity(name, Role.valueOf(options.role.name()), options.address());
       monitoring.watch(List.of(roles.start(self, loop, network, options.folder)));
-      ids.ask()
-          .filter(theirs -> !theirs.equals(clusterId))
-          .ifPresent(theirs ->
-              failure.complete(foreign(clusterId, "the coordinators run cluster " + theirs)));
+      refuseIfForeign(clusterId, ids.ask().orElse(clusterId));
     }
     LOG.info(
         "{} of cluster {} is listening on {}:{}",
@@ -93,28 +96,13 @@ final class NodeProcess {
     return new IOException(name + " stopped: " + cause, cause);
   }
 
-  private interface IdSource {
-    String get() throws IOException;
-  }
-
-  private String chooseCluster(IdSource fallback) throws IOException {
-    Optional<String> stored = folder.clusterId();
-    String wanted = options.clusterId;
-    if (stored.isEmpty()) {
-      String id = wanted != null ? wanted : fallback.get();
-      folder.label(id);
-      return id;
+  /** Connections refuse a foreign node anyway. This tells whoever started it. */
+  private void refuseIfForeign(String own, String theirs) throws IOException {
+    if (!own.equals(theirs)) {
+      throw new IOException(
+          "%s belongs to cluster %s, but the coordinators run cluster %s; check --coordinators"
+              .formatted(options.folder, own, theirs));
     }
-    if (wanted != null && !wanted.equals(stored.get())) {
-      throw foreign(stored.get(), "--cluster-id is " + wanted);
-    }
-    return stored.get();
-  }
-
-  private IOException foreign(String own, String conflict) {
-    return new IOException(
-        "%s belongs to cluster %s, but %s; check --coordinators, or use an empty --dir"
-            .formatted(options.folder, own, conflict));
   }
 
   private RunningNode startInProcess(Roles roles, Role role) throws IOException {

@@ -43,12 +43,6 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Mixin NetworkOptions network = new NetworkOptions();
 
-  @Option(
-      names = "--cluster-id",
-      paramLabel = "ID",
-      description = "The cluster to join. Default: the folder's, else the coordinators'.")
-  @Nullable String clusterId;
-
   @Mixin SharedOptions shared = new SharedOptions();
 
   @Option(names = ConfigFile.OPTION, paramLabel = "FILE", description = ConfigFile.DESCRIPTION)

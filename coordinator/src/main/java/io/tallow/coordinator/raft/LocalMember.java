@@ -44,6 +44,11 @@ final class LocalMember {
     return division.getInfo();
   }
 
+  /** The stored configuration wins over the one that Ratis was started with. */
+  int groupSize() {
+    return division.getRaftConf().getAllPeers().size();
+  }
+
   Optional<String> leader() {
     return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
   }

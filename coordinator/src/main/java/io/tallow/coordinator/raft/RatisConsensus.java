@@ -132,6 +132,12 @@ public final class RatisConsensus implements Consensus {
             .build();
     server.start();
     var member = new LocalMember(server, feed);
+    if (member.groupSize() != config.members().size()) {
+      server.close();
+      throw new IOException(
+          "%s was made for a group of %d coordinators, not %d"
+              .formatted(config.folder(), member.groupSize(), config.members().size()));
+    }
     link.open(member);
     return member;
   }

@@ -13,6 +13,7 @@ import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Environment;
@@ -98,6 +99,13 @@ final class SimulatedCluster {
     router.loop().execute(() -> request.accept(router));
   }
 
+  /** A real process exits when it cannot start, and its supervisor starts it again. */
+  private Done exitAndRestart(Machine machine) {
+    machine.kill();
+    world.schedule(Duration.ofMillis(200), () -> bootIfDown(machine));
+    return Done.DONE;
+  }
+
   void bootIfDown(Machine machine) {
     if (machine.isRunning()) {
       return;
@@ -118,7 +126,10 @@ final class SimulatedCluster {
                   CoordinatorConfig.of(identity, coordinators, 3),
                   consensus.join(node.name(), machine, loop))
               .start();
-      case DISK -> new DiskNode(environment, identity, client, DiskSettings.SMALL).start();
+      case DISK ->
+          new DiskNode(environment, identity, client, DiskSettings.SMALL)
+              .start()
+              .exceptionally(_ -> exitAndRestart(machine));
       case STORAGE ->
           new StorageNode(
                   environment,

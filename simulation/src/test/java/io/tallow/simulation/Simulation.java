@@ -161,16 +161,18 @@ final class Simulation {
   }
 
   private void awaitRecovery() {
-    awaitAnswers();
     Object[] last = {null};
     eventually(
-        () -> "procedures or locks remain: " + last[0],
+        () -> "unanswered changes, procedures or locks remain: " + last[0],
         () ->
             operator
                 .ask(new AdminRequest.ListProcedures(null, 0))
                 .thenApply(report -> {
                   last[0] = report;
-                  return report.procedures().isEmpty() && report.locks().isEmpty();
+                  operator.resend();
+                  return operator.isAnswered()
+                      && report.procedures().isEmpty()
+                      && report.locks().isEmpty();
                 }));
     for (TableSchema table : catalog.liveTables()) {
       eventually(() -> "table " + table.id() + " does not serve", () -> serves(table));

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SimulationTest {
   /** Every seed that has ever failed. */
-  private static final long[] ONCE_FAILED = {};
+  private static final long[] ONCE_FAILED = {388, 1265, 1382, 1388, 1475};
 
   @Test
   void invariantsHoldUnderRandomFaults() {

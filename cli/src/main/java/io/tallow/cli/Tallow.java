@@ -14,6 +14,8 @@ import io.tallow.cli.cluster.HostCommand;
 import io.tallow.cli.cluster.OptimizeCommand;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
+import io.tallow.cli.transfer.ExportCommand;
+import io.tallow.cli.transfer.ImportCommand;
 import io.tallow.model.TallowException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,6 +65,8 @@ public final class Tallow {
         HostCommand.class,
         CredentialsCommand.class,
         SqlCommand.class,
+        ImportCommand.class,
+        ExportCommand.class,
         ProceduresCommand.class,
         NodesCommand.class,
         RegionsCommand.class,

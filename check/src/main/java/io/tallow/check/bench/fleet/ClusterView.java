@@ -56,7 +56,7 @@ final class ClusterView {
 
   /** The node failovers seen so far. Results expire, so this must be asked every few minutes. */
   int countFailovers() throws IOException {
-    failovers.addAll(column("SELECT id FROM system.procedures WHERE type = 'FailOverNode'"));
+    failovers.addAll(column("SELECT id FROM system.procedures WHERE type = 'failover'"));
     return failovers.size();
   }
 

@@ -105,7 +105,7 @@ final class FaultInjector {
     beginPhase(List.of(region));
     long retries = load.gateways.retries();
     long start = Clock.now();
-    var request = Request.post("/admin/regions/" + region.id() + "/move?to=" + to, "");
+    var request = Request.post("/admin/regions/move?region=" + region.id() + "&node=" + to, "");
     Future<?> moving = load.start(() -> load.gateways.send(request).orThrow());
     do {
       probe.round();

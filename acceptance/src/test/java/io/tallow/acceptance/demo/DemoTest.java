@@ -1,0 +1,15 @@
+package io.tallow.acceptance.demo;
+
+import io.tallow.check.client.Programs;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DemoTest {
+  @Test
+  void runsTheFleetThroughAKillWithEveryAnswerRight() throws IOException {
+    assertThat(Programs.run(Programs.tallow(List.of("demo"))))
+        .contains("Average power", "kill:storage", " 0 problems", "PASSED", "worst blind time");
+  }
+}

@@ -1,0 +1,121 @@
+package io.tallow.acceptance.transfer;
+
+import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Programs;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+/** The import and export commands against a real server. */
+class ImportExportTest {
+  private static final Path DATA = Path.of(System.getProperty("tallow.shared", ""), "data");
+  private static final String COLUMNS =
+      " (time TIMESTAMP, site TEXT, \"real, x\" DOUBLE PRECISION, whole BIGINT, big UNSIGNED,"
+          + " flag BOOLEAN, \"=note\" TEXT, PRIMARY KEY (site, time))";
+
+  @TempDir static Path folder;
+  private static ServerProcess server;
+  private static TallowClient client;
+
+  @BeforeAll
+  static void start() throws IOException {
+    int port = Ports.freeRange(4);
+    client = new TallowClient(URI.create("http://127.0.0.1:" + port));
+    var arguments = List.of("server", "--role=all", "--port=" + port, "--dir=" + folder.resolve("data"));
+    server =
+        new ServerProcess(new ProcessBuilder(Programs.tallow(arguments)), folder.resolve("log"))
+            .await(() -> client.get("/health").succeeded());
+    client.execute(null, "CREATE DATABASE d");
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @Test
+  void aCsvExportImportsToTheSameRows() throws IOException {
+    client.execute("d", "CREATE TABLE odd" + COLUMNS);
+    client.execute(
+        "d",
+        """
+        INSERT INTO odd VALUES
+          ('1969-12-31T23:59:59.999999999Z', 'a b,c=d', '-0', -9223372036854775807, '18446744073709551615', true, '=1+1'),
+          ('2023-01-01T00:00:00Z', 'ends in \\', 'NaN', 7, 1, false, '123'),
+          ('2023-01-01T00:00:01Z', NULL, '-Infinity', NULL, NULL, NULL, ''),
+          ('2023-01-01T00:00:02Z', '@NA', 5e-324, NULL, NULL, NULL, 'two
+        "lines" \\ \u00e9 '),
+          ('2023-01-01T00:00:03Z', '007', NULL, NULL, NULL, NULL, NULL),
+          ('2200-01-01T00:00:00Z', 'x', 3, NULL, NULL, NULL, '''-')""");
+    Path file = folder.resolve("odd.csv");
+    tallow("export", file, "--table=odd");
+    assertThat(Files.readString(file)).contains("'=note", "'=1+1", "'@NA");
+    tallow("import", file, "--table=odd_again", "--tags=site");
+    assertThat(all("d", "odd_again")).isEqualTo(all("d", "odd"));
+  }
+
+  @Test
+  void aLargeUnevenTableSurvivesLineProtocol() throws IOException {
+    var lines = new StringBuilder();
+    for (long row = 0; row < 200_000; row++) {
+      long time = row < 190_000 ? row : row * row * 1000;
+      lines.append("large,site=s\\ %d value=%s,note=\"a\\\"\nb\\\\\" %d\n".formatted(row % 7, row / 3.0, time));
+    }
+    tallow("import", Files.writeString(folder.resolve("large.lp"), lines));
+    Path file = folder.resolve("large.lp.gz");
+    assertThat(tallow("export", file, "--table=large")).contains("exported 200,000 rows");
+    Programs.run(Programs.tallow(List.of("import", file.toString(), "--db=copy", "--url=" + client.url())));
+    assertThat(all("copy", "large").equals(all("d", "large"))).isTrue();
+  }
+
+  @Test
+  void badLinesAreNamedAndTheRestIsStored() throws IOException {
+    Path file = Files.writeString(folder.resolve("bad.lp"), "# a \"remark\n\nbad x=1 1\nbad x= 2\nbad x=3 3");
+    assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("line 4:");
+    assertThat(all("d", "bad").size()).isEqualTo(2);
+  }
+
+  @Test
+  void aValueThatDoesNotFitStopsTheImportBeforeItWrites() throws IOException {
+    client.store("d", "typed n=1i 1");
+    Path file = Files.writeString(folder.resolve("typed.csv"), "time,n\n2023-01-01,2\n2023-01-02,2.5\n");
+    assertThatThrownBy(() -> tallow("import", file, "--table=typed"))
+        .hasMessageContaining("line 3: '2.5' does not fit column 'n'");
+    assertThat(all("d", "typed").size()).isEqualTo(1);
+  }
+
+  @Test
+  void realFilesImportOrSayWhyNot() throws IOException {
+    assumeTrue(Files.exists(DATA), DATA + " is absent; set tallow.shared to run this test");
+    assertThatThrownBy(() -> tallow("import", DATA.resolve("la_haute_borne_wind_power.csv"), "--table=w"))
+        .hasMessageContaining("no column holds times");
+    Path events = DATA.resolve("kelmarsh_status_head_excerpt.csv");
+    assertThatThrownBy(() -> tallow("import", events, "--table=events", "--time=Timestamp start"))
+        .hasMessageContaining("tells them apart to --tags ('Code'");
+    tallow("import", events, "--table=events", "--time=Timestamp start", "--tags=Code");
+    assertThat(client.execute("d", "SELECT count(*) FROM events").integer(0, 0)).isEqualTo(13);
+  }
+
+  private static Rows all(String database, String table) throws IOException {
+    return client.execute(database, "SELECT * FROM " + table + " ORDER BY time");
+  }
+
+  private static String tallow(String command, Path file, String... options) throws IOException {
+    var arguments = new ArrayList<>(List.of(command, file.toString(), "--db=d", "--url=" + client.url()));
+    arguments.addAll(List.of(options));
+    return Programs.run(Programs.tallow(arguments));
+  }
+}

@@ -1,0 +1,80 @@
+package io.tallow.cli.transfer;
+
+import io.tallow.check.client.Sql;
+import io.tallow.check.client.TallowClient;
+import io.tallow.cli.transfer.TableShape.Field;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Optional;
+
+/** Imports a CSV file. Nothing is written until the whole file is known to be readable. */
+record CsvImport(TallowClient client, String database, String table, Progress progress) {
+  /** Returns the number of rows. */
+  long run(SourceFile file, CsvOptions options) throws IOException {
+    CsvHeader header = CsvHeader.find(file, options);
+    Optional<TableShape> existing = TableShape.describe(client, database, table);
+    CsvRows rows = new CsvSurvey(header, options, progress).run(table, existing);
+    if (rows.count() == 0) {
+      return 0;
+    }
+    if (options.merge) {
+      rows.forEach((_, _) -> {}); // Reading a row checks its values.
+    } else {
+      new MergeCheck(rows, progress).run();
+    }
+    if (existing.isEmpty()) {
+      createDatabaseIfMissing(client, database);
+      client.execute(database, rows.shape().createStatement());
+    } else {
+      addMissingColumns(existing.get(), rows.shape());
+    }
+    send(rows);
+    return rows.count();
+  }
+
+  /** Asks first, because a token that may write to a database may not create it. */
+  static void createDatabaseIfMissing(TallowClient client, String database) throws IOException {
+    if (TallowClient.retrying(() -> client.sql(database, "SHOW TABLES")).status() == 404) {
+      client.execute(null, "CREATE DATABASE IF NOT EXISTS " + Sql.name(database));
+    }
+  }
+
+  private void addMissingColumns(TableShape existing, TableShape wanted) throws IOException {
+    for (String tag : wanted.tags()) {
+      if (!existing.tags().contains(tag)) {
+        throw new TransferException(
+            "--tags: %s is not a tag of the table, whose tags are %s"
+                .formatted(tag, existing.tags()));
+      }
+    }
+    var actions = new ArrayList<String>();
+    for (Field field : wanted.fields()) {
+      if (existing.typeOf(field.name()).isEmpty()) {
+        actions.add("ADD COLUMN " + Sql.name(field.name()) + " " + field.type().sqlName());
+      }
+    }
+    if (!actions.isEmpty()) {
+      client.execute(database, "ALTER TABLE " + Sql.name(table) + " " + String.join(", ", actions));
+    }
+  }
+
+  private void send(CsvRows rows) throws IOException {
+    var sender = new LineSender(client, database, "ns", progress);
+    var inserts = new InsertSender(client, database, rows.shape());
+    var writer = new LineWriter(rows.shape());
+    var entry = new StringBuilder();
+    rows.forEach((row, line) -> {
+      entry.setLength(0);
+      if (writer.append(entry, row)) {
+        sender.add(entry, line);
+      } else if (inserts.addAndIsFull(row)) {
+        sender.flush();
+        inserts.flush();
+      }
+      progress.show("importing", Math.min(line, rows.count()), rows.count());
+    });
+    sender.flush();
+    inserts.flush();
+    sender.finish();
+  }
+}

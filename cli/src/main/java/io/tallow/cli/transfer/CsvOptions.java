@@ -1,0 +1,67 @@
+package io.tallow.cli.transfer;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What the user says about a CSV file. The rest is worked out from the file. */
+final class CsvOptions {
+  static final List<String> USUAL_MISSING =
+      List.of("NaN", "nan", "NAN", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "-", "\\N");
+
+  @Option(names = "--time", paramLabel = "COLUMN", description = "The column of times.")
+  @Nullable String time;
+
+  @Option(
+      names = "--tags",
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "The columns that name a series, such as farm,turbine.")
+  List<String> tags = new ArrayList<>();
+
+  @Option(
+      names = "--time-format",
+      paramLabel = "FORMAT",
+      description = "dmy, mdy, ymd, s, ms, us, ns, excel, or a pattern such as 'dd.MM.yy HH:mm'.")
+  @Nullable String timeFormat;
+
+  @Option(names = "--zone", description = "The zone of times that name none. Default: UTC.")
+  ZoneId zone = ZoneOffset.UTC;
+
+  @Option(names = "--separator", paramLabel = "CHARACTER", description = "Between cells.")
+  @Nullable Character separator;
+
+  @Option(names = "--decimal", paramLabel = "point|comma", description = "The decimal mark.")
+  @Nullable NumberStyle decimal;
+
+  @Option(
+      names = "--missing",
+      split = ",",
+      paramLabel = "TEXT",
+      description = "More ways to write 'no value', beside NaN, NA, NULL, - and the like.")
+  List<String> missing = new ArrayList<>();
+
+  @Option(
+      names = "--types",
+      split = ",",
+      paramLabel = "COLUMN=TYPE",
+      description = "Types for new columns: double, bigint, unsigned, boolean or text.")
+  Map<String, ValueType> types = new HashMap<>();
+
+  @Option(
+      names = "--merge",
+      description = "Let later rows win over those of the same tags and time.")
+  boolean merge;
+
+  @Option(names = "--skip-bad-rows", description = "Leave out rows with no time or a wrong length.")
+  boolean skipBadRows;
+
+  List<TimeSpelling> timeSpellings() {
+    return TimeSpelling.candidates(timeFormat, zone);
+  }
+}

@@ -1,0 +1,121 @@
+package io.tallow.cli.transfer;
+
+import static io.tallow.cli.transfer.TransferException.quote;
+
+import io.tallow.cli.transfer.CsvFile.Line;
+import io.tallow.cli.transfer.TableShape.Field;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A surveyed file, as rows of a table.
+ *
+ * @param missing what stands for no value in a column that is not text
+ * @param missingText the same for text, where NA or None may well be meant
+ * @param skipped the lines of bad rows that the user chose to leave out
+ */
+record CsvRows(
+    CsvHeader header,
+    TableShape shape,
+    TimeSpelling times,
+    List<Integer> tagPositions,
+    List<Source> sources,
+    Set<String> missing,
+    Set<String> missingText,
+    BitSet skipped,
+    long count) {
+
+  /** Where a field's cells are, and how their numbers are written. */
+  record Source(int position, NumberStyle style) {}
+
+  interface Visitor {
+    void visit(Row row, long line) throws IOException;
+  }
+
+  void forEach(Visitor visitor) throws IOException {
+    var lastTime = new HashMap<String, Instant>();
+    header
+        .file()
+        .read(line -> {
+          if (!header.isDecoration(line)
+              && !skipped.get((int) Math.min(line.number(), Integer.MAX_VALUE))) {
+            visitor.visit(row(line, time(line, lastTime)), line.number());
+          }
+          return true;
+        });
+  }
+
+  /** Neighbouring rows mostly share their time, so the last one is kept. */
+  private Instant time(Line line, Map<String, Instant> last) throws TransferException {
+    String text = line.cells().get(header.timeColumn()).strip();
+    Instant time = last.containsKey(text) ? last.get(text) : times.read(text);
+    if (time == null) {
+      throw new TransferException("the file changed while it was being imported");
+    }
+    last.clear();
+    last.put(text, time);
+    return time;
+  }
+
+  private Row row(Line line, Instant time) throws TransferException {
+    var tags = new ArrayList<@Nullable String>(tagPositions.size());
+    tagPositions.forEach(position -> tags.add(text(line.cells().get(position))));
+    var values = new ArrayList<@Nullable String>(sources.size());
+    for (Field field : shape.fields()) {
+      Source source = sources.get(values.size());
+      String cell = line.cells().get(source.position());
+      if (field.type() == ValueType.TEXT) {
+        values.add(text(cell));
+      } else if (cell.isBlank() || missing.contains(cell.strip())) {
+        values.add(null);
+      } else {
+        String value = value(cell.strip(), field.type(), source.style());
+        if (value == null) {
+          throw new TransferException(
+              "line %d: %s does not fit column %s, which is %s"
+                  .formatted(
+                      line.number(), quote(cell), quote(field.name()), field.type().sqlName()));
+        }
+        values.add(value);
+      }
+    }
+    return new Row(time, tags, values);
+  }
+
+  private @Nullable String text(String cell) {
+    return missingText.contains(cell.strip()) ? null : TextCell.read(cell);
+  }
+
+  private static @Nullable String value(String text, ValueType type, NumberStyle style) {
+    if (type == ValueType.BOOLEAN) {
+      return TextCell.isTruthValue(text) ? text.toLowerCase(Locale.ROOT) : null;
+    }
+    String number = style.read(text);
+    if (number == null || type == ValueType.DOUBLE) {
+      return number;
+    }
+    if (type == ValueType.BIGINT && number.length() <= 18 && NumberStyle.isWhole(number)) {
+      return number;
+    }
+    try {
+      BigInteger whole = new BigDecimal(number).toBigIntegerExact();
+      boolean fits =
+          type == ValueType.BIGINT
+              ? whole.bitLength() < Long.SIZE
+              : whole.signum() >= 0 && whole.bitLength() <= Long.SIZE;
+      return fits ? whole.toString() : null;
+    } catch (ArithmeticException | NumberFormatException notWhole) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.tallow.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import io.tallow.check.client.GatewayOptions;
+import io.tallow.check.client.TallowClient;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Writes a table to a file. */
+@Command(
+    name = "export",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = "Writes a table as CSV or line protocol, in order of time.",
+    footer = {
+      "%nExamples:",
+      "  tallow export turbines.csv --db north --table turbines",
+      "  tallow export --db north --table turbines --format lines --where \"farm = 'marge'\""
+    })
+public final class ExportCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "The file, gzipped if it ends in .gz. Default: stdout.")
+  private Path file = Path.of("-");
+
+  @Option(names = "--db", required = true, paramLabel = "NAME", description = "The database.")
+  private String database = "";
+
+  @Option(names = "--table", required = true, description = "The table.")
+  private String table = "";
+
+  @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description = "Only rows that meet this SQL.")
+  private String filter = "true";
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|lines",
+      description = "Default: lines for .lp, else csv.")
+  private @Nullable Format format;
+
+  @Option(names = "--force", description = "Replace the file if it exists.")
+  private boolean force;
+
+  @Mixin private GatewayOptions gateway = new GatewayOptions();
+  @Spec private CommandSpec command = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException {
+    TallowClient client = gateway.client();
+    TableShape shape =
+        TableShape.describe(client, database, table)
+            .orElseThrow(
+                () -> new TransferException("there is no table " + table + " in " + database));
+    var progress = new Progress(command.commandLine().getErr());
+    var reader = new TableReader(client, database, shape, filter, progress);
+    // Not System.out, which hides a full disk and a closed pipe.
+    long rows =
+        file.toString().equals("-")
+            ? write(new FileOutputStream(FileDescriptor.out), reader, shape)
+            : writeFile(reader, shape);
+    progress.note(String.format(Locale.ROOT, "exported %,d rows", rows));
+    return 0;
+  }
+
+  /** The file gets its name only when it is whole. */
+  private long writeFile(TableReader reader, TableShape shape) throws IOException {
+    if (Files.exists(file) && !(force && Files.isRegularFile(file))) {
+      throw new TransferException(file + " exists; --force replaces a file");
+    }
+    Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    try {
+      OutputStream bytes = Files.newOutputStream(partial);
+      long rows =
+          write(
+              Format.isGzipped(file) ? new GZIPOutputStream(bytes, 1 << 16) : bytes, reader, shape);
+      Files.move(partial, file, StandardCopyOption.REPLACE_EXISTING);
+      return rows;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  private long write(OutputStream bytes, TableReader reader, TableShape shape) throws IOException {
+    try (Writer out = new BufferedWriter(new OutputStreamWriter(bytes, UTF_8), 1 << 16)) {
+      return switch (Objects.requireNonNullElse(format, Format.ofName(file))) {
+        case CSV -> writeCsv(out, reader, shape);
+        case LINES -> writeLines(out, reader, shape);
+      };
+    } catch (UncheckedIOException failure) {
+      throw requireNonNull(failure.getCause());
+    }
+  }
+
+  private static long writeCsv(Writer out, TableReader reader, TableShape shape)
+      throws IOException {
+    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
+    csv.writeRecord(shape.columnNames().stream().map(TextCell::guard).toList());
+    var types = new ArrayList<>(Collections.nCopies(shape.tags().size(), ValueType.TEXT));
+    shape.fields().forEach(field -> types.add(field.type()));
+    long rows =
+        reader.forEach(row -> {
+          var cells = new ArrayList<>(List.of(row.time().toString()));
+          for (String value : row.values()) {
+            cells.add(value == null ? "" : cell(value, types.get(cells.size() - 1)));
+          }
+          csv.writeRecord(cells);
+        });
+    csv.flush();
+    return rows;
+  }
+
+  private static String cell(String value, ValueType type) {
+    if (type == ValueType.TEXT) {
+      return TextCell.guard(value);
+    }
+    if (type == ValueType.DOUBLE && NumberStyle.isWhole(value)) {
+      return value + ".0";
+    }
+    return value.equals("NaN") ? NumberStyle.NOT_A_NUMBER : value;
+  }
+
+  private static long writeLines(Writer out, TableReader reader, TableShape shape)
+      throws IOException {
+    var writer = new LineWriter(shape);
+    var line = new StringBuilder();
+    return reader.forEach(row -> {
+      line.setLength(0);
+      if (!writer.append(line, row)) {
+        throw new TransferException(
+            "line protocol cannot carry the row at %s, which has no field, a number that is not finite, or an unusual tag; export as CSV"
+                .formatted(row.time()));
+      }
+      out.append(line);
+    });
+  }
+}

@@ -1,0 +1,36 @@
+package io.tallow.cli.transfer;
+
+import io.tallow.check.client.Sql;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+
+/** Sends the rows that line protocol cannot carry, as INSERT statements. */
+final class InsertSender {
+  private static final int STATEMENT_SIZE = 1 << 15;
+
+  private final TallowClient client;
+  private final String database;
+  private final TableShape shape;
+  private final StringBuilder tuples = new StringBuilder();
+
+  InsertSender(TallowClient client, String database, TableShape shape) {
+    this.client = client;
+    this.database = database;
+    this.shape = shape;
+  }
+
+  boolean addAndIsFull(Row row) {
+    tuples.append(tuples.isEmpty() ? "(" : ", (").append(Sql.literal(row.time()));
+    row.values()
+        .forEach(value -> tuples.append(", ").append(value == null ? "NULL" : Sql.literal(value)));
+    return tuples.append(')').length() >= STATEMENT_SIZE;
+  }
+
+  void flush() throws IOException {
+    if (!tuples.isEmpty()) {
+      String into = "INSERT INTO " + Sql.name(shape.name()) + " (" + shape.quotedColumns() + ")";
+      client.execute(database, into + " VALUES " + tuples);
+      tuples.setLength(0);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallow.cli.transfer;
+
+import io.tallow.cli.transfer.TableShape.Field;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Writes a table's rows as line protocol. */
+final class LineWriter {
+  private static final Pattern TO_ESCAPE = Pattern.compile("[, =]");
+
+  private final TableShape shape;
+  private final String measurement;
+  private final List<String> tagKeys;
+  private final List<String> fieldKeys;
+  private final boolean namesFit;
+
+  LineWriter(TableShape shape) {
+    this.shape = shape;
+    measurement = shape.name().replaceAll("[, ]", "\\\\$0");
+    tagKeys = shape.tags().stream().map(tag -> "," + escape(tag) + "=").toList();
+    fieldKeys = shape.fields().stream().map(field -> escape(field.name()) + "=").toList();
+    namesFit =
+        !shape.name().startsWith("#")
+            && fits(shape.name())
+            && shape.columnNames().stream().allMatch(LineWriter::fits);
+  }
+
+  /**
+   * Returns false and appends nothing if line protocol cannot say the row: it has no field, a
+   * number that is not finite, or a tag that is empty, ends in a backslash or holds a control
+   * character.
+   */
+  boolean append(StringBuilder lines, Row row) {
+    int start = lines.length();
+    if (namesFit && appendTags(lines.append(measurement), row) && appendFields(lines, row)) {
+      lines.append(' ').append(row.nanos()).append('\n');
+      return true;
+    }
+    lines.setLength(start);
+    return false;
+  }
+
+  private boolean appendTags(StringBuilder lines, Row row) {
+    for (int index = 0; index < tagKeys.size(); index++) {
+      String tag = row.tags().get(index);
+      if (tag != null) {
+        if (!fits(tag)) {
+          return false;
+        }
+        lines.append(tagKeys.get(index)).append(escape(tag));
+      }
+    }
+    return true;
+  }
+
+  private boolean appendFields(StringBuilder lines, Row row) {
+    char separator = ' ';
+    for (int index = 0; index < fieldKeys.size(); index++) {
+      String value = row.fields().get(index);
+      if (value == null) {
+        continue;
+      }
+      Field field = shape.fields().get(index);
+      if (field.type() == ValueType.DOUBLE && (value.endsWith("N") || value.endsWith("y"))) {
+        return false;
+      }
+      lines.append(separator).append(fieldKeys.get(index));
+      separator = ',';
+      switch (field.type()) {
+        case BIGINT -> lines.append(value).append('i');
+        case UNSIGNED -> lines.append(value).append('u');
+        case TEXT ->
+            lines.append('"').append(value.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+        case DOUBLE, BOOLEAN, TIMESTAMP -> lines.append(value);
+      }
+    }
+    return separator == ',';
+  }
+
+  private static boolean fits(String name) {
+    return !name.isEmpty()
+        && !name.endsWith("\\")
+        && name.chars().noneMatch(Character::isISOControl);
+  }
+
+  private static String escape(String name) {
+    return TO_ESCAPE.matcher(name).replaceAll("\\\\$0");
+  }
+}

@@ -1,0 +1,31 @@
+package io.tallow.cli.transfer;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+
+/** Says how far long work has got, at most every two seconds. */
+final class Progress {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final PrintWriter out;
+  private long lastShown = System.nanoTime();
+
+  Progress(PrintWriter out) {
+    this.out = out;
+  }
+
+  /** A total of 0 means that it is not known. */
+  void show(String activity, long rows, long total) {
+    if (System.nanoTime() - lastShown > INTERVAL_NANOS) {
+      lastShown = System.nanoTime();
+      note(
+          "%s: %,d rows%s"
+              .formatted(activity, rows, total == 0 ? "" : ", " + 100 * rows / total + "%"));
+    }
+  }
+
+  void note(String message) {
+    out.println(message);
+    out.flush();
+  }
+}

@@ -1,0 +1,63 @@
+package io.tallow.cli.transfer;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.check.client.Reply;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.Sql;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A table's columns. A row of it is a time, and then one value for each tag and each field. */
+record TableShape(String name, String time, List<String> tags, List<Field> fields) {
+  record Field(String name, ValueType type) {}
+
+  /** Empty if the table or its database does not exist. */
+  static Optional<TableShape> describe(TallowClient client, String database, String table)
+      throws IOException {
+    Reply reply = TallowClient.retrying(() -> client.sql(database, "DESCRIBE " + Sql.name(table)));
+    if (reply.status() == 404) {
+      return Optional.empty();
+    }
+    Rows columns = reply.rows();
+    String time = "time";
+    var tags = new ArrayList<String>();
+    var fields = new ArrayList<Field>();
+    for (int row = 0; row < columns.size(); row++) {
+      String column = columns.text(row, 0);
+      switch (columns.text(row, 2)) {
+        case "time" -> time = column;
+        case "tag" -> tags.add(column);
+        default -> fields.add(new Field(column, ValueType.ofSqlName(columns.text(row, 1))));
+      }
+    }
+    return Optional.of(new TableShape(table, time, tags, fields));
+  }
+
+  Optional<ValueType> typeOf(String field) {
+    return fields.stream().filter(each -> each.name().equals(field)).map(Field::type).findFirst();
+  }
+
+  List<String> columnNames() {
+    var names = new ArrayList<>(List.of(time));
+    names.addAll(tags);
+    fields.forEach(field -> names.add(field.name()));
+    return names;
+  }
+
+  String quotedColumns() {
+    return columnNames().stream().map(Sql::name).collect(joining(", "));
+  }
+
+  String createStatement() {
+    var parts = new ArrayList<>(List.of(Sql.name(time) + " TIMESTAMP"));
+    tags.forEach(tag -> parts.add(Sql.name(tag) + " TEXT"));
+    fields.forEach(field -> parts.add(Sql.name(field.name()) + " " + field.type().sqlName()));
+    String key = tags.stream().map(tag -> Sql.name(tag) + ", ").collect(joining()) + Sql.name(time);
+    return "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
+        .formatted(Sql.name(name), String.join(", ", parts), key);
+  }
+}

@@ -1,0 +1,227 @@
+package io.tallow.cli.transfer;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One way to read times. A file's is the one that fits all of its rows. */
+record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
+  private static final String PART = "(\\d{1,4}|\\p{Alpha}{3,9})(?:st|nd|rd|th)?";
+  private static final String ZONE =
+      "(Z|(?:UTC|GMT)?(?:[-+]\\d\\d?(?::?\\d\\d)?)?)(?:\\[[\\w/]+])?";
+  private static final Pattern WRITTEN =
+      Pattern.compile(
+          "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)\\w*,? )?"
+              + (PART + "([-/. ]) ?" + PART + "[-/., ] ?" + PART)
+              + "(?:(?:T|,? +|_)(\\d\\d?)[:.](\\d\\d)(?:[:.](\\d\\d)(?:[.,](\\d{1,9}))?)?"
+              + ("\\h?([AP]M)? ?" + ZONE + ")?"));
+  private static final Pattern COMPACT =
+      Pattern.compile(
+          "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)(?:[T _]?(\\d\\d)(\\d\\d)(\\d\\d)?(Z?))?");
+  private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(?:[.,]\\d{1,20})?");
+  private static final Map<String, Integer> UNITS = Map.of("s", 9, "ms", 6, "us", 3, "ns", 0);
+  private static final LocalDateTime SPREADSHEET_DAY_ZERO =
+      LocalDate.of(1899, 12, 30).atStartOfDay();
+
+  private enum Order {
+    YMD,
+    DMY,
+    MDY
+  }
+
+  /** The spellings to choose from. Times without an offset are in {@code zone}. */
+  static List<TimeSpelling> candidates(@Nullable String format, ZoneId zone) {
+    if (format != null) {
+      return List.of(named(format, zone));
+    }
+    var unix = new TimeSpelling("Unix time", TimeSpelling::recentUnixTime);
+    return List.of(named("ymd", zone), named("dmy", zone), named("mdy", zone), unix);
+  }
+
+  /**
+   * Null if the text is not a time in this spelling.
+   *
+   * @throws UnclearTimeException for a local time that a clock change skips or repeats
+   */
+  @Nullable Instant read(String text) {
+    try {
+      return reader.apply(text);
+    } catch (DateTimeException | ArithmeticException | NumberFormatException notATime) {
+      return null;
+    }
+  }
+
+  static final class UnclearTimeException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    UnclearTimeException(LocalDateTime time, ZoneId zone) {
+      super(
+          ("a clock change skips or repeats %s in %s; give times with their offset, or a fixed"
+                  + " --zone such as +01:00")
+              .formatted(time, zone));
+    }
+  }
+
+  private static TimeSpelling named(String format, ZoneId zone) {
+    Integer digits = UNITS.get(format);
+    if (digits != null) {
+      return new TimeSpelling(format, text -> unixTime(text, digits));
+    }
+    return switch (format) {
+      case "ymd", "dmy", "mdy" -> {
+        Order order = Order.valueOf(format.toUpperCase(Locale.ROOT));
+        yield new TimeSpelling(format, text -> written(text, order, zone));
+      }
+      case "excel" -> new TimeSpelling(format, text -> spreadsheetDays(text, zone));
+      default -> {
+        DateTimeFormatter pattern = DateTimeFormatter.ofPattern(format, Locale.ENGLISH);
+        yield new TimeSpelling(format, text -> patterned(pattern.parse(text), zone));
+      }
+    };
+  }
+
+  private static @Nullable Instant written(String text, Order order, ZoneId zone) {
+    Matcher parts = WRITTEN.matcher(text);
+    if (!parts.matches()) {
+      Matcher compact = COMPACT.matcher(text);
+      return compact.matches() ? compact(compact, zone) : null;
+    }
+    LocalDate date = date(parts.group(1), parts.group(2), parts.group(3), parts.group(4), order);
+    if (date == null) {
+      return null;
+    }
+    int hour = number(parts.group(5));
+    if (parts.group(9) != null) {
+      ChronoField.CLOCK_HOUR_OF_AMPM.checkValidValue(hour);
+      hour = hour % 12 + (parts.group(9).equalsIgnoreCase("pm") ? 12 : 0);
+    }
+    String fraction = Objects.requireNonNullElse(parts.group(8), "");
+    int nanos = number(fraction + "0".repeat(9 - fraction.length()));
+    var time =
+        LocalTime.of(hour == 24 ? 0 : hour, number(parts.group(6)), number(parts.group(7)), nanos);
+    if (hour == 24 && !time.equals(LocalTime.MIDNIGHT)) {
+      return null;
+    }
+    return at(date.plusDays(hour / 24).atTime(time), parts.group(10), zone);
+  }
+
+  /** The order decides only what the text leaves open. */
+  private static @Nullable LocalDate date(
+      String first, String mark, String second, String third, Order order) {
+    if (Character.isLetter(first.charAt(0))) {
+      return date(third, first, second);
+    }
+    if (first.length() == 4) {
+      return date(first, second, third);
+    }
+    if (Character.isLetter(second.charAt(0))) {
+      return date(third, second, first);
+    }
+    // Those who write dots put the day first.
+    return switch (order) {
+      case YMD -> third.length() == 2 && !mark.equals(".") ? date(first, second, third) : null;
+      case DMY -> date(third, second, first);
+      case MDY -> mark.equals(".") ? null : date(third, first, second);
+    };
+  }
+
+  private static @Nullable LocalDate date(String year, String month, String day) {
+    if (year.length() != 2 && year.length() != 4) {
+      return null;
+    }
+    int full = number(year) + (year.length() == 4 ? 0 : number(year) < 69 ? 2000 : 1900);
+    return LocalDate.of(full, month(month), number(day));
+  }
+
+  private static int month(String text) {
+    if (Character.isLetter(text.charAt(0))) {
+      for (Month month : Month.values()) {
+        if (month.name().regionMatches(true, 0, text, 0, text.length())) {
+          return month.getValue();
+        }
+      }
+    }
+    return number(text);
+  }
+
+  private static Instant compact(Matcher parts, ZoneId zone) {
+    LocalDateTime time =
+        LocalDate.of(number(parts.group(1)), number(parts.group(2)), number(parts.group(3)))
+            .atTime(number(parts.group(4)), number(parts.group(5)), number(parts.group(6)));
+    return at(time, parts.group(7), zone);
+  }
+
+  private static Instant patterned(TemporalAccessor parsed, ZoneId zone) {
+    if (parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
+      return Instant.from(parsed);
+    }
+    boolean dateOnly =
+        !parsed.isSupported(ChronoField.HOUR_OF_DAY)
+            && !parsed.isSupported(ChronoField.HOUR_OF_AMPM);
+    return at(
+        LocalDate.from(parsed).atTime(dateOnly ? LocalTime.MIDNIGHT : LocalTime.from(parsed)),
+        null,
+        zone);
+  }
+
+  private static Instant at(LocalDateTime time, @Nullable String offset, ZoneId zone) {
+    if (offset != null && !offset.isEmpty()) {
+      return time.atZone(ZoneId.of(offset.toUpperCase(Locale.ROOT))).toInstant();
+    }
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
+    if (offsets.size() != 1) {
+      throw new UnclearTimeException(time, zone);
+    }
+    return time.toInstant(offsets.getFirst());
+  }
+
+  /** Since 2001, the number of digits tells the unit. */
+  private static @Nullable Instant recentUnixTime(String text) {
+    int digits = text.split("[.,]", 2)[0].length();
+    return digits >= 10 && digits % 3 == 1 && !text.startsWith("-")
+        ? unixTime(text, 19 - digits)
+        : null;
+  }
+
+  private static @Nullable Instant unixTime(String text, int digitsToNanos) {
+    return NUMBER.matcher(text).matches()
+        ? Instant.EPOCH.plusNanos(
+            decimal(text).movePointRight(digitsToNanos).toBigInteger().longValueExact())
+        : null;
+  }
+
+  /** Spreadsheets print too few digits for anything finer than a second. */
+  private static @Nullable Instant spreadsheetDays(String text, ZoneId zone) {
+    return NUMBER.matcher(text).matches()
+        ? at(
+            SPREADSHEET_DAY_ZERO.plusSeconds(Math.round(decimal(text).doubleValue() * 86_400)),
+            null,
+            zone)
+        : null;
+  }
+
+  private static BigDecimal decimal(String text) {
+    return new BigDecimal(text.replace(',', '.'));
+  }
+
+  private static int number(@Nullable String digits) {
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+}

@@ -1,0 +1,59 @@
+package io.tallow.cli.transfer;
+
+import static io.tallow.cli.transfer.TransferException.quote;
+import static java.util.stream.Collectors.joining;
+
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Narrows the spellings of a time column down to those that fit every row. */
+final class TimeSurvey {
+  // Nanoseconds since 1970 must fit in 64 bits.
+  private static final Instant EARLIEST = Instant.EPOCH.plusNanos(Long.MIN_VALUE + 2);
+  private static final Instant LATEST = Instant.EPOCH.plusNanos(Long.MAX_VALUE - 1);
+
+  private List<TimeSpelling> spellings;
+  private @Nullable String previous;
+  private @Nullable String firstAmbiguous;
+
+  TimeSurvey(List<TimeSpelling> spellings) {
+    this.spellings = spellings;
+  }
+
+  /** Returns false, and learns nothing, if no remaining spelling reads the cell. */
+  boolean accepts(String cell, long line) {
+    if (cell.equals(previous)) {
+      return true;
+    }
+    var readings = new LinkedHashMap<TimeSpelling, Instant>();
+    for (TimeSpelling spelling : spellings) {
+      Instant time = spelling.read(cell);
+      if (time != null && !time.isBefore(EARLIEST) && !time.isAfter(LATEST)) {
+        readings.put(spelling, time);
+      }
+    }
+    if (readings.isEmpty()) {
+      return false;
+    }
+    previous = cell;
+    spellings = List.copyOf(readings.keySet());
+    if (firstAmbiguous == null && Set.copyOf(readings.values()).size() > 1) {
+      firstAmbiguous = "line %d: %s".formatted(line, quote(cell));
+    }
+    return true;
+  }
+
+  TimeSpelling conclusion() throws TransferException {
+    if (spellings.size() > 1 && firstAmbiguous != null) {
+      throw new TransferException(
+          "%s can be read in more than one way, and no row tells which; give --time-format %s"
+              .formatted(
+                  firstAmbiguous,
+                  spellings.stream().map(TimeSpelling::name).collect(joining(" or "))));
+    }
+    return spellings.getFirst();
+  }
+}

@@ -18,13 +18,13 @@ public final class DoubleDecoder {
     int exceptions =
         (form & DoubleForm.HAS_EXCEPTIONS) == 0 ? 0 : readExceptions(source, to - from);
     decoder.decode(source, count, bits, from, to);
-    if (DoubleForm.route(form) == DoubleForm.DECIMAL) {
-      divide(bits, from, to, DoubleForm.power(form));
-    } else {
-      for (int i = from; i < to; i++) {
-        bits[i] = DoubleForm.toDouble(form, bits[i]);
+    for (int i = 0; i < exceptions; i++) {
+      int index = to - count + (int) exceptionPlaces[i];
+      if (index >= from && exceptionBits[i] == DoubleForm.PLAIN_DECIMAL) {
+        exceptionBits[i] = DoubleForm.plainDecimal(form, bits[index]);
       }
     }
+    convert(form, bits, from, to);
     for (int i = 0; i < exceptions; i++) {
       int index = to - count + (int) exceptionPlaces[i];
       if (index >= from) {
@@ -33,7 +33,25 @@ public final class DoubleDecoder {
     }
   }
 
-  /** The common form has a loop of its own, which the compiler turns into vector instructions. */
+  /** The common forms have loops of their own, which can become vector instructions. */
+  private static void convert(int form, long[] bits, int from, int to) {
+    switch (DoubleForm.route(form)) {
+      case DoubleForm.DECIMAL -> divide(bits, from, to, DoubleForm.power(form));
+      case DoubleForm.FLOAT_DECIMAL -> divideAndNarrow(bits, from, to, DoubleForm.power(form));
+      default -> {
+        for (int i = from; i < to; i++) {
+          bits[i] = DoubleForm.toDouble(form, bits[i]);
+        }
+      }
+    }
+  }
+
+  private static void divideAndNarrow(long[] bits, int from, int to, double power) {
+    for (int i = from; i < to; i++) {
+      bits[i] = Double.doubleToRawLongBits((float) ((double) bits[i] / power));
+    }
+  }
+
   private static void divide(long[] bits, int from, int to, double power) {
     for (int i = from; i < to; i++) {
       bits[i] = Double.doubleToRawLongBits((double) bits[i] / power);

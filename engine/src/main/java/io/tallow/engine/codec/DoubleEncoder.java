@@ -13,6 +13,11 @@ public final class DoubleEncoder {
   private static final double BITS_PER_EXCEPTION = 72;
   private static final int PLAUSIBLE_DECIMALS = 4;
 
+  /** Adding this rounds a small number to an integer, which is then the low bits of the sum. */
+  private static final double ROUNDER = 0x1.8p52;
+
+  private static final long ROUNDER_BITS = Double.doubleToRawLongBits(ROUNDER);
+
   private final IntegerEncoder encoder;
   private final int[] samplesByDecimals = new int[DoubleForm.MOST_DECIMALS + 2];
   private final ByteSink asBits = new ByteSink(64);
@@ -20,6 +25,10 @@ public final class DoubleEncoder {
   private long[] exceptionPlaces = {};
   private long[] exceptionBits = {};
   private int exceptionCount;
+
+  /** The exceptions whose bits must be stored. */
+  private int costlyCount;
+
   private int bestForm;
   private double bestCost;
 
@@ -38,7 +47,7 @@ public final class DoubleEncoder {
     int form = chooseDecimalForm(bits, from, to);
     int start = sink.size();
     write(form, count, sink);
-    if (exceptionCount * 16 > count || DoubleForm.decimals(form) > PLAUSIBLE_DECIMALS) {
+    if (costlyCount * 16 > count || DoubleForm.decimals(form) > PLAUSIBLE_DECIMALS) {
       form = DoubleForm.FLOAT_BITS;
       convert(form, bits, from, to);
       if (exceptionCount * 4 > count) {
@@ -60,14 +69,18 @@ public final class DoubleEncoder {
     consider(bits, from, to, 1, 0);
     int form = bestForm;
     convert(form, bits, from, to);
-    if (exceptionCount > 0) {
+    if (costlyCount > 0) {
       // The sample may have missed what the exceptions have in common.
-      int firstCount = exceptionCount;
+      int firstCount = costlyCount;
       consider(
-          exceptionBits, 0, firstCount, (double) firstCount / count, DoubleForm.decimals(form));
+          exceptionBits,
+          0,
+          exceptionCount,
+          (double) exceptionCount / count,
+          DoubleForm.decimals(form));
       if (bestForm != form) {
         convert(bestForm, bits, from, to);
-        if (exceptionCount < firstCount) {
+        if (costlyCount < firstCount) {
           return bestForm;
         }
         convert(form, bits, from, to);
@@ -105,26 +118,54 @@ public final class DoubleEncoder {
   }
 
   private static int decimalsNeeded(int route, long bits, int least) {
-    int decimals = least;
-    while (decimals <= DoubleForm.MOST_DECIMALS
-        && DoubleForm.toDouble(route | decimals, DoubleForm.toInteger(route | decimals, bits))
-            != bits) {
-      decimals++;
+    for (int decimals = least; decimals <= DoubleForm.MOST_DECIMALS; decimals++) {
+      long integer = DoubleForm.toInteger(route | decimals, bits);
+      if (DoubleForm.toDouble(route | decimals, integer) == bits
+          || (route != DoubleForm.DECIMAL && DoubleForm.plainDecimal(decimals, integer) == bits)) {
+        return decimals;
+      }
     }
-    return decimals;
+    return DoubleForm.MOST_DECIMALS + 1;
   }
 
   private void convert(int form, long[] bits, int from, int to) {
     exceptionCount = 0;
+    costlyCount = 0;
+    if (DoubleForm.route(form) == DoubleForm.DECIMAL
+        && allAreDecimals(DoubleForm.power(form), bits, from, to)) {
+      return;
+    }
     for (int i = 0; i < to - from; i++) {
       long integer = DoubleForm.toInteger(form, bits[from + i]);
-      if (DoubleForm.toDouble(form, integer) != bits[from + i]) {
-        exceptionPlaces[exceptionCount] = i;
-        exceptionBits[exceptionCount++] = bits[from + i];
-        // Repeating the neighbour costs least.
-        integer = i == 0 ? 0 : integers[i - 1];
-      }
       integers[i] = integer;
+      if (DoubleForm.toDouble(form, integer) != bits[from + i]) {
+        addException(i, bits[from + i], DoubleForm.plainDecimal(form, integer) == bits[from + i]);
+      }
+    }
+  }
+
+  /** Converts the common case in loops without branches, which become vector instructions. */
+  private boolean allAreDecimals(double power, long[] bits, int from, int to) {
+    long[] converted = integers;
+    for (int i = 0; i < to - from; i++) {
+      converted[i] =
+          Double.doubleToRawLongBits(Double.longBitsToDouble(bits[from + i]) * power + ROUNDER)
+              - ROUNDER_BITS;
+    }
+    long differences = 0;
+    for (int i = 0; i < to - from; i++) {
+      differences |= bits[from + i] ^ Double.doubleToRawLongBits((double) converted[i] / power);
+    }
+    return differences == 0;
+  }
+
+  private void addException(int place, long bits, boolean isPlainDecimal) {
+    exceptionPlaces[exceptionCount] = place;
+    exceptionBits[exceptionCount++] = isPlainDecimal ? DoubleForm.PLAIN_DECIMAL : bits;
+    if (!isPlainDecimal) {
+      // Repeating the neighbour costs least.
+      integers[place] = place == 0 ? 0 : integers[place - 1];
+      costlyCount++;
     }
   }
 

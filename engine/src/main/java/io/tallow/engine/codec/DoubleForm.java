@@ -26,6 +26,12 @@ final class DoubleForm {
   /** Flags a chunk with values that do not fit its form, which are stored beside the others. */
   static final int HAS_EXCEPTIONS = 0x80;
 
+  /**
+   * As an exception's bits: the value is the plain decimal of its integer, as happens when a column
+   * has two sources. Positive zero fits every form, so its bits are free for this.
+   */
+  static final long PLAIN_DECIMAL = 0;
+
   static final int MOST_DECIMALS = 15;
 
   private static final double[] POWERS_OF_TEN = {
@@ -56,6 +62,10 @@ final class DoubleForm {
       case FLOAT_BITS -> Double.isNaN(value) ? 0 : Float.floatToRawIntBits((float) value);
       default -> (long) Math.rint(value * power(form));
     };
+  }
+
+  static long plainDecimal(int form, long integer) {
+    return toDouble(DECIMAL | decimals(form), integer);
   }
 
   /** Returns the bits of the double that an integer stands for. */
@@ -89,6 +99,11 @@ final class DoubleForm {
         && magnitude * POWERS_OF_TEN[decimals - digits + 1] < 1) {
       decimals++;
     }
-    return Math.rint(value * POWERS_OF_TEN[decimals]) / POWERS_OF_TEN[decimals];
+    // The product is itself rounded, so what it lost helps to decide the last digit.
+    double power = POWERS_OF_TEN[decimals];
+    double product = magnitude * power;
+    double whole = Math.floor(product);
+    double fraction = product - whole + Math.fma(magnitude, power, -product);
+    return Math.copySign((fraction >= 0.5 ? whole + 1 : whole) / power, value);
   }
 }

@@ -1,0 +1,188 @@
+package io.tallow.engine;
+
+import static io.tallow.engine.Turbines.FARM;
+import static io.tallow.engine.Turbines.TIME;
+import static io.tallow.engine.Turbines.TURBINE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate.Function;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Times one region on one thread, without parsing, network or disk. See docs/storage-engine.md.
+ *
+ * <p>Arguments: series, fast fields, slow fields, seconds between rows, rows between flushes, and
+ * rounds. One hour is written, with 2% of the rows a few ticks late if there are slow fields.
+ */
+final class EngineBenchmark {
+  private static final long SECOND = 1_000_000_000;
+  private static final long START = 1_800_000_000 * SECOND;
+  private static final int FARM_SIZE = 50;
+  private static final int FIRST_FIELD = 10;
+  private static final int SLOW_EVERY = 30;
+
+  private final int series;
+  private final int fastFields;
+  private final int fields;
+  private final long period;
+  private final int ticksPerFlush;
+  private final TestRegion region = new TestRegion(Runnable::run, 8L << 30, 8 << 20);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final int[] levels;
+  private final byte[][] farms;
+  private final byte[][] turbines;
+  private final Map<Integer, Deque<Integer>> lateSeriesByTick = new HashMap<>();
+  private long samples;
+
+  private EngineBenchmark(int[] arguments) {
+    series = arguments[0];
+    fastFields = arguments[1];
+    fields = fastFields + arguments[2];
+    period = arguments[3] * SECOND;
+    ticksPerFlush = arguments[4];
+    levels = random.ints((long) series * fields, 0, 10_000).toArray();
+    farms = new byte[series][];
+    turbines = new byte[series][];
+    Arrays.setAll(farms, each -> ("farm" + each / FARM_SIZE).getBytes(UTF_8));
+    Arrays.setAll(turbines, each -> ("turbine" + each).getBytes(UTF_8));
+  }
+
+  public static void main(String[] words) {
+    int[] arguments = Arrays.stream(words).mapToInt(Integer::parseInt).toArray();
+    for (int round = 0; round < arguments[5]; round++) {
+      new EngineBenchmark(arguments).run();
+    }
+  }
+
+  private void run() {
+    long[] nanos = new long[3];
+    long logBytes = 0;
+    long mostUnflushed = 0;
+    for (int tick = 0; tick * period < 3600 * SECOND; tick++) {
+      byte[] batch = batch(tick);
+      long now = START + tick * period;
+      logBytes += batch.length;
+      nanos[0] += time(() -> region.apply(batch));
+      mostUnflushed = Math.max(mostUnflushed, region.store.unflushedBytes());
+      if ((tick + ticksPerFlush / 2) % ticksPerFlush == 0 && tick > 0) {
+        nanos[1] += time(() -> region.flush(Turbines.SCHEMA, now));
+        nanos[2] += time(() -> region.compact(Turbines.SCHEMA, now, false));
+      }
+    }
+    System.out.printf(
+        "ns a sample: apply %.1f, flush %.1f, compact %.1f; bytes a sample: log %.2f, written %.3f,"
+            + " cached %.3f; most unflushed %.1f MB%n",
+        perSample(nanos[0]),
+        perSample(nanos[1]),
+        perSample(nanos[2]),
+        perSample(logBytes),
+        perSample(region.folder.bytesWritten.get()),
+        perSample(region.engine.cachedBytes()),
+        mostUnflushed / 1e6);
+    query("as written");
+    region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
+    region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
+    query("compacted to %.3f bytes a sample".formatted(perSample(region.folder.storedBytes())));
+  }
+
+  private double perSample(long total) {
+    return (double) total / samples;
+  }
+
+  private byte[] batch(int tick) {
+    RowBatchWriter writer = new RowBatchWriter(FARM.id(), 1024);
+    RowBuilder row = new RowBuilder();
+    for (int each = 0; each < series; each++) {
+      if (fields > fastFields && random.nextInt(50) == 0) {
+        lateSeriesByTick.computeIfAbsent(tick, _ -> new ArrayDeque<>()).add(each);
+      } else {
+        writer.append(fill(row, each, tick), START + tick * period);
+      }
+    }
+    int lateTick = tick - 20;
+    for (int each : lateSeriesByTick.getOrDefault(lateTick, new ArrayDeque<>())) {
+      writer.append(fill(row, each, lateTick), START + lateTick * period);
+    }
+    samples += writer.sampleCount();
+    return writer.toBytes();
+  }
+
+  /** Of 20 fields, 15 walk with even steps, 2 change rarely and 3 are constant. */
+  private RowBuilder fill(RowBuilder row, int each, int tick) {
+    row.clear();
+    row.tag(FARM.id(), farms[each], 0, farms[each].length);
+    row.tag(TURBINE.id(), turbines[each], 0, turbines[each].length);
+    for (int field = 0; field < (tick % SLOW_EVERY == 0 ? fields : fastFields); field++) {
+      int kind = field % 20;
+      boolean moves = kind < 15 || (kind < 17 && random.nextInt(100) == 0);
+      levels[each * fields + field] += moves ? random.nextInt(-13, 14) : 0;
+      row.decimalField(FIRST_FIELD + field, levels[each * fields + field], 1 + field % 3);
+    }
+    return row;
+  }
+
+  private void query(String state) {
+    List<Expression.Column> five = new ArrayList<>(List.of(TIME));
+    for (int field = 0; field < Math.min(5, fields); field++) {
+      five.add(new Expression.Column(FIRST_FIELD + field, ValueType.DOUBLE));
+    }
+    Expression minute = new Expression.Bucket(TIME, 60 * SECOND, 0);
+    var farm = new ScanPlan.TagFilter(FARM.id(), List.of("farm0"));
+    var turbine = new ScanPlan.TagFilter(TURBINE.id(), List.of("turbine7"));
+    System.out.printf(
+        "  %s, in microseconds: last %d, raw %d, farm %d, fleet %d%n",
+        state,
+        median(List.of(), groups(List.of(TURBINE), Function.LAST, five.get(1))),
+        median(
+            List.of(farm, turbine), Turbines.rows(five.toArray(Expression.Column[]::new)).output()),
+        median(List.of(farm), groups(List.of(TURBINE, minute), Function.AVG, five.get(1))),
+        median(List.of(), groups(List.of(FARM, minute), Function.SUM, five.get(1))));
+  }
+
+  private static ScanPlan.Groups groups(
+      List<Expression> keys, Function function, Expression input) {
+    return new ScanPlan.Groups(keys, List.of(Turbines.aggregate(function, input)), 1 << 22);
+  }
+
+  private long median(List<ScanPlan.TagFilter> filters, ScanPlan.Output output) {
+    ScanPlan plan =
+        ScanPlan.of(Turbines.SCHEMA, START, START + 3600 * SECOND, filters, null, null, output);
+    LongArrayList times = new LongArrayList();
+    for (long spent = 0;
+        spent < SECOND / 2 || times.size() < 3;
+        spent += times.getLong(times.size() - 1)) {
+      times.add(time(() -> scan(plan)));
+    }
+    times.sort(null);
+    return times.getLong(times.size() / 2) / 1000;
+  }
+
+  private void scan(ScanPlan plan) {
+    try (RegionStore.Snapshot snapshot = region.store.pin()) {
+      ScanResult result = region.engine.scan(plan, List.of(snapshot)).join();
+      assertThat(ScanResults.finish(plan, List.of(result)).size()).isPositive();
+    }
+  }
+
+  private static long time(Runnable work) {
+    long start = System.nanoTime();
+    work.run();
+    return System.nanoTime() - start;
+  }
+}

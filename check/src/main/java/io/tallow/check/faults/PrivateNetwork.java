@@ -3,7 +3,6 @@ package io.tallow.check.faults;
 import io.tallow.check.client.Pause;
 import io.tallow.check.client.Programs;
 import java.io.IOException;
-import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +31,7 @@ public final class PrivateNetwork implements AutoCloseable {
   private int lastTable;
 
   PrivateNetwork() throws IOException {
-    if (NetworkInterface.networkInterfaces().anyMatch(link -> !link.getName().equals("lo"))) {
+    if (!Programs.run(List.of("ip", "-o", "address", "show", "scope", "global")).isBlank()) {
       throw new IOException(INSIDE + " is set, but this is not an empty network namespace");
     }
     shell(

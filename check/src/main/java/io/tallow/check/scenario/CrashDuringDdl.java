@@ -104,13 +104,11 @@ final class CrashDuringDdl extends Scenario {
     List<String> struckTables = run.admin().texts("SELECT table_name" + onVictim + " GROUP BY 1");
     run.expect(struckTables.containsAll(tables), victim.name() + " lacks regions of some tables");
 
-    var changes =
-        new ArrayList<>(
-            startHeldChanges(run, tables.subList(0, CHANGES / 2), "publish", CHANGES / 2));
-    changes.addAll(startHeldChanges(run, tables.subList(CHANGES / 2, CHANGES), "plan", CHANGES));
+    var changes = new ArrayList<>(startHeldChanges(run, tables.subList(0, CHANGES / 2), "publish"));
+    changes.addAll(startHeldChanges(run, tables.subList(CHANGES / 2, CHANGES), "plan"));
     List<String> frozen =
         variant == Variant.FROZEN_CHANGE
-            ? List.of(run.admin().schemaChanges("running").getLast())
+            ? List.of(run.admin().heldAt("plan").getLast())
             : List.of();
 
     Active pause = run.faults().begin(PAUSE, victim);
@@ -136,18 +134,14 @@ final class CrashDuringDdl extends Scenario {
     return new Result(kill.start(), regions.size(), frozen);
   }
 
-  private static List<Future<Exchange>> startHeldChanges(
-      Run run, List<String> tables, String step, int total) throws IOException {
+  private static List<Future<Exchange>> startHeldChanges(Run run, List<String> tables, String step)
+      throws IOException {
     run.admin().order(Admin.hold(step));
     List<Future<Exchange>> changes = tables.stream().map(table -> startChange(run, table)).toList();
     Pause.until(
         "changes to reach step " + step,
         PATIENCE,
-        () ->
-            run.admin()
-                    .procedures("state = 'running' AND step IN ('publish', '" + step + "')")
-                    .size()
-                >= total);
+        () -> run.admin().heldAt(step).size() >= tables.size());
     return changes;
   }
 

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Queues 1,000 schema changes behind held ones, kills the leader, and only then releases those. So
- * all 1,000 are certain to be queued at the kill. Each adds a column, and would fail if run twice.
+ * Queues 1,000 schema changes behind a hold, kills the leader, and only then lifts the hold. So all
+ * 1,000 are certain to be queued at the kill. Each adds a column, and would fail if run twice.
  */
 record QueuedBurst(Run run, String name) {
   private static final int DATABASES = 10;
@@ -56,12 +56,6 @@ record QueuedBurst(Run run, String name) {
         tables, table -> run.gateways().execute(database(table), createTable("t" + table)));
     var changes = new ArrayList<Future<Exchange>>();
     run.admin().order(Admin.hold("plan"));
-    // These take their tables' locks and stop at the hold, and the others queue behind them.
-    tables.forEach(table -> changes.add(addColumn(table, "blocker")));
-    Pause.until(
-        "the first changes to start",
-        Run.RECOVERY_LIMIT,
-        () -> run.admin().schemaChanges("running").size() >= TABLES);
     for (int index = 0; index < CHANGES; index++) {
       changes.add(addColumn(index % TABLES, "column_" + index));
     }
@@ -104,7 +98,7 @@ record QueuedBurst(Run run, String name) {
   }
 
   private List<String> queued() throws IOException {
-    return run.admin().schemaChanges("queued");
+    return run.admin().procedures("state = 'queued' AND type = 'alter_table'");
   }
 
   private Future<Exchange> addColumn(int table, String column) {

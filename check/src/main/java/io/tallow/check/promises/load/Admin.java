@@ -49,9 +49,8 @@ public final class Admin {
     return texts("SELECT id FROM system.procedures WHERE " + condition + " ORDER BY id");
   }
 
-  /** The ids of the ALTER TABLE procedures in this state. */
-  public List<String> schemaChanges(String state) throws IOException {
-    return procedures("state = '" + state + "' AND type LIKE '%lter%'");
+  public List<String> heldAt(String step) throws IOException {
+    return procedures("step = '" + step + "' AND waiting_for LIKE '%held%'");
   }
 
   public List<String> unfinishedProcedures() throws IOException {

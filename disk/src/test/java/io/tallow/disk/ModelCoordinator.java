@@ -66,13 +66,21 @@ final class ModelCoordinator implements Network.Handler {
         disks.values().stream()
             .filter(
                 disk -> !request.avoid().contains(disk.name()) && !draining.contains(disk.name()))
-            .sorted(Comparator.comparing(disk -> !request.keep().contains(disk)))
+            .sorted(
+                Comparator.comparing((NodeIdentity disk) -> !request.keep().contains(disk))
+                    .thenComparingLong(this::openSegmentsOn))
             .limit(copies)
             .toList();
     if (chosen.size() < Math.min(2, copies)) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "too few disks");
     }
     return new Disks(chosen, copies);
+  }
+
+  private long openSegmentsOn(NodeIdentity disk) {
+    return logs.values().stream()
+        .filter(log -> !log.segments.isEmpty() && log.segments.getLast().replicas().contains(disk))
+        .count();
   }
 
   private Rolled roll(Segment next) {

@@ -16,12 +16,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one log, in one sequence of files. Whatever arrives during one sync shares the
- * next. A file is deleted once the index points to nothing in it.
+ * The entries of all logs on a node, in one sequence of files. Whatever arrives during one sync
+ * shares the next. A file is deleted once the index points to nothing in it.
  */
 final class Journal {
   private static final int MOST_QUEUED_BYTES = 128 << 20;
@@ -38,7 +37,7 @@ final class Journal {
   private final int fileBytes;
   private final List<JournalFile> files;
   private final ByteBuffer staging;
-  private final LongSupplier numbers;
+  private long nextNumber;
 
   private List<Write> queued = new ArrayList<>();
   private long queuedBytes;
@@ -52,15 +51,14 @@ final class Journal {
       Volume volume,
       DiskCondition condition,
       int fileBytes,
-      List<JournalFile> existing,
-      LongSupplier numbers) {
+      List<JournalFile> existing) {
     this.loop = loop;
     this.volume = volume;
     this.condition = condition;
     this.fileBytes = fileBytes;
     this.files = new ArrayList<>(existing);
     this.staging = ByteBuffer.allocateDirect(Math.min(STAGING_BYTES, fileBytes / 16));
-    this.numbers = numbers;
+    this.nextNumber = existing.isEmpty() ? 1 : existing.getLast().number() + 1;
   }
 
   /** Opens and scans the files. It blocks. */
@@ -144,7 +142,7 @@ final class Journal {
   }
 
   private JournalFile startFile() {
-    JournalFile file = new JournalFile(numbers.getAsLong(), loop.random().nextLong());
+    JournalFile file = new JournalFile(nextNumber++, loop.random().nextLong());
     files.add(file);
     active = file;
     activeEnd = FileHeader.BYTES;

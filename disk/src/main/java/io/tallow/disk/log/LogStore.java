@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,25 +44,15 @@ public final class LogStore {
 
   private final Loop loop;
   private final DiskCondition condition;
-  private final Function<List<JournalFile>, Journal> newJournal;
-  private final Map<Long, Journal> journals = new TreeMap<>();
-  private long nextFileNumber;
+  private final Journal journal;
   private final NavigableMap<Long, LogCopy> copies;
   private final WorkLimit reads;
 
   private LogStore(
-      Loop loop,
-      Volume volume,
-      DiskCondition condition,
-      int fileBytes,
-      List<JournalFile> recovered,
-      NavigableMap<Long, LogCopy> copies) {
+      Loop loop, DiskCondition condition, Journal journal, NavigableMap<Long, LogCopy> copies) {
     this.loop = loop;
     this.condition = condition;
-    this.nextFileNumber = recovered.isEmpty() ? 1 : recovered.getLast().number() + 1;
-    this.newJournal =
-        files -> new Journal(loop, volume, condition, fileBytes, files, () -> nextFileNumber++);
-    journals.put(0L, newJournal.apply(recovered));
+    this.journal = journal;
     this.copies = copies;
     this.reads = new WorkLimit(loop, MOST_READS, MOST_WAITING_READS);
   }
@@ -84,7 +73,8 @@ public final class LogStore {
           }
         };
     return loop.offload(() -> Journal.recover(volume, findings))
-        .thenApply(files -> new LogStore(loop, volume, condition, journalFileBytes, files, copies));
+        .thenApply(files -> new Journal(loop, volume, condition, journalFileBytes, files))
+        .thenApply(journal -> new LogStore(loop, condition, journal, copies));
   }
 
   private static LogCopy copyIn(Map<Long, LogCopy> copies, long lease) {
@@ -108,8 +98,7 @@ public final class LogStore {
         throw new TallowException(ErrorCode.CORRUPT, "an entry arrived damaged: " + damage);
       }
     }
-    return journals
-        .computeIfAbsent(lease, _ -> newJournal.apply(List.of()))
+    return journal
         .append(verified)
         .thenApply(locations -> {
           LogCopy copy = copy(lease);
@@ -233,7 +222,7 @@ public final class LogStore {
 
   /** Does the journal's housekeeping. Call it about once a second. */
   public void tick() {
-    journals.values().forEach(Journal::deleteUnusedFiles);
-    journals.values().forEach(Journal::tick);
+    journal.deleteUnusedFiles();
+    journal.tick();
   }
 }

@@ -37,6 +37,7 @@ final class Journal {
   private final int fileBytes;
   private final List<JournalFile> files;
   private final ByteBuffer staging;
+  private final byte[] zeros;
   private long nextNumber;
 
   private List<Write> queued = new ArrayList<>();
@@ -58,6 +59,7 @@ final class Journal {
     this.fileBytes = fileBytes;
     this.files = new ArrayList<>(existing);
     this.staging = ByteBuffer.allocateDirect(Math.min(STAGING_BYTES, fileBytes / 16));
+    this.zeros = new byte[staging.capacity()];
     this.nextNumber = existing.isEmpty() ? 1 : existing.getLast().number() + 1;
   }
 
@@ -191,8 +193,23 @@ final class Journal {
       output.put(file.encode(frames.getFirst()));
     }
     output.flush();
+    preallocate(file, output, start);
     file.handle().sync();
     return frames;
+  }
+
+  /**
+   * A sync that also has to record a file's new length takes about twice as long. Zeros written
+   * ahead spare most small groups that; for large ones they would only double the bytes.
+   */
+  private void preallocate(JournalFile file, Output output, int groupStart) throws IOException {
+    if (output.position > file.length) {
+      if (output.position - groupStart < zeros.length / 4) {
+        output.put(zeros);
+        output.flush();
+      }
+      file.length = output.position;
+    }
   }
 
   /** Gathers a group's pieces into few writes. */

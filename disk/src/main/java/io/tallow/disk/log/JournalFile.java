@@ -51,6 +51,9 @@ final class JournalFile {
   /** The entries here that the index points to. Only the loop touches it. */
   int liveEntries;
 
+  /** How far this boot has written, zeros included. Only the one running write touches it. */
+  long length;
+
   JournalFile(long number, long salt) {
     this.number = number;
     this.salt = salt;

@@ -1,0 +1,93 @@
+package io.tallow.coordinator.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.balance.MovePlanner.Carrier;
+import io.tallow.coordinator.balance.MovePlanner.Item;
+import io.tallow.coordinator.balance.MovePlanner.Move;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BalancingTest {
+  private static Item item(long id, long group, double weight) {
+    return new Item(id, new Region.Group(1, group), weight, true);
+  }
+
+  @Test
+  void movesAWholeGroupToANodeThatMayReceive() {
+    List<Item> items = List.of(item(1, 1, 1), item(2, 2, 1), item(3, 1, 1), item(4, 2, 1));
+
+    List<Move> moves =
+        MovePlanner.plan(
+            List.of(
+                new Carrier("full", true, items),
+                new Carrier("flapping", false, List.of()),
+                new Carrier("new", true, List.of())),
+            16);
+
+    assertThat(moves).containsExactly(new Move(1, "new"), new Move(3, "new"));
+  }
+
+  @Test
+  void unevenClustersComeToRestNearTheAverage() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Map<String, List<Item>> nodes = new TreeMap<>();
+      IntStream.range(0, 10).forEach(n -> nodes.put("node " + n, new ArrayList<>()));
+      Map<Long, Item> items = new HashMap<>();
+      for (long id = 0; id < 400; id++) {
+        int group = random.nextInt(60);
+        items.put(id, item(id, group, 0.5 + 0.5 * random.nextExponential()));
+        nodes.get("node " + random.nextInt(1 + random.nextInt(8))).add(items.get(id));
+      }
+      List<Carrier> carriers;
+      List<Move> moves;
+      int rounds = 0;
+      do {
+        carriers =
+            nodes.entrySet().stream()
+                .map(e -> new Carrier(e.getKey(), true, e.getValue()))
+                .toList();
+        moves = MovePlanner.plan(carriers, 16);
+        for (Move move : moves) {
+          nodes.values().forEach(held -> held.remove(items.get(move.regionId())));
+          nodes.get(move.target()).add(items.get(move.regionId()));
+        }
+        assertThat(++rounds).as("seed %d comes to rest", seed).isLessThan(50);
+      } while (!moves.isEmpty());
+
+      double average = carriers.stream().mapToDouble(Carrier::weight).average().orElseThrow();
+      assertThat(carriers)
+          .allSatisfy(node -> assertThat(node.weight() / average).isBetween(0.75, 1.25));
+    }
+  }
+
+  @Test
+  void aNodeWaitsTwiceAsLongAfterEachFailure() {
+    Probation probation = new Probation();
+    NodeIdentity node = new NodeIdentity("n", Role.STORAGE, "h", new Address("h", 1), 1);
+    List<Long> waits = new ArrayList<>();
+    long seconds = 0;
+    for (long id = 1; id <= 4; id++) {
+      Lease lease = new Lease(id, node, Lease.Phase.LIVE, 0, List.of());
+      long start = seconds;
+      while (!probation.isOver(lease, TimeUnit.SECONDS.toNanos(seconds))) {
+        seconds++;
+      }
+      waits.add(seconds - start);
+    }
+    assertThat(waits).containsExactly(10L, 20L, 40L, 80L);
+  }
+}

@@ -18,6 +18,7 @@ import io.tallow.gateway.http.BrowserGuard;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.ingest.Writer;
+import io.tallow.gateway.postgres.PostgresServer;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
@@ -85,6 +86,9 @@ public final class Gateway {
   public void start() throws IOException {
     loop.execute(router::start);
     listen(config.http(), http);
+    listen(
+        config.postgres(),
+        new PostgresServer(engine, backends::open, backends.needsToken(), config.clientTls()));
   }
 
   /** Whether the catalog is loaded. Any thread may ask. */

@@ -1,0 +1,108 @@
+package io.tallow.gateway.postgres;
+
+import io.netty.channel.Channel;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.Settings;
+import io.tallow.sql.syntax.Errors;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The startup message and the password, which is a token. The user name grants nothing. */
+final class Login implements Stage {
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int MAJOR_VERSION = 3;
+  private static final int SECONDS_TO_LOG_IN = 30;
+  private static final Pattern OPTION = Pattern.compile("(?:-c ?|--)(\\w+)=(\\S+)");
+
+  private final PostgresServer server;
+  private final MessageDecoder decoder;
+  private final Channel channel;
+  private final Replies replies;
+  private final Future<?> deadline;
+  private final Map<String, String> parameters = new LinkedHashMap<>();
+
+  Login(PostgresServer server, MessageDecoder decoder, Channel channel) {
+    this.server = server;
+    this.decoder = decoder;
+    this.channel = channel;
+    this.replies = new Replies(channel);
+    this.deadline =
+        channel.eventLoop().schedule(() -> channel.close(), SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> deadline.cancel(false));
+  }
+
+  @Override
+  public CompletableFuture<? extends Stage> handle(Message startup) {
+    int version = startup.integer();
+    if (version == CANCEL_REQUEST) {
+      server.cancel(startup.longInteger());
+      channel.close();
+      return CompletableFuture.completedFuture(this);
+    }
+    if (version >>> 16 != MAJOR_VERSION) {
+      throw Errors.unsupported("a protocol version other than 3");
+    }
+    if (decoder.lacksRequiredTls()) {
+      throw new TallowException(
+          ErrorCode.UNAUTHENTICATED, "this server needs TLS: connect with sslmode=verify-full");
+    }
+    for (String name = startup.text(); !name.isEmpty(); name = startup.text()) {
+      parameters.put(name, startup.text());
+    }
+    List<String> extensions =
+        parameters.keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
+    if (version != MAJOR_VERSION << 16 || !extensions.isEmpty()) {
+      replies.negotiateVersion(MAJOR_VERSION << 16, extensions);
+    }
+    if (!server.needsToken) {
+      return open(null);
+    }
+    replies.askForPassword();
+    replies.flush();
+    return CompletableFuture.<Stage>completedFuture(this::password);
+  }
+
+  private CompletableFuture<? extends Stage> password(Message message) {
+    if (message.type() != 'p') {
+      throw new TallowException(ErrorCode.UNAUTHENTICATED, "expected a token as the password");
+    }
+    return open(message.text());
+  }
+
+  private CompletableFuture<? extends Stage> open(@Nullable String token) {
+    return server.doorkeeper.open(token).thenApply(this::start);
+  }
+
+  private Conversation start(Backend backend) {
+    // The database need not exist: the client may be about to create it.
+    Session session = new Session(backend, parameters.get("database"));
+    for (Matcher option = OPTION.matcher(parameters.getOrDefault("options", "")); option.find(); ) {
+      parameters.put(option.group(1), option.group(2));
+    }
+    parameters.forEach((name, value) -> {
+      String setting =
+          name.equals("user") ? "session_authorization" : name.toLowerCase(Locale.ROOT);
+      if (Settings.exists(setting)) {
+        session.settings().setAtConnection(setting, value);
+      }
+    });
+    deadline.cancel(false);
+    decoder.loggedIn();
+    Conversation conversation = new Conversation(server.engine, session, replies);
+    channel.closeFuture().addListener(_ -> conversation.cancel());
+    replies.authenticated(server.allowCancel(channel, conversation::cancel));
+    conversation.ready();
+    return conversation;
+  }
+}

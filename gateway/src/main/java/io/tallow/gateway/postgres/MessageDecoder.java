@@ -1,0 +1,81 @@
+package io.tallow.gateway.postgres;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.tallow.model.TallowException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts the stream into messages, and answers the requests for encryption that may come first. */
+final class MessageDecoder extends ByteToMessageDecoder {
+  private static final int TLS_REQUEST = 80877103;
+  private static final int GSS_REQUEST = 80877104;
+  private static final int LONGEST_BEFORE_LOGIN = 10_000;
+  private static final int LONGEST = 4 << 20;
+
+  private final @Nullable SslContext tls;
+  private final Set<Integer> answered = new HashSet<>();
+  private int longest = LONGEST_BEFORE_LOGIN;
+  private boolean started;
+  private boolean failed;
+
+  MessageDecoder(@Nullable SslContext tls) {
+    this.tls = tls;
+  }
+
+  boolean lacksRequiredTls() {
+    return tls != null && !answered.contains(TLS_REQUEST);
+  }
+
+  void loggedIn() {
+    longest = LONGEST;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (failed) {
+      input.skipBytes(input.readableBytes());
+      return;
+    }
+    int typeLength = started ? 1 : 0;
+    if (input.readableBytes() < typeLength + Integer.BYTES) {
+      return;
+    }
+    int length = input.getInt(input.readerIndex() + typeLength);
+    if (length < (started ? 4 : 8) || length > longest) {
+      throw fail("invalid message length: the limit is " + longest + " bytes");
+    }
+    if (input.readableBytes() < typeLength + length) {
+      return;
+    }
+    char type = started ? (char) input.readUnsignedByte() : Message.STARTUP;
+    input.skipBytes(Integer.BYTES);
+    int code = started ? 0 : input.getInt(input.readerIndex());
+    byte[] body = new byte[length - Integer.BYTES];
+    input.readBytes(body);
+    if (code != TLS_REQUEST && code != GSS_REQUEST) {
+      started = true;
+      output.add(new Message(type, body));
+      return;
+    }
+    // Bytes sent ahead of the handshake would pass as encrypted, though anyone could have added
+    // them.
+    if (!answered.add(code) || input.isReadable()) {
+      throw fail("unexpected data around the request for encryption");
+    }
+    SslContext offered = code == TLS_REQUEST ? tls : null;
+    context.writeAndFlush(context.alloc().buffer(1).writeByte(offered == null ? 'N' : 'S'));
+    if (offered != null) {
+      context.pipeline().addFirst(offered.newHandler(context.alloc()));
+    }
+  }
+
+  private TallowException fail(String reason) {
+    failed = true;
+    return Message.violation(reason);
+  }
+}

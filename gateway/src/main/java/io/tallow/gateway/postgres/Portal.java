@@ -1,0 +1,168 @@
+package io.tallow.gateway.postgres;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.Statement;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement. Rows go out only as fast as the client takes them. */
+final class Portal {
+  private final SqlEngine engine;
+  private final Session session;
+  private final Replies replies;
+  private final Prepared prepared;
+  private final List<Boolean> formats;
+  private List<Argument> arguments;
+  private @Nullable CompletableFuture<Result> started;
+  private @Nullable Page page;
+  private int position;
+  private boolean finished;
+  private boolean cancelled;
+  private CompletableFuture<?> awaited = completedFuture(this);
+
+  Portal(
+      SqlEngine engine,
+      Session session,
+      Replies replies,
+      Prepared prepared,
+      List<Argument> arguments,
+      List<Boolean> formats) {
+    this.engine = engine;
+    this.session = session;
+    this.replies = replies;
+    this.prepared = prepared;
+    this.arguments = arguments;
+    this.formats = formats;
+  }
+
+  Statement statement() {
+    return prepared.statement();
+  }
+
+  boolean isOpen() {
+    return !finished;
+  }
+
+  /** Starts a query, so that the columns described are those of the rows that will follow. */
+  CompletableFuture<?> describe() {
+    if (!prepared.returnsRows()) {
+      replies.rowDescription(List.of(), formats);
+      return completedFuture(this);
+    }
+    return start()
+        .thenAccept(result -> {
+          prepared.shown(result.columns());
+          replies.rowDescription(result.columns(), formats);
+        });
+  }
+
+  CompletableFuture<?> execute(long mostRows) {
+    if (finished) {
+      replies.commandComplete(prepared.returnsRows() ? Result.SELECT + " 0" : "");
+      return completedFuture(this);
+    }
+    return start()
+        .thenCompose(result -> {
+          if (result.columns().isEmpty()) {
+            return finish(result.command());
+          }
+          prepared.checkUnchanged(result.columns());
+          CompletableFuture<Portal> sent = new CompletableFuture<>();
+          send(
+              result,
+              new RowEncoder(result.columns(), formats, session.settings().zone()),
+              0,
+              mostRows,
+              sent);
+          return sent;
+        });
+  }
+
+  void cancel() {
+    if (prepared.returnsRows()) {
+      cancelled = true;
+      awaited.completeExceptionally(Session.cancelled());
+    }
+  }
+
+  private CompletableFuture<Result> start() {
+    if (started == null) {
+      started =
+          cancellable(engine.execute(session, prepared.statement(), arguments))
+              .thenApply(result -> {
+                if (formats.size() > 1 && formats.size() != result.columns().size()) {
+                  throw new Prepared.ResultChanged();
+                }
+                page = result.first();
+                return result;
+              });
+    }
+    return started;
+  }
+
+  /** Sends one buffer of rows, and arranges for the next. */
+  private void send(
+      Result result,
+      RowEncoder encoder,
+      long sentBefore,
+      long mostRows,
+      CompletableFuture<Portal> done) {
+    if (cancelled) {
+      throw Session.cancelled();
+    }
+    Page rows = Objects.requireNonNull(page);
+    int end = position + (int) Math.min(rows.size() - position, mostRows - sentBefore);
+    int count = replies.dataRows(encoder, rows, position, end);
+    position += count;
+    long sent = sentBefore + count;
+    if (position == rows.size() && rows.last()) {
+      finish(result.command() + " " + sent);
+      done.complete(this);
+    } else if (sent == mostRows) {
+      replies.acknowledge(Replies.PORTAL_SUSPENDED);
+      done.complete(this);
+    } else {
+      replies
+          .drained()
+          .thenCompose(_ -> position < rows.size() ? completedFuture(this) : turnPage(result))
+          .thenRun(() -> send(result, encoder, sent, mostRows, done))
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              done.completeExceptionally(failure);
+            }
+          });
+    }
+  }
+
+  private CompletableFuture<Portal> turnPage(Result result) {
+    return cancellable(result.rest().next())
+        .thenApply(next -> {
+          page = next;
+          position = 0;
+          return this;
+        });
+  }
+
+  private CompletableFuture<Portal> finish(String tag) {
+    replies.commandComplete(tag);
+    finished = true;
+    started = null;
+    page = null;
+    arguments = List.of();
+    return completedFuture(this);
+  }
+
+  private <T> CompletableFuture<T> cancellable(CompletableFuture<T> work) {
+    CompletableFuture<T> copy = work.copy();
+    awaited = copy;
+    return copy;
+  }
+}

@@ -1,0 +1,108 @@
+package io.tallow.gateway.postgres;
+
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Description;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.SessionCommand;
+import io.tallow.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed statement, and what the client has been told about it. It is bound afresh at each run.
+ */
+final class Prepared {
+  /** The result's columns are no longer those that the client knows. */
+  static final class ResultChanged extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ResultChanged() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Statement statement;
+  private final List<Integer> declaredTypes;
+  private final int length;
+  private List<Integer> agreedTypes;
+  private @Nullable List<ResultColumn> shownColumns;
+
+  /** A declared type of 0 leaves the choice to the server. */
+  Prepared(Statement statement, List<Integer> declaredTypes, int length) {
+    this.statement = statement;
+    this.declaredTypes = declaredTypes;
+    this.agreedTypes = declaredTypes;
+    this.length = length;
+  }
+
+  Statement statement() {
+    return statement;
+  }
+
+  int length() {
+    return length;
+  }
+
+  boolean returnsRows() {
+    return switch (statement) {
+      case Query _, Statement.Explain _, Statement.Show _, SessionCommand.ShowSetting _ -> true;
+      case Statement.Insert _, Definition _, SessionCommand _ -> false;
+    };
+  }
+
+  List<Argument> declaredArguments() {
+    return IntStream.range(0, declaredTypes.size())
+        .mapToObj(i -> argument(i, null, false))
+        .toList();
+  }
+
+  Argument argument(int index, byte @Nullable [] value, boolean binary) {
+    String text =
+        value == null
+            ? null
+            : binary
+                ? BinaryArguments.toText(at(agreedTypes, index), value)
+                : Message.decodeText(value);
+    WireType declared = WireType.withOid(at(declaredTypes, index));
+    // A double would round a long whole number, so let its place in the statement give the type.
+    boolean exact = declared == WireType.NUMERIC && text != null && text.matches("-?\\d{16,}");
+    return new Argument(declared == null || exact ? null : declared.valueType, text);
+  }
+
+  /** Notes what the client is about to be told, and returns the type of every parameter. */
+  List<Integer> adopt(Description description) {
+    int count = declaredTypes.size();
+    for (int index : description.parameters().keySet()) {
+      count = Math.max(count, index + 1);
+    }
+    List<Integer> types = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      WireType implied = WireType.of(description.parameters().getOrDefault(i, ValueType.TEXT));
+      int impliedOid = description.arrays().contains(i) ? implied.arrayOid : implied.oid;
+      types.add(WireType.withOid(at(declaredTypes, i)) == null ? impliedOid : at(declaredTypes, i));
+    }
+    agreedTypes = types;
+    shown(description.columns());
+    return types;
+  }
+
+  void shown(List<ResultColumn> columns) {
+    shownColumns = columns;
+  }
+
+  /** Drivers describe a statement once, and decode all its later results by that. */
+  void checkUnchanged(List<ResultColumn> columns) {
+    if (shownColumns != null && !shownColumns.equals(columns)) {
+      throw new ResultChanged();
+    }
+  }
+
+  private static int at(List<Integer> types, int index) {
+    return index < types.size() ? types.get(index) : 0;
+  }
+}

@@ -1,0 +1,86 @@
+package io.tallow.gateway.postgres;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.syntax.Errors;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A connection's prepared statements and portals, by name. The unnamed ones are simply replaced.
+ */
+final class Registry {
+  private static final int MOST_STATEMENTS = 10_000;
+  private static final int MOST_STATEMENT_BYTES = 8 << 20;
+  private static final int MOST_PORTALS = 16;
+
+  private final Map<String, Prepared> statements = new HashMap<>();
+  private final Map<String, Portal> portals = new HashMap<>();
+  private long statementBytes;
+
+  void add(String name, Prepared statement) {
+    if (name.isEmpty()) {
+      closeStatement(name);
+    } else if (statements.containsKey(name)) {
+      throw new TallowException(
+          ErrorCode.DUPLICATE_OBJECT, "prepared statement \"" + name + "\" already exists");
+    }
+    if (statements.size() == MOST_STATEMENTS
+        || statementBytes + statement.length() > MOST_STATEMENT_BYTES) {
+      throw Errors.pastLimit(
+          "a connection can hold %d prepared statements, of %d bytes together"
+              .formatted(MOST_STATEMENTS, MOST_STATEMENT_BYTES));
+    }
+    statements.put(name, statement);
+    statementBytes += statement.length();
+  }
+
+  void add(String name, Portal portal) {
+    if (!name.isEmpty() && portals.containsKey(name)) {
+      throw new TallowException(
+          ErrorCode.DUPLICATE_OBJECT, "portal \"" + name + "\" already exists");
+    }
+    // Drivers leave portals open until the transaction ends, but those read to the end hold no
+    // rows.
+    if (portals.size() == MOST_STATEMENTS
+        || portals.values().stream().filter(Portal::isOpen).count() > MOST_PORTALS) {
+      throw Errors.pastLimit("a connection can have " + MOST_PORTALS + " unfinished results");
+    }
+    portals.put(name, portal);
+  }
+
+  Prepared statement(String name) {
+    Prepared statement = statements.get(name);
+    if (statement == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_STATEMENT, "prepared statement \"" + name + "\" does not exist");
+    }
+    return statement;
+  }
+
+  Portal portal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "portal \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  void closeStatement(String name) {
+    Prepared closed = statements.remove(name);
+    statementBytes -= closed == null ? 0 : closed.length();
+  }
+
+  void closeStatements() {
+    statements.clear();
+    statementBytes = 0;
+  }
+
+  void closePortal(String name) {
+    portals.remove(name);
+  }
+
+  void closePortals() {
+    portals.clear();
+  }
+}

@@ -1,0 +1,190 @@
+package io.tallow.gateway.postgres;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.Session;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the server's messages. Nothing leaves until a flush. */
+final class Replies {
+  static final char PARSE_COMPLETE = '1';
+  static final char BIND_COMPLETE = '2';
+  static final char CLOSE_COMPLETE = '3';
+  static final char PORTAL_SUSPENDED = 's';
+
+  private static final int ROW_BUFFER_BYTES = 64 << 10;
+  private static final int CLEARTEXT_PASSWORD = 3;
+
+  private final Channel channel;
+
+  Replies(Channel channel) {
+    this.channel = channel;
+  }
+
+  void acknowledge(char type) {
+    send(type, _ -> {});
+  }
+
+  void negotiateVersion(int version, List<String> unknownOptions) {
+    send(
+        'v',
+        body -> {
+          body.writeInt(version).writeInt(unknownOptions.size());
+          unknownOptions.forEach(option -> writeText(body, option));
+        });
+  }
+
+  /** Tokens are stored only as hashes, which rules out PostgreSQL's challenge methods. */
+  void askForPassword() {
+    send('R', body -> body.writeInt(CLEARTEXT_PASSWORD));
+  }
+
+  void authenticated(long cancelKey) {
+    send('R', body -> body.writeInt(0));
+    send('K', body -> body.writeLong(cancelKey));
+  }
+
+  void parameterStatus(String name, String value) {
+    send('S', body -> writeText(writeText(body, name), value));
+  }
+
+  void readyForQuery(boolean inTransaction) {
+    send('Z', body -> body.writeByte(inTransaction ? 'T' : 'I'));
+  }
+
+  void parameterDescription(List<Integer> types) {
+    send(
+        't',
+        body -> {
+          body.writeShort(types.size());
+          types.forEach(body::writeInt);
+        });
+  }
+
+  void rowDescription(List<ResultColumn> columns, List<Boolean> formats) {
+    if (columns.isEmpty()) {
+      acknowledge('n');
+      return;
+    }
+    send(
+        'T',
+        body -> {
+          body.writeShort(columns.size());
+          for (int i = 0; i < columns.size(); i++) {
+            WireType type = WireType.of(columns.get(i).type());
+            // No table or column is named, or pgjdbc would look them up in pg_catalog.
+            writeText(body, columns.get(i).name()).writeInt(0).writeShort(0);
+            body.writeInt(type.oid).writeShort(type.length).writeInt(-1);
+            body.writeShort(Message.isBinary(formats, i) ? 1 : 0);
+          }
+        });
+  }
+
+  /** Writes rows from {@code from} until {@code to} or a full buffer, and returns how many. */
+  int dataRows(RowEncoder encoder, Page page, int from, int to) {
+    ByteBuf buffer =
+        channel.alloc().buffer(Math.clamp(128L * (to - from), 1, 2 * ROW_BUFFER_BYTES));
+    int row = from;
+    for (; row < to && buffer.writerIndex() < ROW_BUFFER_BYTES; row++) {
+      int start = begin(buffer, 'D');
+      encoder.write(page, row, buffer);
+      end(buffer, start);
+    }
+    channel.write(buffer);
+    return row - from;
+  }
+
+  void commandComplete(String tag) {
+    if (tag.isEmpty()) {
+      acknowledge('I');
+    } else {
+      send('C', body -> writeText(body, tag));
+    }
+  }
+
+  void error(Throwable failure) {
+    if (TallowException.unwrap(failure) instanceof Prepared.ResultChanged) {
+      // Drivers know this code and routine, and prepare the statement again by themselves.
+      var changed =
+          new TallowException(ErrorCode.NOT_SUPPORTED, "cached plan must not change result type");
+      report("ERROR", changed, "RevalidateCachedQuery");
+    } else {
+      report("ERROR", TallowException.of(failure), null);
+    }
+  }
+
+  void fatal(TallowException failure) {
+    report("FATAL", failure, null);
+    close();
+  }
+
+  void close() {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  void flush() {
+    channel.flush();
+  }
+
+  /** Completes on a later turn of the loop, once the socket has taken all that was written. */
+  CompletableFuture<Replies> drained() {
+    CompletableFuture<Replies> drained = new CompletableFuture<>();
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(written -> {
+          if (written.isSuccess()) {
+            channel.eventLoop().execute(() -> drained.complete(this));
+          } else {
+            drained.completeExceptionally(Session.cancelled());
+          }
+        });
+    return drained;
+  }
+
+  private void report(String severity, TallowException failure, @Nullable String routine) {
+    send(
+        'E',
+        body -> {
+          writeText(body.writeByte('S'), severity);
+          writeText(body.writeByte('V'), severity);
+          writeText(body.writeByte('C'), failure.code().sqlState());
+          writeText(body.writeByte('M'), failure.getMessage());
+          if (routine != null) {
+            writeText(body.writeByte('R'), routine);
+          }
+          body.writeByte(0);
+        });
+  }
+
+  private void send(char type, Consumer<ByteBuf> fields) {
+    ByteBuf buffer = channel.alloc().buffer();
+    int start = begin(buffer, type);
+    fields.accept(buffer);
+    end(buffer, start);
+    channel.write(buffer);
+  }
+
+  private static int begin(ByteBuf buffer, char type) {
+    return buffer.writeByte(type).writeInt(0).writerIndex() - Integer.BYTES;
+  }
+
+  private static void end(ByteBuf buffer, int start) {
+    buffer.setInt(start, buffer.writerIndex() - start);
+  }
+
+  /** A zero byte ends the field, so one inside a user's name or value must not go out. */
+  private static ByteBuf writeText(ByteBuf buffer, String text) {
+    ByteBufUtil.writeUtf8(buffer, text.replace('\0', '\uFFFD'));
+    return buffer.writeByte(0);
+  }
+}

@@ -1,6 +1,6 @@
 package io.tallow.acceptance.transfer;
 
-import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.bench.load.SingleServer;
 import io.tallow.check.client.Ports;
 import io.tallow.check.client.Programs;
 import io.tallow.check.client.Rows;
@@ -27,17 +27,13 @@ class ImportExportTest {
           + " flag BOOLEAN, \"=note\" TEXT, PRIMARY KEY (site, time))";
 
   @TempDir static Path folder;
-  private static ServerProcess server;
+  private static SingleServer server;
   private static TallowClient client;
 
   @BeforeAll
   static void start() throws IOException {
-    int port = Ports.freeRange(4);
-    client = new TallowClient(URI.create("http://127.0.0.1:" + port));
-    var arguments = List.of("server", "--role=all", "--port=" + port, "--dir=" + folder.resolve("data"));
-    server =
-        new ServerProcess(new ProcessBuilder(Programs.tallow(arguments)), folder.resolve("log"))
-            .await(() -> client.get("/health").succeeded());
+    server = SingleServer.start(folder, List.of(), "");
+    client = server.client();
     client.execute(null, "CREATE DATABASE d");
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.check.bench;
 
+import io.tallow.check.bench.features.FeaturesCommand;
 import io.tallow.check.bench.fleet.FleetCommand;
 import io.tallow.check.bench.fleet.ReportCommand;
 import io.tallow.check.bench.peers.PeersCommand;
@@ -10,5 +11,5 @@ import picocli.CommandLine.Command;
     name = "bench",
     mixinStandardHelpOptions = true,
     description = "Benchmarks. Each checks its answers and exits non-zero on a wrong one.",
-    subcommands = {FleetCommand.class, ReportCommand.class, PeersCommand.class})
+    subcommands = {FleetCommand.class, ReportCommand.class, PeersCommand.class, FeaturesCommand.class})
 public final class BenchCommand {}

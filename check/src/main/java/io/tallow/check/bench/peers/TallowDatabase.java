@@ -6,7 +6,7 @@ import io.tallow.check.bench.load.Endpoint;
 import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.bench.load.ProcessUsage;
 import io.tallow.check.bench.load.Request;
-import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.bench.load.SingleServer;
 import io.tallow.check.client.ClusterFile.Node;
 import io.tallow.check.client.ClusterShape;
 import io.tallow.check.client.Json;
@@ -50,19 +50,12 @@ final class TallowDatabase implements Database {
   }
 
   static Database inOneProcess(Site site, String javaOptions, int regions) throws IOException {
-    int port = Ports.freeRange(4);
-    Path folder = site.folder().resolve("data");
-    ProcessBuilder program =
-        site.pinned(
-            Programs.tallow(List.of("server", "--role=all", "--dir=" + folder, "--port=" + port)));
-    program.environment().put("TALLOW_JAVA_OPTIONS", javaOptions);
-    var client = new TallowClient(Database.loopback(port));
-    ServerProcess server = site.start(program).await(() -> client.get("/health").succeeded());
+    SingleServer server = SingleServer.start(site.folder(), site.pin(), javaOptions);
     var deployment =
         new Deployment() {
           @Override
           public double cpuSeconds() {
-            return server.cpuSeconds();
+            return server.process().cpuSeconds();
           }
 
           @Override
@@ -70,7 +63,7 @@ final class TallowDatabase implements Database {
             server.close();
           }
         };
-    return new TallowDatabase(client.url(), site.data(), deployment, folder).create(regions);
+    return new TallowDatabase(server.client().url(), site.data(), deployment, site.folder()).create(regions);
   }
 
   static Database withThreeCopies(Site site, int regions) throws IOException {
@@ -167,7 +160,7 @@ final class TallowDatabase implements Database {
     if (copy == null) {
       return 0;
     }
-    try (Stream<Path> objects = Files.find(copy, 3, (path, _) -> path.endsWith("objects"))) {
+    try (Stream<Path> objects = Files.find(copy, 4, (path, _) -> path.endsWith("objects"))) {
       Path folder =
           objects.findFirst().orElseThrow(() -> new IOException(copy + " has no objects"));
       return Site.settledSize(folder, Duration.ofSeconds(5));

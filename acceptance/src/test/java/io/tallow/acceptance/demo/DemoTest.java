@@ -1,10 +1,11 @@
 package io.tallow.acceptance.demo;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallow.check.client.Programs;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DemoTest {
   @Test

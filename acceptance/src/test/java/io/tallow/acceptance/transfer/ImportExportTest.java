@@ -1,12 +1,14 @@
 package io.tallow.acceptance.transfer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.tallow.check.bench.load.SingleServer;
-import io.tallow.check.client.Ports;
 import io.tallow.check.client.Programs;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,9 +17,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 /** The import and export commands against a real server. */
 class ImportExportTest {
@@ -55,7 +54,8 @@ class ImportExportTest {
           ('2023-01-01T00:00:02Z', '@NA', 5e-324, NULL, NULL, NULL, 'two
         "lines" \\ \u00e9 '),
           ('2023-01-01T00:00:03Z', '007', NULL, NULL, NULL, NULL, NULL),
-          ('2200-01-01T00:00:00Z', 'x', 3, NULL, NULL, NULL, '''-')""");
+          ('2200-01-01T00:00:00Z', 'x', 3, NULL, NULL, NULL, '''-')\
+        """);
     Path file = folder.resolve("odd.csv");
     tallow("export", file, "--table=odd");
     assertThat(Files.readString(file)).contains("'=note", "'=1+1", "'@NA");
@@ -68,18 +68,23 @@ class ImportExportTest {
     var lines = new StringBuilder();
     for (long row = 0; row < 200_000; row++) {
       long time = row < 190_000 ? row : row * row * 1000;
-      lines.append("large,site=s\\ %d value=%s,note=\"a\\\"\nb\\\\\" %d\n".formatted(row % 7, row / 3.0, time));
+      lines.append(
+          "large,site=s\\ %d value=%s,note=\"a\\\"\nb\\\\\" %d\n"
+              .formatted(row % 7, row / 3.0, time));
     }
     tallow("import", Files.writeString(folder.resolve("large.lp"), lines));
     Path file = folder.resolve("large.lp.gz");
     assertThat(tallow("export", file, "--table=large")).contains("exported 200,000 rows");
-    Programs.run(Programs.tallow(List.of("import", file.toString(), "--db=copy", "--url=" + client.url())));
+    Programs.run(
+        Programs.tallow(List.of("import", file.toString(), "--db=copy", "--url=" + client.url())));
     assertThat(all("copy", "large").equals(all("d", "large"))).isTrue();
   }
 
   @Test
   void badLinesAreNamedAndTheRestIsStored() throws IOException {
-    Path file = Files.writeString(folder.resolve("bad.lp"), "# a \"remark\n\nbad x=1 1\nbad x= 2\nbad x=3 3");
+    Path file =
+        Files.writeString(
+            folder.resolve("bad.lp"), "# a \"remark\n\nbad x=1 1\nbad x= 2\nbad x=3 3");
     assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("line 4:");
     assertThat(all("d", "bad").size()).isEqualTo(2);
   }
@@ -87,7 +92,8 @@ class ImportExportTest {
   @Test
   void aValueThatDoesNotFitStopsTheImportBeforeItWrites() throws IOException {
     client.store("d", "typed n=1i 1");
-    Path file = Files.writeString(folder.resolve("typed.csv"), "time,n\n2023-01-01,2\n2023-01-02,2.5\n");
+    Path file =
+        Files.writeString(folder.resolve("typed.csv"), "time,n\n2023-01-01,2\n2023-01-02,2.5\n");
     assertThatThrownBy(() -> tallow("import", file, "--table=typed"))
         .hasMessageContaining("line 3: '2.5' does not fit column 'n'");
     assertThat(all("d", "typed").size()).isEqualTo(1);
@@ -96,7 +102,8 @@ class ImportExportTest {
   @Test
   void realFilesImportOrSayWhyNot() throws IOException {
     assumeTrue(Files.exists(DATA), DATA + " is absent; set tallow.shared to run this test");
-    assertThatThrownBy(() -> tallow("import", DATA.resolve("la_haute_borne_wind_power.csv"), "--table=w"))
+    assertThatThrownBy(
+            () -> tallow("import", DATA.resolve("la_haute_borne_wind_power.csv"), "--table=w"))
         .hasMessageContaining("no column holds times");
     Path events = DATA.resolve("kelmarsh_status_head_excerpt.csv");
     assertThatThrownBy(() -> tallow("import", events, "--table=events", "--time=Timestamp start"))
@@ -110,7 +117,8 @@ class ImportExportTest {
   }
 
   private static String tallow(String command, Path file, String... options) throws IOException {
-    var arguments = new ArrayList<>(List.of(command, file.toString(), "--db=d", "--url=" + client.url()));
+    var arguments =
+        new ArrayList<>(List.of(command, file.toString(), "--db=d", "--url=" + client.url()));
     arguments.addAll(List.of(options));
     return Programs.run(Programs.tallow(arguments));
   }

@@ -1,5 +1,9 @@
 package io.tallow.acceptance.transfer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.client.ClusterShape;
 import io.tallow.check.client.LocalCluster;
@@ -16,9 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 /** Real turbine data gives the same answers as the file, before and after every kind of fault. */
 class RealInputTest {
@@ -36,7 +37,8 @@ class RealInputTest {
     header = file.removeFirst();
     try (LocalCluster cluster = LocalCluster.start(new ClusterShape(3, 4, 6, 2, 4))) {
       String options = " --db=north --table=marge --time=dtTimeStamp --tags=TurbineName --url=";
-      var arguments = new ArrayList<>(List.of(("import" + options + cluster.client().url()).split(" ")));
+      var arguments =
+          new ArrayList<>(List.of(("import" + options + cluster.client().url()).split(" ")));
       arguments.add(FILE.toString());
       assertThat(Programs.run(Programs.tallow(arguments))).contains("imported 3,888 rows");
       checkAnswers(cluster);
@@ -87,7 +89,8 @@ class RealInputTest {
         values.accept(Double.parseDouble(row[signal]));
       }
     }
-    String query = "SELECT TurbineName, date_bin(INTERVAL '1 hour', time), avg(%s) FROM marge GROUP BY 1, 2";
+    String query =
+        "SELECT TurbineName, date_bin(INTERVAL '1 hour', time), avg(%s) FROM marge GROUP BY 1, 2";
     Rows answer = gateway.execute("north", query.formatted(header[signal]));
     for (int row = 0; row < answer.size(); row++) {
       DoubleSummaryStatistics values = expected.remove(answer.text(row, 0) + answer.time(row, 1));
@@ -104,7 +107,8 @@ class RealInputTest {
   private void checkLastValues(TallowClient gateway, int signal) throws IOException {
     Map<String, Double> expected = new HashMap<>();
     for (String[] row : file.stream().sorted(Comparator.comparing(cells -> cells[11])).toList()) {
-      expected.put(row[0], row[signal].isEmpty() ? expected.get(row[0]) : Double.valueOf(row[signal]));
+      expected.put(
+          row[0], row[signal].isEmpty() ? expected.get(row[0]) : Double.valueOf(row[signal]));
     }
     String query = "SELECT TurbineName, last(%s, time) FROM marge GROUP BY 1";
     Rows answer = gateway.execute("north", query.formatted(header[signal]));

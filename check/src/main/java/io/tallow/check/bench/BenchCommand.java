@@ -11,5 +11,10 @@ import picocli.CommandLine.Command;
     name = "bench",
     mixinStandardHelpOptions = true,
     description = "Benchmarks. Each checks its answers and exits non-zero on a wrong one.",
-    subcommands = {FleetCommand.class, ReportCommand.class, PeersCommand.class, FeaturesCommand.class})
+    subcommands = {
+      FleetCommand.class,
+      ReportCommand.class,
+      PeersCommand.class,
+      FeaturesCommand.class
+    })
 public final class BenchCommand {}

@@ -1,5 +1,7 @@
 package io.tallow.check.bench.features;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.check.bench.features.Session.Timing;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Parallel;
@@ -20,7 +22,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Times every feature. */
 @Command(
@@ -44,7 +45,8 @@ public final class FeaturesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (sizes.stream().anyMatch(rows -> rows <= 0 || rows % LEAST_ROWS != 0 || rows > 200_000_000)) {
+    if (sizes.stream()
+        .anyMatch(rows -> rows <= 0 || rows % LEAST_ROWS != 0 || rows > 200_000_000)) {
       throw new IllegalArgumentException("--rows takes multiples of 10000, up to 200000000");
     }
     var out = new PrintWriter(System.out, true, UTF_8);
@@ -54,14 +56,17 @@ public final class FeaturesCommand implements Callable<Integer> {
           Readings.of(rows),
           timing -> {
             out.printf("%,d rows: %s: %s%n", rows, timing.feature(), describe(timing));
-            cells.computeIfAbsent(timing.feature(), _ -> new HashMap<>()).put(rows, describe(timing));
+            cells
+                .computeIfAbsent(timing.feature(), _ -> new HashMap<>())
+                .put(rows, describe(timing));
           });
     }
     var table =
         new TextTable(
-            Stream.concat(Stream.of("Feature"), sizes.stream().map("%,d rows"::formatted)).toArray());
-    cells.forEach(
-        (feature, bySize) -> table.add(Stream.concat(Stream.of(feature), sizes.stream().map(bySize::get)).toArray()));
+            Stream.concat(Stream.of("Feature"), sizes.stream().map("%,d rows"::formatted))
+                .toArray());
+    cells.forEach((feature, bySize) ->
+        table.add(Stream.concat(Stream.of(feature), sizes.stream().map(bySize::get)).toArray()));
     out.printf("%nEvery answer was right.%n%n%s", table);
     return 0;
   }
@@ -83,7 +88,11 @@ public final class FeaturesCommand implements Callable<Integer> {
   }
 
   private void withServer(
-      Path folder, String startUp, Readings readings, Consumer<Timing> results, Parallel.Action<Session> work)
+      Path folder,
+      String startUp,
+      Readings readings,
+      Consumer<Timing> results,
+      Parallel.Action<Session> work)
       throws IOException {
     long start = Clock.now();
     try (SingleServer server = SingleServer.start(folder, List.of(), javaOptions)) {

@@ -20,7 +20,8 @@ record QueryFeatures(Session session) {
       if (session.wants(overPostgres)) {
         try (Connection connection = session.connectPostgres();
             PreparedStatement statement = connection.prepareStatement(query.sql())) {
-          session.timeRepeatedly(overPostgres, session.readings.rows(), () -> ask(statement, query));
+          session.timeRepeatedly(
+              overPostgres, session.readings.rows(), () -> ask(statement, query));
         } catch (SQLException failure) {
           throw new IOException(failure.getMessage(), failure);
         }
@@ -31,7 +32,9 @@ record QueryFeatures(Session session) {
   private void askOverHttp(QueryCase query) throws IOException {
     Rows answer = session.execute(query.sql());
     int last = answer.columns().size() - 1;
-    query.check(answer.size(), IntStream.range(0, answer.size()).mapToDouble(row -> answer.real(row, last)).sum());
+    query.check(
+        answer.size(),
+        IntStream.range(0, answer.size()).mapToDouble(row -> answer.real(row, last)).sum());
   }
 
   private static void ask(PreparedStatement statement, QueryCase query) throws IOException {

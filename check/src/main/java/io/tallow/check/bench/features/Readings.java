@@ -46,11 +46,22 @@ record Readings(long start, int rows) {
 
   /** A line of this row's series and time. */
   String line(String table, int row, String moreTags, String fields) {
-    return table + ",inverter=i" + inverter(row) + ",site=" + site(row) + moreTags + " " + fields + " " + second(row) + "000000000\n";
+    return table
+        + ",inverter=i"
+        + inverter(row)
+        + ",site="
+        + site(row)
+        + moreTags
+        + " "
+        + fields
+        + " "
+        + second(row)
+        + "000000000\n";
   }
 
   String fullLine(String table, int row) {
-    return line(table, row, "", "watts=" + watts(row) + ",cycle=" + row + "i,mode=\"" + mode(row) + '"');
+    return line(
+        table, row, "", "watts=" + watts(row) + ",cycle=" + row + "i,mode=\"" + mode(row) + '"');
   }
 
   static String definition(String table) {

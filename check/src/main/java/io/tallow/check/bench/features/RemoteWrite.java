@@ -1,8 +1,8 @@
 package io.tallow.check.bench.features;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet.Field;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnknownFieldSet.Field;
 import java.io.IOException;
 import org.xerial.snappy.Snappy;
 

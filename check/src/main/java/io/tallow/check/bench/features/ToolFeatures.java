@@ -27,9 +27,15 @@ record ToolFeatures(Session session) {
 
   private void transfer(String format, int rows) throws IOException {
     Path file = session.folder.resolve("readings." + format);
-    session.timeOnce("command: export " + format, rows, () -> tallow("export", file.toString(), "--table=" + QueryCase.TABLE));
+    session.timeOnce(
+        "command: export " + format,
+        rows,
+        () -> tallow("export", file.toString(), "--table=" + QueryCase.TABLE));
     if (format.equals("csv")) {
-      session.timeOnce("command: import csv", rows, () -> tallow("import", file.toString(), "--table=imported", "--tags=site,inverter"));
+      session.timeOnce(
+          "command: import csv",
+          rows,
+          () -> tallow("import", file.toString(), "--table=imported", "--tags=site,inverter"));
       session.requireRows("imported", "watts", rows);
     } else {
       session.execute("TRUNCATE " + QueryCase.TABLE);
@@ -42,9 +48,17 @@ record ToolFeatures(Session session) {
   private void changeTables(int rows) throws IOException {
     String alter = "ALTER TABLE " + QueryCase.TABLE;
     time("add and drop a column", alter + " ADD COLUMN extra BIGINT", alter + " DROP COLUMN extra");
-    time("rename twice", alter + " RENAME TO other", "ALTER TABLE other RENAME TO " + QueryCase.TABLE);
-    time("create, truncate and drop", Readings.definition("brief"), "TRUNCATE brief", "DROP TABLE brief");
-    var compact = Request.post("/admin/compact?db=" + Session.DATABASE + "&table=" + QueryCase.TABLE, "");
+    time(
+        "rename twice",
+        alter + " RENAME TO other",
+        "ALTER TABLE other RENAME TO " + QueryCase.TABLE);
+    time(
+        "create, truncate and drop",
+        Readings.definition("brief"),
+        "TRUNCATE brief",
+        "DROP TABLE brief");
+    var compact =
+        Request.post("/admin/compact?db=" + Session.DATABASE + "&table=" + QueryCase.TABLE, "");
     session.timeOnce("table changes: compact", rows, () -> session.http.send(compact).orThrow());
     session.requireRows(QueryCase.TABLE, "watts", rows);
   }

@@ -1,5 +1,7 @@
 package io.tallow.check.bench.features;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tallow.check.bench.data.Hashes;
 import io.tallow.check.bench.data.LineBuffer;
 import io.tallow.check.bench.load.Parallel;
@@ -13,7 +15,6 @@ import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
-import static java.util.stream.Collectors.joining;
 
 /** Every way to write, and every awkward shape of row. */
 final class WriteFeatures {
@@ -42,8 +43,16 @@ final class WriteFeatures {
     time("write: 3 fields, gzip", rows, 5_000, this::gzipped);
     time("write: 1,000 fields", rows / 100, 100, lines(this::wideLine));
     time("write: sparse, with strings", rows, 1_000, lines(this::sparseLine));
-    time("write: shuffled backfill", rows, 5_000, lines((table, row) -> readings.fullLine(table, shuffled(row))));
-    time("write: a new series each row", rows / 10, 5_000, lines((table, row) -> line(table, row, ",serial=" + row, "")));
+    time(
+        "write: shuffled backfill",
+        rows,
+        5_000,
+        lines((table, row) -> readings.fullLine(table, shuffled(row))));
+    time(
+        "write: a new series each row",
+        rows / 10,
+        5_000,
+        lines((table, row) -> line(table, row, ",serial=" + row, "")));
     time("write: one line a request", rows / 100, 1, lines(readings::fullLine));
     time("write: Prometheus remote write", rows, 2_000, this::remoteWrite);
     time("write: INSERT over HTTP", rows / 10, 500, this::insert);
@@ -60,7 +69,8 @@ final class WriteFeatures {
     send(table, readings.rows(), 5_000, lines(readings::fullLine));
   }
 
-  private void time(String feature, int rows, int rowsARequest, Encoder encoder) throws IOException {
+  private void time(String feature, int rows, int rowsARequest, Encoder encoder)
+      throws IOException {
     if (session.wants(feature)) {
       String table = "written" + tables++;
       if (feature.contains("INSERT")) {
@@ -73,7 +83,8 @@ final class WriteFeatures {
   }
 
   /** Returns the seconds that sending took, without those of making the requests. */
-  private double send(String table, int rows, int rowsARequest, Encoder encoder) throws IOException {
+  private double send(String table, int rows, int rowsARequest, Encoder encoder)
+      throws IOException {
     double seconds = 0;
     for (int from = 0; from < rows; ) {
       var requests = new ArrayList<Request>();
@@ -81,8 +92,8 @@ final class WriteFeatures {
         requests.add(encoder.encode(table, from, Math.min(rows, from + rowsARequest)));
       }
       seconds +=
-          Session.secondsOf(
-              () -> Parallel.forEach(requests, CONNECTIONS, each -> session.http.send(each).orThrow()));
+          Session.secondsOf(() ->
+              Parallel.forEach(requests, CONNECTIONS, each -> session.http.send(each).orThrow()));
     }
     return seconds;
   }
@@ -121,7 +132,11 @@ final class WriteFeatures {
   /** As from an OPC UA server: one of many fields, and a string on every row. */
   private String sparseLine(String table, int row) {
     int node = Hashes.below(300, 13, row);
-    return line(table, row, ",id=ns\\=3;s\\=Node" + node, ",Node[" + node + "]=" + row + "i,Quality=\"OK (0x0)\"");
+    return line(
+        table,
+        row,
+        ",id=ns\\=3;s\\=Node" + node,
+        ",Node[" + node + "]=" + row + "i,Quality=\"OK (0x0)\"");
   }
 
   /** Multiplying by a prime above the number of rows permutes them. */
@@ -130,7 +145,8 @@ final class WriteFeatures {
   }
 
   private Request remoteWrite(String table, int from, int to) throws IOException {
-    return Request.post("/api/v1/write?db=" + Session.DATABASE, RemoteWrite.encode(table, readings, from, to))
+    return Request.post(
+            "/api/v1/write?db=" + Session.DATABASE, RemoteWrite.encode(table, readings, from, to))
         .with("Content-Encoding", "snappy")
         .with("Content-Type", "application/x-protobuf");
   }
@@ -138,16 +154,17 @@ final class WriteFeatures {
   private Request insert(String table, int from, int to) {
     String tuples =
         IntStream.range(from, to)
-            .mapToObj(
-                row ->
-                    "(%s, '%s', 'i%d', %s)"
-                        .formatted(
-                            Times.literal(readings.second(row)),
-                            Readings.site(row),
-                            Readings.inverter(row),
-                            Readings.watts(row)))
+            .mapToObj(row ->
+                "(%s, '%s', 'i%d', %s)"
+                    .formatted(
+                        Times.literal(readings.second(row)),
+                        Readings.site(row),
+                        Readings.inverter(row),
+                        Readings.watts(row)))
             .collect(joining(", "));
-    return Request.sql(Session.DATABASE, "INSERT INTO " + table + " (time, site, inverter, watts) VALUES " + tuples);
+    return Request.sql(
+        Session.DATABASE,
+        "INSERT INTO " + table + " (time, site, inverter, watts) VALUES " + tuples);
   }
 
   private void insertBatches(int rows) throws IOException {

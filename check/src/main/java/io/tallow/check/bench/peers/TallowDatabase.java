@@ -11,8 +11,6 @@ import io.tallow.check.client.ClusterFile.Node;
 import io.tallow.check.client.ClusterShape;
 import io.tallow.check.client.Json;
 import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.Programs;
 import io.tallow.check.client.Reply;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
@@ -63,7 +61,8 @@ final class TallowDatabase implements Database {
             server.close();
           }
         };
-    return new TallowDatabase(server.client().url(), site.data(), deployment, site.folder()).create(regions);
+    return new TallowDatabase(server.client().url(), site.data(), deployment, site.folder())
+        .create(regions);
   }
 
   static Database withThreeCopies(Site site, int regions) throws IOException {

@@ -40,6 +40,9 @@ public final class DiskCondition {
     return loop.offload(work)
         .exceptionally(failure -> {
           Throwable cause = TallowException.unwrap(failure);
+          if (cause instanceof TallowException refusal) {
+            throw refusal;
+          }
           if (!failing) {
             LOG.error("the disk is out of use until a write succeeds: {}", cause.toString());
           }

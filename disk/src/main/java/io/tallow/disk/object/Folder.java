@@ -46,8 +46,12 @@ final class Folder {
         && Collections.binarySearch(retention.live(), name) < 0;
   }
 
+  List<ObjectName> names() {
+    return Stream.concat(intact.stream(), damaged.stream()).toList();
+  }
+
   List<ObjectName> garbage() {
-    return Stream.concat(intact.stream(), damaged.stream()).filter(this::isGarbage).toList();
+    return names().stream().filter(this::isGarbage).toList();
   }
 
   boolean holds(ObjectName name) {

@@ -1,8 +1,11 @@
 package io.tallow.disk.object;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,7 +72,12 @@ final class ObjectFiles {
 
   void link(long parentId, long childId, List<ObjectName> names) throws IOException {
     for (ObjectName name : names) {
-      volume.link(path(parentId, name), path(childId, name));
+      try {
+        volume.link(path(parentId, name), path(childId, name));
+      } catch (NoSuchFileException _) {
+        // A late request met the parent's deletion. The disk itself is sound.
+        throw absence(parentId, name);
+      }
     }
     syncNames(childId);
   }
@@ -82,6 +90,11 @@ final class ObjectFiles {
 
   void deleteRegion(long regionId) throws IOException {
     volume.delete(folder(regionId));
+  }
+
+  static TallowException absence(long regionId, ObjectName name) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "this disk lacks " + name + " of region " + regionId);
   }
 
   private static String folder(long regionId) {

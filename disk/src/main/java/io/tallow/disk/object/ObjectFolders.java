@@ -20,7 +20,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,7 +86,7 @@ public final class ObjectFolders {
     ObjectName name = request.name();
     Folder folder = folders.get(regionId);
     if (folder == null || !folder.holds(name)) {
-      return CompletableFuture.failedFuture(absence(regionId, name));
+      return CompletableFuture.failedFuture(ObjectFiles.absence(regionId, name));
     }
     return reads
         .run(() ->
@@ -97,6 +96,24 @@ public final class ObjectFolders {
               ? noteDamage(regionId, folder, name, cause)
               : TallowException.of(failure);
         });
+  }
+
+  /** Reads a whole object and gives its size. That clears it if an earlier error was passing. */
+  public CompletableFuture<Integer> verify(long regionId, ObjectName name) {
+    return get(new GetObject(regionId, name, 0, -1))
+        .thenApply(bytes -> {
+          Folder folder = folders.get(regionId);
+          if (folder != null && folder.damaged.contains(name)) {
+            add(folder, name);
+          }
+          return bytes.length;
+        });
+  }
+
+  /** Returns a region's objects, damaged ones included. */
+  public List<ObjectName> names(long regionId) {
+    Folder folder = folders.get(regionId);
+    return folder == null ? List.of() : folder.names();
   }
 
   /** Gives the child the parent's objects, which this node must hold. */
@@ -112,7 +129,7 @@ public final class ObjectFolders {
           List<ObjectName> added = names.stream().filter(name -> !child.holds(name)).toList();
           for (ObjectName name : added) {
             if (!parent.intact.contains(name)) {
-              throw absence(parentId, name);
+              throw ObjectFiles.absence(parentId, name);
             }
           }
           return change(
@@ -153,16 +170,11 @@ public final class ObjectFolders {
     }
     long lastUse = folder.lastUse;
     // Those who come later must not count on the names, even before the files are gone.
-    Runnable forgetNames =
-        () ->
-            Stream.concat(folder.intact.stream(), folder.damaged.stream())
-                .toList()
-                .forEach(name -> remove(folder, name));
-    forgetNames.run();
+    forgetNames(folder);
     return inTurn(
         folder,
         () -> {
-          forgetNames.run();
+          forgetNames(folder);
           return change(
               () -> files.deleteRegion(regionId),
               () -> {
@@ -233,6 +245,10 @@ public final class ObjectFolders {
         });
   }
 
+  private void forgetNames(Folder folder) {
+    folder.names().forEach(name -> remove(folder, name));
+  }
+
   private void add(Folder folder, ObjectName name) {
     remove(folder, name);
     folder.intact.add(name);
@@ -248,7 +264,7 @@ public final class ObjectFolders {
   private TallowException noteDamage(
       long regionId, Folder folder, ObjectName name, IOException cause) {
     if (!folder.holds(name)) {
-      return absence(regionId, name);
+      return ObjectFiles.absence(regionId, name);
     }
     String message = "%s of region %d is damaged: %s".formatted(name, regionId, cause);
     if (folder.intact.remove(name)) {
@@ -257,10 +273,5 @@ public final class ObjectFolders {
       LOG.error("{}", message);
     }
     return new TallowException(ErrorCode.CORRUPT, message);
-  }
-
-  private static TallowException absence(long regionId, ObjectName name) {
-    return new TallowException(
-        ErrorCode.UNAVAILABLE, "this disk lacks " + name + " of region " + regionId);
   }
 }

@@ -3,7 +3,6 @@ package io.tallow.disk.upkeep;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.object.ObjectFolders;
-import io.tallow.wire.DiskRequest.GetObject;
 import io.tallow.wire.DiskRequest.ReadEntries;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -53,11 +52,11 @@ final class Scrubber {
   private CompletableFuture<Integer> scrubRegion(long regionId) {
     return Tasks.inSequence(
         loop,
-        folders.list(regionId).names(),
+        folders.names(regionId),
         name ->
             Tasks.countFailure(
                 folders
-                    .get(new GetObject(regionId, name, 0, -1))
-                    .thenCompose(bytes -> throttle.pay((long) bytes.length + BYTES_PER_FILE))));
+                    .verify(regionId, name)
+                    .thenCompose(bytes -> throttle.pay((long) bytes + BYTES_PER_FILE))));
   }
 }

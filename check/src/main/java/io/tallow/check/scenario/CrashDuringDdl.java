@@ -28,8 +28,8 @@ import picocli.CommandLine.Option;
 
 /**
  * A storage node is killed under 40 schema changes. A change takes milliseconds, so they are held
- * first, half before their commit and half after it, and released once the node is paused. All then
- * wait for that node when it dies.
+ * first, and released once the node is paused. When it dies, half are waiting for its mark, and
+ * half have committed and are waiting for it to confirm the new version.
  */
 @Command(
     name = "crash-during-ddl",
@@ -104,7 +104,7 @@ final class CrashDuringDdl extends Scenario {
     List<String> struckTables = run.admin().texts("SELECT table_name" + onVictim + " GROUP BY 1");
     run.expect(struckTables.containsAll(tables), victim.name() + " lacks regions of some tables");
 
-    var changes = new ArrayList<>(startHeldChanges(run, tables.subList(0, CHANGES / 2), "publish"));
+    var changes = new ArrayList<>(startHeldChanges(run, tables.subList(0, CHANGES / 2), "commit"));
     changes.addAll(startHeldChanges(run, tables.subList(CHANGES / 2, CHANGES), "plan"));
     List<String> frozen =
         variant == Variant.FROZEN_CHANGE
@@ -112,7 +112,7 @@ final class CrashDuringDdl extends Scenario {
             : List.of();
 
     Active pause = run.faults().begin(PAUSE, victim);
-    Parallel.forEach(List.of("plan", "publish"), step -> run.admin().order(Admin.release(step)));
+    Parallel.forEach(List.of("plan", "commit"), step -> run.admin().order(Admin.release(step)));
     Pause.until(
         "40 changes to wait for the node", PATIENCE, () -> midFlight(run).size() >= CHANGES);
     for (String procedure : frozen) {

@@ -39,11 +39,14 @@ abstract class Scenario implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (dropsPackets() && !noNamespaces && !PrivateNetwork.isEntered()) {
+    // A private network also keeps parallel runs from taking each other's ports.
+    if (!noNamespaces && !PrivateNetwork.isEntered()) {
       if (PrivateNetwork.isAvailable()) {
         return repeatInPrivateNetwork();
       }
-      say("Skipping partitions: they need network namespaces, ip and nft.");
+      if (dropsPackets()) {
+        say("Skipping partitions: they need network namespaces, ip and nft.");
+      }
     }
     Path parent = outputFolder();
     List<Trial> trials = trials();

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.CoordinatorNode;
 import io.tallow.disk.DiskNode;
@@ -69,7 +70,24 @@ final class SimulatedCluster {
     }
   }
 
-  List<Machine> machines() {
+  Machine addDisk(String name, String host) {
+Machine machine = world.machine(name);
+nodes.put(machine, new Node(name, Role.DISK, host));
+bootIfDown(machine);
+return machine;
+}
+
+/** Takes a machine and its disk away for good. */
+void destroy(Machine machine) {
+machine.losePower();
+nodes.remove(machine);
+}
+
+ClusterState committedState() {
+return witness.committed().cluster();
+}
+
+List<Machine> machines() {
     return List.copyOf(nodes.keySet());
   }
 

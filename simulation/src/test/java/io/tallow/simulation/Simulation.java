@@ -27,12 +27,12 @@ final class Simulation {
   private static final Duration FAULTY_TIME = Duration.ofSeconds(20);
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
-  private final World world;
+  final World world;
   private final Invariant.Violations violations;
   private final CommittedCatalog catalog;
-  private final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
   private final RowClient client;
-  private final Operator operator;
+  final Operator operator;
   private final Faults faults;
   private boolean loaded = true;
   private int acknowledgedWrites;
@@ -59,6 +59,17 @@ final class Simulation {
   }
 
   Summary run() {
+    start();
+    repeat(world.random().nextInt(200, 2000), operator::changeSchema);
+    repeat(world.random().nextInt(300, 4000), operator::reshape);
+    repeat(4000, operator::resend);
+    repeat(world.random().nextInt(400, 4000), faults::inject);
+    world.runFor(FAULTY_TIME);
+    return finish();
+  }
+
+  /** Boots the cluster, makes tables, and starts writing and reading them. */
+  void start() {
     RunLog.attach(world, error -> violations.report(Invariant.NO_INTERNAL_ERRORS, error));
     cluster.machines().forEach(cluster::bootIfDown);
     world.runFor(Duration.ofSeconds(2));
@@ -79,11 +90,10 @@ final class Simulation {
                 client
                     .read(router, table, world.random().nextInt(3) == 0)
                     .thenAccept(this::countAnswer)));
-    repeat(world.random().nextInt(200, 2000), operator::changeSchema);
-    repeat(world.random().nextInt(300, 4000), operator::reshape);
-    repeat(4000, operator::resend);
-    repeat(world.random().nextInt(400, 4000), faults::inject);
-    world.runFor(FAULTY_TIME);
+  }
+
+  /** Ends the load and the faults, and checks everything, before and after a power cut. */
+  Summary finish() {
     loaded = false;
     faults.stop();
     logger.info("Faults have stopped");
@@ -193,7 +203,7 @@ final class Simulation {
     return served;
   }
 
-  private void eventually(
+  void eventually(
       Supplier<String> complaint, Supplier<CompletableFuture<Boolean>> attempt) {
     long limit = world.nanoTime() + RECOVERY_LIMIT.toNanos();
     while (true) {

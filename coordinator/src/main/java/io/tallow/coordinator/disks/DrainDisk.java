@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import java.util.ArrayList;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
@@ -89,7 +90,7 @@ public sealed interface DrainDisk extends Task {
               .findFirst();
       return next.isPresent() && isDraining(context, node)
           ? secure(context, next.get())
-          : context.next(new AwaitHandover(node));
+          : context.next(new AwaitHandover(node), leaveSpentSegments(state));
     }
 
     private Outcome<Task, Change> secure(Context context, Segment segment) {
@@ -121,7 +122,20 @@ public sealed interface DrainDisk extends Task {
           _ -> context.next(this, leave(context.state(), segment)));
     }
 
-    private List<Change> leave(ClusterState state, Segment secured) {
+    /** Empty and trimmed segments have nothing to secure, but would keep the node from being removed. */
+private List<Change> leaveSpentSegments(ClusterState state) {
+  List<Change> changes = new ArrayList<>();
+  for (Lease lease : state.leases().all()) {
+    List<Segment> retained = SealedSegments.retained(state, lease);
+    lease.segments().stream()
+      .filter(segment -> segment.endEntry() != Segment.OPEN && !retained.contains(segment))
+      .filter(segment -> Replicas.includes(segment.replicas(), node))
+      .forEach(segment -> changes.addAll(leave(state, segment)));
+  }
+  return changes;
+}
+
+private List<Change> leave(ClusterState state, Segment secured) {
       Lease lease = state.leases().find(secured.lease());
       return lease == null
           ? List.of()

@@ -1,27 +1,27 @@
 package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tallow.wire.AdminRequest;
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.wire.CoordinatorRequest;
-import java.time.Duration;
-import java.util.List;
-import io.tallow.wire.simulated.Machine;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tallow.wire.Placement;
-import io.tallow.wire.Role;
-import io.tallow.wire.simulated.SimulatedVolume;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tallow.wire.simulated.World;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Placement;
 import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disk nodes come and go under load, while every answer is checked. */
 class DiskRepairTest {
@@ -39,7 +39,7 @@ class DiskRepairTest {
       Machine victim = first.get(i);
       cluster.destroy(victim);
       cluster.addDisk("new-" + i, "host-" + (i + 1));
-world.runFor(Duration.ofSeconds(1));
+      world.runFor(Duration.ofSeconds(1));
       if (i % 2 == 0) {
         // Nobody asks for this repair.
         await("the repair", () -> state().regions().countPlacedOn(nameOf(victim)) == 0);
@@ -94,7 +94,9 @@ world.runFor(Duration.ofSeconds(1));
     assertThat(state().regions().all()).allMatch(region -> region.contents().disks().size() == 2);
 
     cluster.addDisk("new", "host-5");
-    await("the third copies", () -> state().regions().countPlacedOn("new") == state().regions().all().size());
+    await(
+        "the third copies",
+        () -> state().regions().countPlacedOn("new") == state().regions().all().size());
     awaitAllUp();
     assertThat(objectsOn(world.machine("new"))).isNotEmpty();
     simulation.finish();
@@ -109,8 +111,13 @@ world.runFor(Duration.ofSeconds(1));
     }
     cluster.addDisk("new", "host-5");
     world.runFor(Duration.ofSeconds(20));
-    List<Integer> shares = cluster.machines(Role.DISK).stream().map(disk -> state().regions().countPlacedOn(nameOf(disk))).toList();
-    assertThat(Collections.max(shares) - Collections.min(shares)).as("%s", shares).isLessThanOrEqualTo(3);
+    List<Integer> shares =
+        cluster.machines(Role.DISK).stream()
+            .map(disk -> state().regions().countPlacedOn(nameOf(disk)))
+            .toList();
+    assertThat(Collections.max(shares) - Collections.min(shares))
+        .as("%s", shares)
+        .isLessThanOrEqualTo(3);
     assertThreeHosts();
 
     List<Placement> settled = placements();
@@ -159,17 +166,25 @@ world.runFor(Duration.ofSeconds(1));
 
   private Reports.Procedure run(Operation operation) {
     long id = ask(new AdminRequest.StartOperation(operation, "repair" + operations++)).id();
-    await(operation.toString(), () -> ask(new AdminRequest.AwaitProcedure(id, 0)).finishedAtMillis() > 0);
+    await(
+        operation.toString(),
+        () -> ask(new AdminRequest.AwaitProcedure(id, 0)).finishedAtMillis() > 0);
     return ask(new AdminRequest.AwaitProcedure(id, 0));
   }
 
   private void awaitAllUp() {
     world.runFor(Duration.ofSeconds(1));
-    await("all nodes to be up", () -> ask(new AdminRequest.ListNodes()).nodes().stream().allMatch(node -> node.state().equals("up")));
+    await(
+        "all nodes to be up",
+        () ->
+            ask(new AdminRequest.ListNodes()).nodes().stream()
+                .allMatch(node -> node.state().equals("up")));
   }
 
   private void await(String what, BooleanSupplier condition) {
-    simulation.eventually(() -> "waiting for " + what, () -> CompletableFuture.completedFuture(condition.getAsBoolean()));
+    simulation.eventually(
+        () -> "waiting for " + what,
+        () -> CompletableFuture.completedFuture(condition.getAsBoolean()));
   }
 
   private <R> R ask(CoordinatorRequest<R> request) {
@@ -178,7 +193,10 @@ world.runFor(Duration.ofSeconds(1));
 
   private void assertThreeHosts() {
     for (Placement placement : placements()) {
-      assertThat(placement.disks()).extracting(NodeIdentity::host).hasSize(3).doesNotHaveDuplicates();
+      assertThat(placement.disks())
+          .extracting(NodeIdentity::host)
+          .hasSize(3)
+          .doesNotHaveDuplicates();
     }
   }
 

@@ -43,7 +43,9 @@ final class RunLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
       System.out.printf("%9.4f %s%n", run.world().nanoTime() / 1e9, line);
     }
     // An injected disk fault is rightly logged as an error.
-    if (event.getLevel() == Level.ERROR && !line.contains("Input/output error") && !line.startsWith("the disk is full")) {
+    if (event.getLevel() == Level.ERROR
+        && !line.contains("Input/output error")
+        && !line.startsWith("the disk is full")) {
       run.errors().accept(line);
     }
   }

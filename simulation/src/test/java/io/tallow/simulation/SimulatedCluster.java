@@ -1,8 +1,8 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.CoordinatorNode;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.disk.DiskNode;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.QuorumLog;
@@ -71,23 +71,23 @@ final class SimulatedCluster {
   }
 
   Machine addDisk(String name, String host) {
-Machine machine = world.machine(name);
-nodes.put(machine, new Node(name, Role.DISK, host));
-bootIfDown(machine);
-return machine;
-}
+    Machine machine = world.machine(name);
+    nodes.put(machine, new Node(name, Role.DISK, host));
+    bootIfDown(machine);
+    return machine;
+  }
 
-/** Takes a machine and its disk away for good. */
-void destroy(Machine machine) {
-machine.losePower();
-nodes.remove(machine);
-}
+  /** Takes a machine and its disk away for good. */
+  void destroy(Machine machine) {
+    machine.losePower();
+    nodes.remove(machine);
+  }
 
-ClusterState committedState() {
-return witness.committed().cluster();
-}
+  ClusterState committedState() {
+    return witness.committed().cluster();
+  }
 
-List<Machine> machines() {
+  List<Machine> machines() {
     return List.copyOf(nodes.keySet());
   }
 

@@ -203,8 +203,7 @@ final class Simulation {
     return served;
   }
 
-  void eventually(
-      Supplier<String> complaint, Supplier<CompletableFuture<Boolean>> attempt) {
+  void eventually(Supplier<String> complaint, Supplier<CompletableFuture<Boolean>> attempt) {
     long limit = world.nanoTime() + RECOVERY_LIMIT.toNanos();
     while (true) {
       CompletableFuture<Boolean> holds = attempt.get();

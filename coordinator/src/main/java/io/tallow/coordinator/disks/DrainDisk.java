@@ -1,6 +1,5 @@
 package io.tallow.coordinator.disks;
 
-import java.util.ArrayList;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
@@ -18,6 +17,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -122,20 +122,23 @@ public sealed interface DrainDisk extends Task {
           _ -> context.next(this, leave(context.state(), segment)));
     }
 
-    /** Empty and trimmed segments have nothing to secure, but would keep the node from being removed. */
-private List<Change> leaveSpentSegments(ClusterState state) {
-  List<Change> changes = new ArrayList<>();
-  for (Lease lease : state.leases().all()) {
-    List<Segment> retained = SealedSegments.retained(state, lease);
-    lease.segments().stream()
-      .filter(segment -> segment.endEntry() != Segment.OPEN && !retained.contains(segment))
-      .filter(segment -> Replicas.includes(segment.replicas(), node))
-      .forEach(segment -> changes.addAll(leave(state, segment)));
-  }
-  return changes;
-}
+    /**
+     * Empty and trimmed segments have nothing to secure, but would keep the node from being
+     * removed.
+     */
+    private List<Change> leaveSpentSegments(ClusterState state) {
+      List<Change> changes = new ArrayList<>();
+      for (Lease lease : state.leases().all()) {
+        List<Segment> retained = SealedSegments.retained(state, lease);
+        lease.segments().stream()
+            .filter(segment -> segment.endEntry() != Segment.OPEN && !retained.contains(segment))
+            .filter(segment -> Replicas.includes(segment.replicas(), node))
+            .forEach(segment -> changes.addAll(leave(state, segment)));
+      }
+      return changes;
+    }
 
-private List<Change> leave(ClusterState state, Segment secured) {
+    private List<Change> leave(ClusterState state, Segment secured) {
       Lease lease = state.leases().find(secured.lease());
       return lease == null
           ? List.of()

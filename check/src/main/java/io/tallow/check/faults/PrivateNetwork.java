@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  */
 public final class PrivateNetwork implements AutoCloseable {
   private static final String INSIDE = "TALLOW_CHECK_PRIVATE_NETWORK";
-  private static final String SUBNET = "10.77.0.";
+  private static final String SUBNET = "10.213.0.";
 
   /** Drops this share of the packets that go from any sender to any receiver. */
   record Drop(List<Node> senders, List<Node> receivers, int percent) {}

@@ -90,11 +90,19 @@ final class Promises extends Scenario {
     if (!FakeClock.isAvailable()) {
       say("Skipping clock jumps: they need libfaketime.");
     }
-    var setup = new Testbed.Setup(SHAPE, FakeClock.isAvailable(), List.of(), List.of());
-    return LongStream.range(seed, seed + seeds)
-        .mapToObj(one ->
-            new Trial("promises seed " + one, setup, LoadProfile.USUAL, one, run -> play(run, one)))
-        .toList();
+    return LongStream.range(seed, seed + seeds).mapToObj(this::trial).toList();
+  }
+
+  private Trial trial(long trialSeed) {
+    // By default a run would end before much is flushed, trimmed or collected unasked.
+    List<String> arguments = trialSeed % 2 == 0 ? List.of("--flush-age=6s") : List.of();
+    var setup = new Testbed.Setup(SHAPE, FakeClock.isAvailable(), List.of(), arguments);
+    return new Trial(
+        "promises seed " + trialSeed,
+        setup,
+        LoadProfile.USUAL,
+        trialSeed,
+        run -> play(run, trialSeed));
   }
 
   private Assessment play(Run run, long scheduleSeed) throws IOException {

@@ -3,10 +3,12 @@ package io.tallow.cli;
 import io.tallow.check.bench.BenchCommand;
 import io.tallow.check.demo.DemoCommand;
 import io.tallow.check.scenario.CheckCommand;
+import io.tallow.cli.admin.BackupCommand;
 import io.tallow.cli.admin.CoordinatorsCommand;
 import io.tallow.cli.admin.NodesCommand;
 import io.tallow.cli.admin.ProceduresCommand;
 import io.tallow.cli.admin.RegionsCommand;
+import io.tallow.cli.admin.RestoreCommand;
 import io.tallow.cli.admin.SqlCommand;
 import io.tallow.cli.admin.TokensCommand;
 import io.tallow.cli.cluster.ClusterCommand;
@@ -67,6 +69,8 @@ public final class Tallow {
         SqlCommand.class,
         ImportCommand.class,
         ExportCommand.class,
+        BackupCommand.class,
+        RestoreCommand.class,
         ProceduresCommand.class,
         NodesCommand.class,
         RegionsCommand.class,

@@ -131,8 +131,6 @@ final class UpCommand implements Callable<Integer> {
     planner.grow(NodeKind.DISK, diskCount, "", host);
     planner.grow(NodeKind.STORAGE, wanted(planner, NodeKind.STORAGE, storage, 3), "", host);
     List<Member> nodes = planner.nodes();
-    Planner.checkPortsAreFree(
-        nodes.subList(existing.size(), nodes.size()), NetworkOptions.LOOPBACK);
 
     int mostCopies = hostsOf(nodes.stream().filter(node -> node.kind() == NodeKind.DISK).toList());
     List<String> options =
@@ -144,6 +142,8 @@ final class UpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           merged.copies() + " copies need disk nodes on as many hosts");
     }
+    Planner.checkPortsAreFree(
+        nodes.subList(existing.size(), nodes.size()), NetworkOptions.LOOPBACK);
     return new Layout(
         nodes,
         NetworkOptions.LOOPBACK,

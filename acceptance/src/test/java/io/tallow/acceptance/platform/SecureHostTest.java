@@ -1,0 +1,142 @@
+package io.tallow.acceptance.platform;
+
+import static io.tallow.acceptance.platform.Tallow.refusal;
+import static io.tallow.acceptance.platform.Tallow.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.check.client.ClusterFile;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.TallowClient;
+import io.tallow.wire.netty.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One supervised host with credentials, as docs/deployment.md sets it up. */
+@Timeout(300)
+class SecureHostTest {
+  @TempDir static Path folder;
+  private static Path credentials;
+  private static Process host;
+  private static int port;
+  private static String coordinators;
+
+  @BeforeAll
+  static void start() throws IOException {
+    credentials = folder.resolve("credentials");
+    run("credentials", "--dir", credentials);
+    run("credentials", "--dir", folder.resolve("foreign"));
+    port = Ports.freeRange(7);
+    coordinators = "localhost:" + (port + 5);
+    Path config =
+        Files.writeString(
+            folder.resolve("tallow.conf"),
+            "address=localhost\nport=%d\ncoordinators=%s\ncredentials=%s\ndir=%s\ncopies=1\nstorage=1\nmemory=2g\n"
+                .formatted(port, coordinators, credentials, folder.resolve("host")));
+    host = Tallow.start(folder.resolve("host.log"), "host", "--config", config);
+    Pause.until(
+        "the host",
+        Duration.ofMinutes(2),
+        () -> sql("CREATE DATABASE IF NOT EXISTS fleet").contains("OK"));
+  }
+
+  @AfterAll
+  static void stoppingTheSupervisorStopsItsNodes() throws Exception {
+    host.destroy();
+    host.waitFor();
+    LocalCluster cluster = LocalCluster.attach(folder.resolve("host"));
+    for (ClusterFile.Node node : cluster.file().nodes()) {
+      assertThat(cluster.isAlive(node.name())).as(node.name()).isFalse();
+    }
+  }
+
+  @Test
+  void aKilledNodeIsStartedAgain() throws IOException {
+    sql(
+        "CREATE TABLE kept (time TIMESTAMP, farm TEXT, power BIGINT, PRIMARY KEY (farm, time));"
+            + "INSERT INTO kept VALUES (now(), 'a', 4711)");
+
+    ProcessHandle.of(ClusterFile.read(folder.resolve("host")).node("localhost-storage-1").pid())
+        .orElseThrow()
+        .destroyForcibly();
+
+    assertThat(sql("SELECT power FROM kept")).contains("4711");
+  }
+
+  @Test
+  void noInternalPortAnswersWithoutTheClustersCertificate() throws IOException {
+    SSLSocketFactory own = new Credentials(credentials).clientSockets();
+    // This one trusts the cluster, but shows a certificate from another authority.
+    Path mixed = Files.createDirectories(folder.resolve("mixed"));
+    Files.copy(credentials.resolve("ca.crt"), mixed.resolve("ca.crt"));
+    for (String name : List.of("node.crt", "node.key")) {
+      Files.copy(folder.resolve("foreign").resolve(name), mixed.resolve(name));
+    }
+    SSLSocketFactory foreign = new Credentials(mixed).clientSockets();
+
+    for (int internal : IntStream.rangeClosed(port + 2, port + 6).toArray()) {
+      assertThat(metricsStatus(internal, own)).isEqualTo(200);
+      assertThatThrownBy(() -> metricsStatus(internal, foreign)).isInstanceOf(IOException.class);
+      var plain = new TallowClient(URI.create("http://localhost:" + internal));
+      assertThatThrownBy(() -> plain.get("/metrics")).isInstanceOf(IOException.class);
+    }
+    assertThat(
+            run(
+                "coordinators",
+                "status",
+                "--coordinators",
+                coordinators,
+                "--credentials",
+                credentials))
+        .contains("leader");
+    assertThat(
+            run("coordinators", "status", "--coordinators", coordinators, "--credentials", mixed))
+        .contains("absent");
+  }
+
+  @Test
+  void aClientNeedsAToken() {
+    assertThat(
+            refusal(
+                "sql",
+                "--url=https://localhost:" + port,
+                "--ca",
+                credentials.resolve("ca.crt"),
+                "SELECT 1"))
+        .contains("401");
+  }
+
+  private static int metricsStatus(int internalPort, SSLSocketFactory sockets) throws IOException {
+    var connection =
+        (HttpsURLConnection)
+            URI.create("https://localhost:" + internalPort + "/metrics").toURL().openConnection();
+    connection.setSSLSocketFactory(sockets);
+    return connection.getResponseCode();
+  }
+
+  private static String sql(String statement) throws IOException {
+    String token = Files.readString(credentials.resolve("root.token")).strip();
+    return run(
+        "sql",
+        "--url=https://localhost:" + port,
+        "--ca",
+        credentials.resolve("ca.crt"),
+        "--token=" + token,
+        "--db=fleet",
+        statement);
+  }
+}

@@ -2,6 +2,7 @@ package io.tallow.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.engine.codec.Effort;
 import io.tallow.engine.object.ObjectBuilder;
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.object.StoredObject;
@@ -49,7 +50,8 @@ final class RunRewriter {
     objects.forEach(object -> object.index().collectFields(stored));
     plan.input().memtables().forEach(memtable -> memtable.collectFields(stored));
     Selection selection = plan.selection(plan.keptFields(stored));
-    RunWriter writer = new RunWriter(selection.fields(), resources.objectBytes());
+    Effort effort = objects.isEmpty() ? Effort.QUICK : Effort.THOROUGH;
+    RunWriter writer = new RunWriter(selection.fields(), resources.objectBytes(), effort);
     SliceWalk.Visitor visitor =
         series -> {
           writer.addAll(series);

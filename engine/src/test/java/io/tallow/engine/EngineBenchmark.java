@@ -15,6 +15,8 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +35,7 @@ import java.util.SplittableRandom;
 final class EngineBenchmark {
   private static final long SECOND = 1_000_000_000;
   private static final long START = 1_800_000_000 * SECOND;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int FARM_SIZE = 50;
   private static final int FIRST_FIELD = 10;
   private static final int SLOW_EVERY = 30;
@@ -181,8 +184,8 @@ final class EngineBenchmark {
   }
 
   private static long time(Runnable work) {
-    long start = System.nanoTime();
+    long start = THREADS.getCurrentThreadCpuTime();
     work.run();
-    return System.nanoTime() - start;
+    return THREADS.getCurrentThreadCpuTime() - start;
   }
 }

@@ -14,16 +14,39 @@ final class Bits {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 
-  /** Returns at least {@link #WIDEST_AT_ONCE} bits from a position. */
-  static long peek(byte[] bytes, long position) {
-    return Bytes.getLong(bytes, (int) (position >>> 3)) >>> (position & 7);
+  /** Returns 1 or 0, without a branch. */
+  static int isNonZero(long value) {
+    return (int) ((value | -value) >>> 63);
   }
 
-  static long get(byte[] bytes, long position, int width) {
+  /**
+   * Returns at least {@link #WIDEST_AT_ONCE} bits, from a position counted in bits from a start.
+   */
+  static long peek(byte[] bytes, int start, int position) {
+    return Bytes.getLong(bytes, start + (position >>> 3)) >>> (position & 7);
+  }
+
+  static long get(byte[] bytes, int start, int position, int width) {
     if (width <= WIDEST_AT_ONCE) {
-      return peek(bytes, position) & ((1L << width) - 1);
+      return peek(bytes, start, position) & ((1L << width) - 1);
     }
-    return get(bytes, position, 32) | get(bytes, position + 32, width - 32) << 32;
+    long high = peek(bytes, start, position + 32) & ((1L << (width - 32)) - 1);
+    return (peek(bytes, start, position) & 0xFFFF_FFFFL) | high << 32;
+  }
+
+  /** Writes values less a base, all of one width, last first. */
+  static void pack(long[] values, int count, long base, int width, ByteSink sink) {
+    Writer bits = new Writer(sink, count * Long.BYTES);
+    int index = count - 1;
+    for (; index >= 3 && width <= WIDEST_AT_ONCE / 4; index -= 4) {
+      long first = (values[index] - base) | (values[index - 1] - base) << width;
+      long second = (values[index - 2] - base) | (values[index - 3] - base) << width;
+      bits.putNarrow(first | second << (2 * width), 4 * width);
+    }
+    for (; index >= 0; index--) {
+      bits.put(values[index] - base, width);
+    }
+    bits.finish();
   }
 
   /** Appends fields to a sink. Each value must fit its width. */

@@ -65,6 +65,14 @@ public final class DoubleEncoder {
 
   /** Picks a form from a sample, and leaves the values converted to it. */
   private int chooseDecimalForm(long[] bits, int from, int to) {
+    for (int route = DoubleForm.DECIMAL; route <= DoubleForm.FLOAT_DECIMAL; route += 0x10) {
+      int guess = guessForm(route, bits, from, to);
+      if (DoubleForm.decimals(guess) <= PLAUSIBLE_DECIMALS && allFit(guess, bits, from, to)) {
+        exceptionCount = 0;
+        costlyCount = 0;
+        return guess;
+      }
+    }
     int count = to - from;
     consider(bits, from, to, 1, 0);
     int form = bestForm;
@@ -131,10 +139,7 @@ public final class DoubleEncoder {
   private void convert(int form, long[] bits, int from, int to) {
     exceptionCount = 0;
     costlyCount = 0;
-    if (DoubleForm.route(form) == DoubleForm.DECIMAL
-        && allAreDecimals(DoubleForm.power(form), bits, from, to)) {
-      return;
-    }
+
     for (int i = 0; i < to - from; i++) {
       long integer = DoubleForm.toInteger(form, bits[from + i]);
       integers[i] = integer;
@@ -144,17 +149,31 @@ public final class DoubleEncoder {
     }
   }
 
-  /** Converts the common case in loops without branches, which become vector instructions. */
-  private boolean allAreDecimals(double power, long[] bits, int from, int to) {
-    long[] converted = integers;
-    for (int i = 0; i < to - from; i++) {
-      converted[i] =
-          Double.doubleToRawLongBits(Double.longBitsToDouble(bits[from + i]) * power + ROUNDER)
-              - ROUNDER_BITS;
+  /** Returns the form with the fewest decimals that a few values fit, or with too many. */
+  private static int guessForm(int route, long[] bits, int from, int to) {
+    int form = route;
+    for (int i = from; i < to; i += 1 + (to - from) / 4) {
+      while (DoubleForm.decimals(form) <= PLAUSIBLE_DECIMALS
+          && DoubleForm.toDouble(form, DoubleForm.toInteger(form, bits[i])) != bits[i]) {
+        form++;
+      }
     }
+    return form;
+  }
+
+  /** Converts to one of the two common routes in a loop without branches. */
+  private boolean allFit(int form, long[] bits, int from, int to) {
+    double power = DoubleForm.power(form);
+    boolean narrows = DoubleForm.route(form) == DoubleForm.FLOAT_DECIMAL;
+    long[] converted = integers;
     long differences = 0;
-    for (int i = 0; i < to - from; i++) {
-      differences |= bits[from + i] ^ Double.doubleToRawLongBits((double) converted[i] / power);
+    for (int i = from; i < to; i++) {
+      long integer =
+          Double.doubleToRawLongBits(Double.longBitsToDouble(bits[i]) * power + ROUNDER)
+              - ROUNDER_BITS;
+      double decimal = (double) integer / power;
+      differences |= bits[i] ^ Double.doubleToRawLongBits(narrows ? (float) decimal : decimal);
+      converted[i - from] = integer;
     }
     return differences == 0;
   }

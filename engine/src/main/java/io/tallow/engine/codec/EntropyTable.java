@@ -122,15 +122,20 @@ final class EntropyTable {
     bits.finish();
   }
 
-  /** Reads the newest residuals into a range, filling it from its end. */
-  void decode(ByteSource source, long[] residuals, int from, int to) {
+  /** Reads the newest values into a range, filling it from its end. */
+  void decode(ByteSource source, Reconstruction reconstruction, long[] values, int from, int to) {
     byte[] bytes = source.array();
+    int start = source.position();
     int[] table = steps;
-    long position = source.position() * 8L + SLOT_BITS;
-    int state = (int) Bits.peek(bytes, position - SLOT_BITS);
+    long base = reconstruction.anchor();
+    long center = reconstruction.center();
+    long factor = reconstruction.factor();
+    long chainMask = reconstruction.chainMask();
+    int position = SLOT_BITS;
+    int state = (int) Bits.peek(bytes, start, 0);
     for (int i = to - 1; i >= from; i--) {
-      int step = table[state & (SLOTS - 1)];
-      long window = Bits.peek(bytes, position);
+      int step = table[state & (table.length - 1)];
+      long window = Bits.peek(bytes, start, position);
       // Shifts use only the low six bits of their count, which is how the fields are laid out.
       state = (step >>> 16) + (int) (window & ~(-1L << step));
       int rawBits = (step >>> 6) & 63;
@@ -138,11 +143,13 @@ final class EntropyTable {
           (long) ((step >>> 12) & 15) << rawBits | ((window >>> step) & ~(-1L << rawBits));
       position += (step & 63) + rawBits;
       if (step >= ESCAPED) {
-        int width = (int) Bits.get(bytes, position, ESCAPE_WIDTH_BITS);
-        zigzag = Bits.get(bytes, position + ESCAPE_WIDTH_BITS, width);
+        int width = (int) Bits.get(bytes, start, position, ESCAPE_WIDTH_BITS);
+        zigzag = Bits.get(bytes, start, position + ESCAPE_WIDTH_BITS, width);
         position += ESCAPE_WIDTH_BITS + width;
       }
-      residuals[i] = Bytes.unzigzag(zigzag);
+      long difference = (Bytes.unzigzag(zigzag) + center) * factor;
+      values[i] = base - difference;
+      base -= difference & chainMask;
     }
   }
 }

@@ -28,10 +28,18 @@ public final class IntegerDecoder {
     }
     values[to - 1] = anchor;
     if (form == IntegerFormat.STEPS) {
-      nested().decode(source, count - 1, values, from, to - 1);
-      chain(values, from, to - 1, 0, 1);
+      decodeSteps(source, count - 1, values, from, to - 1);
     } else {
       decodeResiduals(source, header, values, from, to - 1);
+    }
+  }
+
+  private void decodeSteps(ByteSource source, int count, long[] values, int from, int anchorIndex) {
+    nested().decode(source, count, values, from, anchorIndex);
+    long value = values[anchorIndex];
+    for (int i = anchorIndex - 1; i >= from; i--) {
+      value -= values[i];
+      values[i] = value;
     }
   }
 
@@ -47,36 +55,30 @@ public final class IntegerDecoder {
       ByteSource source, int header, long[] values, int from, int anchorIndex) {
     long center = (header & IntegerFormat.CENTERED) != 0 ? source.getSigned() : 0;
     long factor = (header & IntegerFormat.SCALED) != 0 ? source.getUnsigned() : 1;
+    long chainMask = (header & IntegerFormat.CHAINED) != 0 ? -1 : 0;
+    Reconstruction reconstruction =
+        new Reconstruction(values[anchorIndex], center, factor, chainMask);
     if ((header & IntegerFormat.FORM_MASK) == IntegerFormat.ENTROPY) {
-      EntropyTable.of(source.getCount()).decode(source, values, from, anchorIndex);
+      EntropyTable.of(source.getCount()).decode(source, reconstruction, values, from, anchorIndex);
     } else {
-      unpack(source, values, from, anchorIndex);
-    }
-    if ((header & IntegerFormat.CHAINED) != 0) {
-      chain(values, from, anchorIndex, center, factor);
-    } else {
-      long anchor = values[anchorIndex];
-      for (int i = from; i < anchorIndex; i++) {
-        values[i] = anchor - (values[i] + center) * factor;
-      }
+      unpack(source, reconstruction, values, from, anchorIndex);
     }
   }
 
-  private static void unpack(ByteSource source, long[] values, int from, int to) {
+  private static void unpack(
+      ByteSource source, Reconstruction reconstruction, long[] values, int from, int to) {
     int width = source.getByte();
-    long position = source.position() * 8L;
+    byte[] bytes = source.array();
+    int start = source.position();
+    long base = reconstruction.anchor();
+    int position = 0;
     for (int i = to - 1; i >= from; i--) {
-      values[i] = Bits.get(source.array(), position, width);
+      long difference =
+          (Bits.get(bytes, start, position, width) + reconstruction.center())
+              * reconstruction.factor();
+      values[i] = base - difference;
+      base -= difference & reconstruction.chainMask();
       position += width;
-    }
-  }
-
-  /** Turns steps into values, walking back from the anchor. */
-  private static void chain(long[] values, int from, int anchorIndex, long center, long factor) {
-    long value = values[anchorIndex];
-    for (int i = anchorIndex - 1; i >= from; i--) {
-      value -= (values[i] + center) * factor;
-      values[i] = value;
     }
   }
 

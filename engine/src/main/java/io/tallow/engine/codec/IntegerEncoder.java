@@ -8,11 +8,17 @@ public final class IntegerEncoder {
   /** Runs must be this long on average to beat entropy coding. */
   private static final int SHORTEST_MEAN_RUN = 8;
 
-  private final ResidualEncoder residualEncoder = new ResidualEncoder();
+  private final Effort effort;
+  private final ResidualEncoder residualEncoder;
   private final ByteSink part = new ByteSink(64);
   private long[] derived = {};
   private long[] runLengths = {};
   private @Nullable IntegerEncoder nested;
+
+  public IntegerEncoder(Effort effort) {
+    this.effort = effort;
+    residualEncoder = new ResidualEncoder(effort);
+  }
 
   /** Encodes a range of at least one value. */
   public void encode(long[] values, int from, int to, ByteSink sink) {
@@ -26,14 +32,18 @@ public final class IntegerEncoder {
       derived = new long[Math.max(count, derived.length * 2)];
     }
     long[] steps = derived;
-    for (int i = 0; i < count - 1; i++) {
-      steps[i] = values[from + i + 1] - values[from + i];
-    }
-    int changes = isNonZero(steps[0]);
+    int changes = 0;
     int stepChanges = 0;
-    for (int i = 1; i < count - 1; i++) {
-      changes += isNonZero(steps[i]);
-      stepChanges += isNonZero(steps[i] - steps[i - 1]);
+    long previous = values[from];
+    long previousStep = values[from + 1] - previous;
+    for (int i = 0; i < count - 1; i++) {
+      long value = values[from + i + 1];
+      long step = value - previous;
+      steps[i] = step;
+      changes += Bits.isNonZero(step);
+      stepChanges += Bits.isNonZero(step - previousStep);
+      previous = value;
+      previousStep = step;
     }
     if (changes == 0) {
       sink.putByte(IntegerFormat.CONSTANT);
@@ -54,10 +64,6 @@ public final class IntegerEncoder {
     part.clear();
     nested().encode(values, from, to, part);
     sink.putSized(part);
-  }
-
-  private static int isNonZero(long value) {
-    return (int) ((value | -value) >>> 63);
   }
 
   private void encodeRuns(long[] values, int from, int to, int runCount, ByteSink sink) {
@@ -81,7 +87,7 @@ public final class IntegerEncoder {
 
   private IntegerEncoder nested() {
     if (nested == null) {
-      nested = new IntegerEncoder();
+      nested = new IntegerEncoder(effort);
     }
     return nested;
   }

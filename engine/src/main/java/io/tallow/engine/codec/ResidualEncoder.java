@@ -6,14 +6,23 @@ import java.util.Arrays;
 
 /** Writes the PACKED and ENTROPY forms. All arithmetic wraps around, and so loses nothing. */
 final class ResidualEncoder {
-  private static final int SHORTEST_FOR_ENTROPY = 12;
+  private static final int SHORTEST_FOR_ENTROPY = 24;
   private static final int ENTROPY_EXTRA_BITS = 18;
   private static final int SAMPLE_SIZE = 9;
+  private static final int CENTER_SAMPLE_SIZE = 96;
 
+  /** Packing is wasteful if the typical residual is this many bits narrower than the widest. */
+  private static final int WASTEFUL_BITS = 3;
+
+  private final Effort effort;
   private final DistributionSearch search = new DistributionSearch();
   private final long[] sample = new long[SAMPLE_SIZE];
   private long[] zigzags = {};
   private long[] fields = {};
+
+  ResidualEncoder(Effort effort) {
+    this.effort = effort;
+  }
 
   /** Takes the steps between the values in {@code residuals}, and overwrites them. */
   void encode(long[] values, int from, int to, long[] residuals, ByteSink sink) {
@@ -34,7 +43,8 @@ final class ResidualEncoder {
     }
     int width = Bits.width(most - least);
     int options = chained ? IntegerFormat.CHAINED : 0;
-    if (count >= SHORTEST_FOR_ENTROPY) {
+    if (count >= SHORTEST_FOR_ENTROPY
+        && (effort == Effort.THOROUGH || isWasteful(residuals, count, width))) {
       long center = centerInto(residuals, count);
       if (search.search(zigzags, count) + ENTROPY_EXTRA_BITS < (float) width * count) {
         putHeader(IntegerFormat.ENTROPY | options, anchor, center, divisor, sink);
@@ -45,11 +55,15 @@ final class ResidualEncoder {
     }
     putHeader(IntegerFormat.PACKED | options, anchor, least, divisor, sink);
     sink.putByte(width);
-    Bits.Writer bits = new Bits.Writer(sink, count * Long.BYTES);
-    for (int i = count - 1; i >= 0; i--) {
-      bits.put(residuals[i] - least, width);
+    Bits.pack(residuals, count, least, width, sink);
+  }
+
+  private static boolean isWasteful(long[] residuals, int count, int width) {
+    int widths = 0;
+    for (int i = 0; i < SAMPLE_SIZE; i++) {
+      widths += Bits.width(Bytes.zigzag(residuals[i * count / SAMPLE_SIZE]));
     }
-    bits.finish();
+    return widths < (width - WASTEFUL_BITS) * SAMPLE_SIZE;
   }
 
   private static void putHeader(int form, long anchor, long center, long divisor, ByteSink sink) {
@@ -72,7 +86,7 @@ final class ResidualEncoder {
    */
   private static boolean wanders(long[] values, int from, int count) {
     int half = (count + 1) / 2;
-    int stride = 1 + half / 32;
+    int stride = 1 + half / (count > 128 ? 32 : 12);
     double near = 0;
     double far = 0;
     int repeats = 0;
@@ -126,15 +140,18 @@ final class ResidualEncoder {
     long sum = 0;
     int zeros = 0;
     int medians = 0;
-    for (int i = 0; i < count; i++) {
-      sum += Math.max(-reach, Math.min(reach, residuals[i] - median));
-      zeros += residuals[i] == 0 ? 1 : 0;
-      medians += residuals[i] == median ? 1 : 0;
+    int taken = Math.min(count, CENTER_SAMPLE_SIZE);
+    int stride = count / taken;
+    for (int i = 0; i < taken; i++) {
+      long distance = residuals[i * stride] - median;
+      sum += Math.max(-reach, Math.min(reach, distance));
+      zeros += 1 - Bits.isNonZero(distance + median);
+      medians += 1 - Bits.isNonZero(distance);
     }
-    if (Math.max(zeros, medians) * 3 > count) {
+    if (Math.max(zeros, medians) * 3 > taken) {
       return zeros >= medians ? 0 : median;
     }
-    long mean = median + Math.round((double) sum / count);
-    return Math.abs((double) mean) * Math.sqrt(count) < spread * 1.5 ? 0 : mean;
+    long mean = median + Math.round((double) sum / taken);
+    return Math.abs((double) mean) * Math.sqrt(taken) < spread * 2.0 ? 0 : mean;
   }
 }

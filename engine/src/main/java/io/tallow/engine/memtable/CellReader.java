@@ -7,6 +7,8 @@ import io.tallow.model.bytes.TextReader;
 import io.tallow.model.scan.Samples;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected fields of memtable rows, whatever shapes they have. */
@@ -19,7 +21,10 @@ final class CellReader {
   private final @Nullable Layout[] layouts;
   private final TextReader texts = new TextReader();
 
-  /** Where a shape's selected cells and its tail are, counted from the start of a row. */
+  /**
+   * A shape's selected fields, ascending, and where their cells and its tail are, counted from the
+   * start of a row.
+   */
   private record Layout(int[] fields, int[] cells, int tail) {}
 
   CellReader(MemtableView view, int[] fields) {
@@ -43,12 +48,8 @@ final class CellReader {
   /** Returns where a row has a field, counted from its start, or {@link #ABSENT}. */
   int find(byte[] page, int row, int field) {
     Layout layout = layout(page, row);
-    for (int i = layout.fields.length - 1; i >= 0; i--) {
-      if (layout.fields[i] == field) {
-        return layout.cells[i];
-      }
-    }
-    return ABSENT;
+    int found = Arrays.binarySearch(layout.fields, field);
+    return found < 0 ? ABSENT : layout.cells[found];
   }
 
   /** Appends one field that the row has. */
@@ -57,8 +58,31 @@ final class CellReader {
     put(kinds[field], page, row + find(page, row, field), tail, RowArena.time(page, row), into);
   }
 
+  /** Appends one field of a range of rows that all have one shape. */
+  void readUniform(SeriesRows rows, int from, int to, int field, Samples into) {
+    int[] addresses = rows.addresses;
+    byte[] firstPage = view.page(addresses[from]);
+    int cell = find(firstPage, RowArena.offset(addresses[from]), field);
+    int tail = layout(firstPage, RowArena.offset(addresses[from])).tail;
+    if (cell == ABSENT) {
+      return;
+    }
+    FieldKind kind = kinds[field];
+    int shift = into.size - from;
+    into.reserve(shift + to);
+    System.arraycopy(rows.times.times, from, into.times, into.size, to - from);
+    into.size = shift + to;
+    for (int i = from; i < to; i++) {
+      int row = RowArena.offset(addresses[i]);
+      set(kind, view.page(addresses[i]), row + cell, row + tail, into, shift + i);
+    }
+  }
+
   private void put(FieldKind kind, byte[] page, int cell, int tail, long time, Samples column) {
-    int index = column.placeFor(time);
+    set(kind, page, cell, tail, column, column.placeFor(time));
+  }
+
+  private void set(FieldKind kind, byte[] page, int cell, int tail, Samples column, int index) {
     if (kind == FieldKind.DOUBLE) {
       column.numbers[index] = Cells.doubleBits(page, cell, tail);
     } else if (kind == FieldKind.INTEGER) {
@@ -80,16 +104,17 @@ final class CellReader {
   }
 
   private Layout layoutOf(int[] shapeFields) {
-    IntArrayList selected = new IntArrayList();
-    IntArrayList cells = new IntArrayList();
+    NavigableMap<Integer, Integer> cellOfField = new TreeMap<>();
     for (int i = 0; i < shapeFields.length; i++) {
       int field = Arrays.binarySearch(fields, shapeFields[i]);
       if (field >= 0) {
-        selected.add(field);
-        cells.add(RowArena.CELLS + i * Cells.BYTES);
+        cellOfField.put(field, RowArena.CELLS + i * Cells.BYTES);
       }
     }
     int tail = RowArena.CELLS + shapeFields.length * Cells.BYTES;
-    return new Layout(selected.toIntArray(), cells.toIntArray(), tail);
+    return new Layout(
+        new IntArrayList(cellOfField.keySet()).toIntArray(),
+        new IntArrayList(cellOfField.values()).toIntArray(),
+        tail);
   }
 }

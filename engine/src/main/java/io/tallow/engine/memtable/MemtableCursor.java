@@ -12,11 +12,12 @@ final class MemtableCursor extends SeriesSource {
   private final SeriesOrder order;
   private final Selection selection;
   private final CellReader cells;
+  private final SeriesRows rows;
+  private final ChainWarmer warmer;
   private final Samples rowTimes = new Samples(Samples.Holds.ONLY_TIMES);
-  private final Samples[] columns;
-  private int[] addresses = new int[16];
-  private long[] times = new long[16];
+  private Samples[] columns = {};
   private int position;
+  private int warmedUntil;
   private int series;
   private boolean loaded;
 
@@ -25,93 +26,110 @@ final class MemtableCursor extends SeriesSource {
     this.order = order;
     this.selection = selection;
     cells = new CellReader(view, selection.fields());
-    columns = new Samples[selection.fields().length];
-    Arrays.setAll(columns, selection::newSamples);
-    position = order.firstAtOrAfter(selection.keys().first());
+    rows = new SeriesRows(view);
+    warmer = new ChainWarmer(view);
+    position = order.firstAtOrAfter(selection.keys().first()) - 1;
   }
 
   @Override
   public boolean next() {
+    position = nextSelected(position + 1);
+    if (!isInRange(position)) {
+      return false;
+    }
+    series = order.series()[position];
     ByteInterner.Strings tagSets = view.tagSets;
-    while (position < order.keys().length && order.keys()[position] <= selection.keys().last()) {
-      long key = order.keys()[position];
-      series = order.series()[position++];
-      if (series < tagSets.size()
-          && selection
-              .tags()
-              .matches(tagSets.text(), tagSets.offset(series), tagSets.length(series))) {
-        setSeries(key, tagSets.text(), tagSets.offset(series), tagSets.length(series));
-        loaded = false;
-        return true;
+    setSeries(
+        order.keys()[position], tagSets.text(), tagSets.offset(series), tagSets.length(series));
+    loaded = false;
+    return true;
+  }
+
+  private int nextSelected(int from) {
+    ByteInterner.Strings tagSets = view.tagSets;
+    int next = from;
+    for (; isInRange(next); next++) {
+      int each = order.series()[next];
+      if (each < tagSets.size() && selection.tags().matches(tagSets, each)) {
+        break;
       }
     }
-    return false;
+    return next;
+  }
+
+  private boolean isInRange(int at) {
+    return at < order.keys().length && order.keys()[at] <= selection.keys().last();
+  }
+
+  private void warm(int depth) {
+    if (position < warmedUntil) {
+      return;
+    }
+    int next = position;
+    for (int i = 0; i < ChainWarmer.SERIES && isInRange(next); i++) {
+      warmer.add(order.series()[next]);
+      next = nextSelected(next + 1);
+    }
+    warmedUntil = next;
+    warmer.warm(depth, selection.minTime(), selection.fields().length > 4);
   }
 
   @Override
   public long windowEnd(long minTime) {
-    load();
-    int end = rowTimes.firstAtOrAfter(minTime) + CHUNK_ROWS;
-    return end < rowTimes.size ? rowTimes.times[end - 1] : Long.MAX_VALUE;
+    Samples times = load();
+    int end = times.firstAtOrAfter(minTime) + CHUNK_ROWS;
+    return end < times.size ? times.times[end - 1] : Long.MAX_VALUE;
   }
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
-    load();
-    Samples all = field == ROW_TIMES ? rowTimes : columns[field];
-    if (all.size > 0) {
-      into.append(all, all.firstAtOrAfter(minTime), all.firstAfter(maxTime));
+    Samples times = load();
+    Samples all = field == ROW_TIMES || rows.isUniform() ? times : columns[field];
+    int from = all.firstAtOrAfter(minTime);
+    int to = all.firstAfter(maxTime);
+    if (from < to && field != ROW_TIMES && rows.isUniform()) {
+      cells.readUniform(rows, from, to, field, into);
+    } else if (from < to) {
+      into.append(all, from, to);
     }
   }
 
-  private void load() {
-    if (loaded) {
-      return;
+  /** Finds the series' rows, and returns their distinct times. */
+  private Samples load() {
+    if (!loaded) {
+      loaded = true;
+      warm(ChainWarmer.DEEPEST);
+      rows.collect(series, selection.minTime(), selection.maxTime());
+      if (!rows.isUniform()) {
+        transpose();
+      }
     }
-    loaded = true;
+    return rows.isUniform() ? rows.times : rowTimes;
+  }
+
+  /** Goes row by row, so that sparse rows cost only what they hold. */
+  private void transpose() {
+    if (columns.length == 0) {
+      columns = new Samples[selection.fields().length];
+      Arrays.setAll(columns, selection::newSamples);
+    }
     rowTimes.size = 0;
     for (Samples column : columns) {
       column.size = 0;
     }
-    // Newest first, so reading backwards lets later writes replace earlier ones.
-    for (int i = collectRows() - 1; i >= 0; i--) {
-      rowTimes.placeFor(times[i]);
-      cells.readAll(view.arena.page(addresses[i]), RowArena.offset(addresses[i]), columns);
+    for (int i = 0; i < rows.times.size; i++) {
+      rowTimes.placeFor(rows.times.times[i]);
+      cells.readAll(view.page(rows.addresses[i]), RowArena.offset(rows.addresses[i]), columns);
     }
-  }
-
-  /** Lists the selected rows by descending time, and among equal times by descending arrival. */
-  private int collectRows() {
-    int count = 0;
-    boolean inOrder = true;
-    for (int address = view.head(series); address != RowArena.NONE; ) {
-      byte[] page = view.arena.page(address);
-      int row = RowArena.offset(address);
-      long time = RowArena.time(page, row);
-      if (time >= selection.minTime() && time <= selection.maxTime()) {
-        if (count == times.length) {
-          times = Arrays.copyOf(times, count * 2);
-          addresses = Arrays.copyOf(addresses, count * 2);
-        }
-        inOrder &= count == 0 || time <= times[count - 1];
-        times[count] = time;
-        addresses[count++] = address;
-      }
-      boolean restIsOlder = time <= selection.minTime() && RowArena.isLatest(page, row);
-      address = restIsOlder ? RowArena.NONE : RowArena.previous(page, row);
-    }
-    if (!inOrder) {
-      RowSorter.sortDescending(times, addresses, count);
-    }
-    return count;
   }
 
   @Override
   public void readLast(int field, long minTime, long maxTime, Samples into) {
+    warm(1);
     int best = RowArena.NONE;
     long bestTime = minTime;
     for (int address = view.head(series); address != RowArena.NONE; ) {
-      byte[] page = view.arena.page(address);
+      byte[] page = view.page(address);
       int row = RowArena.offset(address);
       long time = RowArena.time(page, row);
       if (time <= maxTime
@@ -126,7 +144,7 @@ final class MemtableCursor extends SeriesSource {
     if (best != RowArena.NONE && field == ROW_TIMES) {
       into.placeFor(bestTime);
     } else if (best != RowArena.NONE) {
-      cells.read(view.arena.page(best), RowArena.offset(best), field, into);
+      cells.read(view.page(best), RowArena.offset(best), field, into);
     }
   }
 

@@ -9,10 +9,12 @@ import java.util.BitSet;
 
 /** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
 public final class MemtableView {
-  final RowArena arena;
+
   final ByteInterner.Strings tagSets;
   final ByteInterner.Strings shapes;
 
+  private final RowArena arena;
+  private final byte[][] pages;
   private final int lastAddress;
   private final int[] heads;
   private final long[] keys;
@@ -29,6 +31,7 @@ public final class MemtableView {
       SeriesOrder.Cache order,
       Extent extent) {
     this.arena = arena;
+    this.pages = arena.pages();
     this.lastAddress = lastAddress;
     this.heads = heads;
     this.keys = keys;
@@ -55,6 +58,10 @@ public final class MemtableView {
     }
   }
 
+  byte[] page(int address) {
+    return RowArena.page(pages, address);
+  }
+
   int[] fieldsOf(int shape) {
     return RowBatchReader.fieldsOfShape(shapes.text(), shapes.offset(shape));
   }
@@ -63,7 +70,7 @@ public final class MemtableView {
   int head(int series) {
     int address = (int) Memtable.HEADS.getAcquire(heads, series);
     while (address > lastAddress) {
-      address = RowArena.previous(arena.page(address), RowArena.offset(address));
+      address = RowArena.previous(RowArena.page(arena.pages(), address), RowArena.offset(address));
     }
     return address;
   }

@@ -68,7 +68,11 @@ final class RowArena {
     return heapBytes;
   }
 
-  byte[] page(int address) {
+  byte[][] pages() {
+    return pages;
+  }
+
+  static byte[] page(byte[][] pages, int address) {
     return pages[address >>> OFFSET_BITS];
   }
 

@@ -1,6 +1,7 @@
 package io.tallow.engine.object;
 
 import io.tallow.engine.codec.DoubleEncoder;
+import io.tallow.engine.codec.Effort;
 import io.tallow.engine.codec.IntegerEncoder;
 import io.tallow.engine.codec.TextCodec;
 import io.tallow.model.batch.FieldKind;
@@ -29,10 +30,15 @@ final class FieldBlockWriter {
 
   /** The scratch space that a writer's blocks share. */
   static final class Encoders {
-    final IntegerEncoder integers = new IntegerEncoder();
-    final DoubleEncoder doubles = new DoubleEncoder(integers);
+    final IntegerEncoder integers;
+    final DoubleEncoder doubles;
     final ByteSink entry = new ByteSink(256);
     long[] rowNumbers = {};
+
+    Encoders(Effort effort) {
+      integers = new IntegerEncoder(effort);
+      doubles = new DoubleEncoder(integers);
+    }
   }
 
   FieldBlockWriter(FieldKind kind, Encoders encoders) {

@@ -23,6 +23,9 @@ final class ObjectCursor extends SeriesSource {
   private long baseTime;
   private int firstChunk;
   private int nextChunk;
+  private int chunksStart;
+  private boolean chunksOpen;
+  private long stripeMaxTime;
   private int blocksOpened;
 
   ObjectCursor(List<Stripe> stripes, byte[][] pages, Selection selection, Decoders decoders) {
@@ -48,11 +51,11 @@ final class ObjectCursor extends SeriesSource {
       int tagOffset = seriesBlock.skip(tagLength);
       firstChunk = nextChunk;
       nextChunk += seriesBlock.getCount();
-      int chunksStart = seriesBlock.skip(seriesBlock.getCount());
+      chunksStart = seriesBlock.skip(seriesBlock.getCount());
       byte[] page = seriesBlock.array();
       if (key >= selection.keys().first() && selection.tags().matches(page, tagOffset, tagLength)) {
         setSeries(key, page, tagOffset, tagLength);
-        chunks.open(page, chunksStart, nextChunk - firstChunk, baseTime);
+        chunksOpen = false;
         return true;
       }
     }
@@ -66,6 +69,7 @@ final class ObjectCursor extends SeriesSource {
     Stripe stripe = stripes.get(nextStripe++);
     baseTime = seriesBlock.moveTo(pages[stripe.page(0)], stripe.start(0)).getLong();
     seriesLeft = stripe.extent().seriesCount();
+    stripeMaxTime = stripe.extent().maxTime();
     nextChunk = 0;
     blocksOpened++;
     for (int field = 0; field < fieldBlocks.length; field++) {
@@ -80,14 +84,26 @@ final class ObjectCursor extends SeriesSource {
     return true;
   }
 
+  private void openChunks() {
+    if (!chunksOpen) {
+      chunks.open(seriesBlock.array(), chunksStart, nextChunk - firstChunk, baseTime);
+      chunksOpen = true;
+    }
+  }
+
   @Override
   public long windowEnd(long minTime) {
+    if (nextChunk - firstChunk == 1) {
+      return Long.MAX_VALUE;
+    }
+    openChunks();
     int chunk = chunks.firstReaching(minTime);
     return chunk < chunks.count() - 1 ? chunks.maxTime(chunk) : Long.MAX_VALUE;
   }
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
+    openChunks();
     for (int chunk = chunks.firstReaching(minTime);
         chunk < chunks.count() && chunks.minTime(chunk) <= maxTime;
         chunk++) {
@@ -99,6 +115,10 @@ final class ObjectCursor extends SeriesSource {
 
   @Override
   public void readLast(int field, long minTime, long maxTime, Samples into) {
+    if (minTime > stripeMaxTime) {
+      return;
+    }
+    openChunks();
     int start = into.size;
     for (int chunk = Math.min(chunks.count() - 1, chunks.firstReaching(maxTime));
         into.size == start && chunk >= 0 && chunks.maxTime(chunk) >= minTime;

@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.engine.codec.Effort;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
@@ -28,7 +29,7 @@ public final class RunWriter {
   private final int objectBytes;
   private final int[] fields;
   private final FieldBlockWriter[] fieldBlocks;
-  private final FieldBlockWriter.Encoders encoders = new FieldBlockWriter.Encoders();
+  private final FieldBlockWriter.Encoders encoders;
   private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
   private final Samples texts = new Samples(Samples.Holds.TEXTS);
   private final ByteSink seriesBlock = new ByteSink(256);
@@ -42,7 +43,8 @@ public final class RunWriter {
   private long fieldBytes;
 
   /** Takes the fields of the mergers that will be added, and the size at which an object ends. */
-  public RunWriter(int[] fields, int objectBytes) {
+  public RunWriter(int[] fields, int objectBytes, Effort effort) {
+    encoders = new FieldBlockWriter.Encoders(effort);
     this.fields = fields;
     this.objectBytes = objectBytes;
     fieldBlocks = new FieldBlockWriter[fields.length];

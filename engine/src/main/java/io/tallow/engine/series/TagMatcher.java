@@ -3,6 +3,7 @@ package io.tallow.engine.series;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.batch.SeriesKey;
+import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.scan.ScanPlan;
 import java.util.Arrays;
@@ -25,6 +26,11 @@ public final class TagMatcher {
       Arrays.setAll(sortedValues[i], value -> texts.get(value).getBytes(UTF_8));
       Arrays.sort(sortedValues[i], Arrays::compare);
     }
+  }
+
+  public boolean matches(ByteInterner.Strings tagSets, int number) {
+    return columnIds.length == 0
+        || matches(tagSets.text(), tagSets.offset(number), tagSets.length(number));
   }
 
   public boolean matches(byte[] tagSet, int offset, int length) {

@@ -70,7 +70,13 @@ class CodecTest {
       ByteSink sink = new ByteSink(0);
       EntropyTable.of(id).encode(residuals, residuals.length, new long[residuals.length], sink);
       long[] decoded = new long[residuals.length];
-      EntropyTable.of(id).decode(new ByteSource(sink.array(), 0), decoded, 0, decoded.length);
+      EntropyTable.of(id)
+          .decode(
+              new ByteSource(sink.array(), 0),
+              new Reconstruction(0, 0, -1, 0),
+              decoded,
+              0,
+              decoded.length);
       assertThat(Arrays.stream(decoded).map(Bytes::zigzag).toArray()).isEqualTo(residuals);
     }
   }
@@ -81,7 +87,7 @@ class CodecTest {
       String[] texts = new String[500];
       Arrays.setAll(texts, _ -> "\uD83D\uDE00 é\0".repeat(random.nextInt(distinct)));
       ByteSink sink = new ByteSink(0);
-      TextCodec.encode(texts, 0, texts.length, new IntegerEncoder(), sink);
+      TextCodec.encode(texts, 0, texts.length, new IntegerEncoder(Effort.THOROUGH), sink);
       sink.putLong(0);
       String[] newest = new String[300];
       TextCodec.decode(

@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /** Encodes sequences, and checks that every suffix that a reader may ask for comes back exactly. */
 final class RoundTrips {
-  private final IntegerEncoder integerEncoder = new IntegerEncoder();
+  private final IntegerEncoder integerEncoder = new IntegerEncoder(Effort.THOROUGH);
   private final IntegerDecoder integerDecoder = new IntegerDecoder();
   private final DoubleEncoder doubleEncoder = new DoubleEncoder(integerEncoder);
   private final DoubleDecoder doubleDecoder = new DoubleDecoder(integerDecoder);

@@ -1,0 +1,8 @@
+package io.tallow.engine.codec;
+
+/** How hard an encoder tries. Readers need not know which was used. */
+public enum Effort {
+  /** For data that a compaction will soon write again: entropy coding only where it saves much. */
+  QUICK,
+  THOROUGH
+}

@@ -1,0 +1,81 @@
+package io.tallow.engine.memtable;
+
+import io.tallow.model.scan.Samples;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/** The addresses of one series' rows, by time and among equal times by arrival. */
+final class SeriesRows {
+  private static final int INSERTION_MOVES_PER_ROW = 16;
+
+  final Samples times = new Samples(Samples.Holds.ONLY_TIMES);
+  int[] addresses = {};
+
+  private final MemtableView view;
+  private boolean uniform;
+
+  SeriesRows(MemtableView view) {
+    this.view = view;
+  }
+
+  /** Tells whether all rows have one shape, and no two the same time. */
+  boolean isUniform() {
+    return uniform;
+  }
+
+  void collect(int series, long minTime, long maxTime) {
+    int count = 0;
+    int firstShape = 0;
+    uniform = true;
+    for (int address = view.head(series); address != RowArena.NONE; ) {
+      byte[] page = view.page(address);
+      int row = RowArena.offset(address);
+      long time = RowArena.time(page, row);
+      if (time >= minTime && time <= maxTime) {
+        if (count == addresses.length) {
+          times.reserve(Math.max(16, count * 2));
+          addresses = Arrays.copyOf(addresses, times.times.length);
+        }
+        firstShape = count == 0 ? RowArena.shape(page, row) : firstShape;
+        uniform &= RowArena.shape(page, row) == firstShape;
+        times.times[count] = time;
+        addresses[count++] = address;
+      }
+      boolean restIsOlder = time <= minTime && RowArena.isLatest(page, row);
+      address = restIsOlder ? RowArena.NONE : RowArena.previous(page, row);
+    }
+    times.size = count;
+    for (int i = 0; i < count / 2; i++) {
+      swap(i, count - 1 - i);
+    }
+    sort(times.times, count);
+  }
+
+  /** Rows are nearly in order, unless they come from a shuffled backfill. */
+  private void sort(long[] time, int count) {
+    long movesLeft = (long) count * INSERTION_MOVES_PER_ROW;
+    for (int i = 1; i < count && movesLeft >= 0; i++) {
+      for (int place = i; place > 0 && time[place - 1] > time[place]; place--) {
+        swap(place - 1, place);
+        movesLeft--;
+      }
+    }
+    if (movesLeft < 0) {
+      it.unimi.dsi.fastutil.Arrays.quickSort(0, count, this::compare, this::swap);
+    }
+    for (int i = 1; i < count; i++) {
+      uniform &= time[i - 1] != time[i];
+    }
+  }
+
+  private int compare(int one, int other) {
+    int byTime = Long.compare(times.times[one], times.times[other]);
+    return byTime != 0 ? byTime : Integer.compare(addresses[one], addresses[other]);
+  }
+
+  private void swap(int one, int other) {
+    LongArrays.swap(times.times, one, other);
+    IntArrays.swap(addresses, one, other);
+  }
+}

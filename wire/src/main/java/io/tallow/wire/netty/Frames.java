@@ -2,36 +2,39 @@ package io.tallow.wire.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Request;
-import java.io.InputStream;
-import java.io.OutputStream;
+import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 
 /**
  * The layout of calls on a connection: a 4-byte length, an 8-byte call id, one byte that is 1 for a
- * failure, and the message as {@link Codec} encodes it.
+ * failure, the message's 4-byte length, the message as {@link Codec} encodes it, and its {@link
+ * Attachments}.
  */
 final class Frames {
   static final int MAX_BYTES = 256 << 20;
 
   private static final int LENGTH_BYTES = Integer.BYTES;
-  private static final ObjectReader REQUESTS = Codec.MAPPER.readerFor(Request.class);
-  private static final ObjectReader FAILURES = Codec.MAPPER.readerFor(Failure.class);
+  private static final int HEADER_BYTES = LENGTH_BYTES + Long.BYTES + 1 + LENGTH_BYTES;
+  private static final ObjectMapper MAPPER =
+      Codec.MAPPER.rebuild().addModule(Attachments.module()).build();
+  private static final ObjectReader REQUESTS = MAPPER.readerFor(Request.class);
+  private static final ObjectReader FAILURES = MAPPER.readerFor(Failure.class);
   private static final ClassValue<ObjectReader> REPLIES =
       new ClassValue<>() {
         @Override
         protected ObjectReader computeValue(Class<?> request) {
-          var type = Codec.MAPPER.constructType(request);
-          return Codec.MAPPER.readerFor(type.findTypeParameters(Request.class)[0]);
+          var type = MAPPER.constructType(request);
+          return MAPPER.readerFor(type.findTypeParameters(Request.class)[0]);
         }
       };
 
@@ -41,10 +44,10 @@ final class Frames {
 
   /** Makes a pipeline hand whole frames to the handler, and flush once per turn of the loop. */
   static void install(ChannelPipeline pipeline, ChannelHandler handler) {
-    pipeline.addLast(
-        new FlushConsolidationHandler(64, true),
-        new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
-        handler);
+    var decoder = new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    // A large frame stays in the pieces that it arrived in, since its arrays are copied out anyway.
+    decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+    pipeline.addLast(new FlushConsolidationHandler(64, true), decoder, handler);
   }
 
   static ByteBuf message(ByteBufAllocator allocator, long callId, Object message) {
@@ -80,22 +83,23 @@ final class Frames {
 
   private static ByteBuf encode(
       ByteBufAllocator allocator, long callId, boolean failed, Object message) {
-    ByteBuf frame = allocator.ioBuffer().writeInt(0).writeLong(callId).writeBoolean(failed);
-    try {
-      Codec.MAPPER.writeValue((OutputStream) new ByteBufOutputStream(frame), message);
-      if (frame.readableBytes() > MAX_BYTES) {
-        throw new TallowException(
-            ErrorCode.TOO_LARGE, "a message between nodes exceeds " + (MAX_BYTES >> 20) + " MB");
-      }
-      return seal(frame);
-    } catch (RuntimeException failure) {
-      frame.release();
-      throw failure;
+    Attachments attachments = new Attachments();
+    byte[] encoded =
+        MAPPER.writer().withAttribute(Attachments.KEY, attachments).writeValueAsBytes(message);
+    long size = HEADER_BYTES + encoded.length + attachments.bytes();
+    if (size > MAX_BYTES) {
+      throw new TallowException(
+          ErrorCode.TOO_LARGE, "a message between nodes exceeds " + (MAX_BYTES >> 20) + " MB");
     }
+    ByteBuf frame =
+        allocator.ioBuffer((int) size).writeInt(0).writeLong(callId).writeBoolean(failed);
+    attachments.writeTo(frame.writeInt(encoded.length).writeBytes(encoded));
+    return seal(frame);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader determines it.
   private static <T> T decode(ObjectReader reader, ByteBuf frame) {
-    return reader.readValue((InputStream) new ByteBufInputStream(frame));
+    byte[] encoded = ByteBufUtil.getBytes(frame.readSlice(frame.readInt()));
+    return reader.withAttribute(Attachments.KEY, frame.slice()).readValue(encoded);
   }
 }

@@ -51,6 +51,7 @@ public final class Gateway {
   private final Backends backends;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final HttpServer http;
+final Endpoints endpoints = new Endpoints();
 
   public Gateway(
       NettyLoop loop,
@@ -66,7 +67,7 @@ public final class Gateway {
     var authenticator = new Authenticator(router.mirror(), config.rootToken());
     backends = new Backends(router, writer, authenticator, workers);
 
-    Endpoints endpoints = new Endpoints();
+    
     new WriteEndpoints(writer, workers).addTo(endpoints);
     new HandshakeEndpoints(router).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);

@@ -1,4 +1,7 @@
 package io.tallow.gateway;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import io.tallow.gateway.http.Endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,7 +48,7 @@ class GatewayHttpTest {
   private final int port = FreePorts.next().port();
   private StandInStorage storage;
   private StandInCoordinator coordinator;
-  private Database north;
+  private Database north; private Gateway gateway;
 
   private void start(String rootToken, long memoryBytes) throws IOException {
     Transport transport = new Transport(Optional.empty());
@@ -70,13 +73,7 @@ class GatewayHttpTest {
             rootToken,
             null,
             memoryBytes);
-    new Gateway(
-            loop,
-            transport.network(loop, self.address()),
-            self,
-            List.of(coordinatorAddress),
-            config)
-        .start();
+    gateway = new Gateway(loop, transport.network(loop, self.address()), self, List.of(coordinatorAddress), config); gateway.start();
   }
 
   @AfterEach
@@ -237,7 +234,20 @@ class GatewayHttpTest {
         post("/api/v2/write?db=north&bucket=south&p=secret", text("m v=1")), 403, "may not");
   }
 
-  private static void assertError(HttpResponse<String> reply, int status, String cause) {
+  /** The acceptance tests take their list of endpoints from the manual. */
+@Test
+void everyEndpointButTheConsolesFilesIsInTheManual() throws Exception {
+ start(null, MEBIBYTE);
+ String manual = Files.readString(Path.of("../docs/http.md"));
+
+ for (Endpoint endpoint : gateway.endpoints.all()) {
+   if (endpoint.needsCredentials() || !endpoint.path().startsWith("/console/")) {
+     assertThat(manual).containsPattern("`" + endpoint.method() + " " + endpoint.path() + "[`?\\[]");
+   }
+ }
+}
+
+private static void assertError(HttpResponse<String> reply, int status, String cause) {
     assertThat(reply.body()).startsWith("{\"error\":").contains(cause);
     assertThat(reply.statusCode()).isEqualTo(status);
   }

@@ -1,4 +1,5 @@
 package io.tallow.gateway.http;
+import java.util.List;
 
 import io.tallow.model.ErrorCode;
 import java.util.Map;
@@ -12,7 +13,9 @@ public final class Endpoints {
     byPath.computeIfAbsent(endpoint.path(), _ -> new TreeMap<>()).put(endpoint.method(), endpoint);
   }
 
-  /** Finds the endpoint, or else one that explains why there is none. */
+  public List<Endpoint> all() { return byPath.values().stream().flatMap(methods -> methods.values().stream()).toList(); }
+
+/** Finds the endpoint, or else one that explains why there is none. */
   Endpoint find(String method, String path) {
     Map<String, Endpoint> methods = byPath.getOrDefault(path, Map.of());
     Endpoint endpoint = methods.get(method.equals("HEAD") ? "GET" : method);

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 /**
  * Fetches the peers through Maven and apt into one folder, once. Nothing is installed elsewhere.
  */
-record Installer(Path folder) {
+public record Installer(Path folder) {
   private static final String QUESTDB_VERSION = "9.3.4";
 
   Path questDb() throws IOException {
@@ -21,7 +21,7 @@ record Installer(Path folder) {
   }
 
   /** A program from a Debian package, unpacked so that no service starts. */
-  Path debian(String packageName, String program) throws IOException {
+  public Path debian(String packageName, String program) throws IOException {
     Path file = folder.resolve(packageName).resolve("usr/bin").resolve(program);
     if (!Files.exists(file)) {
       run("apt-get", "download", packageName);

@@ -1,0 +1,230 @@
+package io.tallow.acceptance.gateway;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import io.tallow.check.client.ClusterShape;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import io.tallow.check.bench.peers.Installer;
+import java.time.Instant;
+import io.tallow.check.client.Json;
+import java.util.List;
+import io.tallow.check.client.LocalCluster;
+import java.util.Map;
+import java.nio.file.Path;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Rows;
+import io.tallow.check.bench.load.ServerProcess;
+import java.util.stream.Stream;
+import io.tallow.check.client.TallowClient;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import java.net.URI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.influxdb.client.InfluxDBClient;
+import com.influxdb.client.InfluxDBClientFactory;
+import com.influxdb.client.domain.WritePrecision;
+import com.influxdb.client.write.Point;
+import com.influxdb.exceptions.BadRequestException;
+import com.sun.net.httpserver.HttpServer;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+/** Real collectors, told nothing but a URL, against a cluster of processes. */
+class CollectorsTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  private static LocalCluster cluster;
+  private static TallowClient client;
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = LocalCluster.start(new ClusterShape(1, 3, 3, 1, 3));
+    client = cluster.client();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theInfluxDbClientWritesEveryTypeBitForBit() throws IOException {
+    client.post("/query", "q=CREATE+DATABASE+%22influx%22".getBytes(UTF_8)).orThrow();
+    client.execute("influx", "CREATE TABLE \"wind farm\" (time TIMESTAMP, id TEXT, PRIMARY KEY (id, time))");
+    Instant time = Instant.parse("2026-01-05T10:00:00.123456789Z");
+    Point point =
+        Point.measurement("wind farm")
+            .addTag("id", "ns=3;s=Rotor, 風")
+            .addField("temp[0]", 0.1 + 0.2)
+            .addField("count", Long.MIN_VALUE)
+            .addField("ok", true)
+            .addField("Quality", "say \"OK\"\\")
+            .time(time, WritePrecision.NS);
+
+    try (InfluxDBClient influx =
+        InfluxDBClientFactory.create(client.url().toString(), "any".toCharArray(), "org", "influx").enableGzip()) {
+      assertThat(influx.ping()).isTrue();
+      influx.getWriteApiBlocking().writePoint(point);
+      assertThatThrownBy(() -> influx.getWriteApiBlocking().writeRecord(WritePrecision.S, "m v=oops"))
+          .isInstanceOf(BadRequestException.class)
+          .hasMessageContaining("line 1: field 'v'");
+    }
+    try (InfluxDBClient old =
+        InfluxDBClientFactory.createV1(client.url().toString(), "user", "any".toCharArray(), "influx", null)) {
+      old.getWriteApiBlocking().writePoint(point.addField("ok", false));
+    }
+
+    assertThat(client.execute("influx", "SELECT time, id, \"temp[0]\", count, ok, quality FROM \"wind farm\"").rows())
+        .containsExactly(List.of(time.toString(), "ns=3;s=Rotor, 風", 0.1 + 0.2, Long.MIN_VALUE, false, "say \"OK\"\\"));
+  }
+
+  @Test
+  void prometheusLosesNoSampleThroughAStorageNodesDeath() throws Exception {
+    Path program = installed("prometheus", "prometheus");
+    client.execute(null, "CREATE DATABASE prometheus");
+    var scrapes = new AtomicInteger();
+    HttpServer exporter = exporter(scrapes);
+    Path config =
+        Files.writeString(
+            folder.resolve("prometheus.yml"),
+            """
+            global: {scrape_interval: 200ms}
+            scrape_configs: [{job_name: farm, static_configs: [{targets: ['127.0.0.1:%d']}]}]
+            remote_write:
+              - url: %s/api/v1/write?db=prometheus
+                queue_config: {batch_send_deadline: 100ms}
+            """
+                .formatted(exporter.getAddress().getPort(), client.url()));
+    int port = Ports.freeRange(1);
+    var prometheus = new TallowClient(URI.create("http://127.0.0.1:" + port));
+    try (var _ =
+        run(program, "--config.file=" + config, "--storage.tsdb.path=" + folder.resolve("data"), "--web.listen-address=127.0.0.1:" + port)) {
+      Pause.until("the first samples", PATIENCE, () -> stored("prometheus").size() >= 5);
+      stallThenKillOwner("prometheus");
+      int last = scrapes.get() + 5;
+      Pause.until("later samples", PATIENCE, () -> stored("prometheus").containsValue((double) last));
+
+      Map<Long, Double> scraped = new TreeMap<>();
+      JsonNode reply = Json.MAPPER.readTree(prometheus.get("/api/v1/query?query=ticks%5B1h%5D").orThrow().body());
+      for (JsonNode sample : reply.at("/data/result/0/values")) {
+        scraped.put(Math.round(sample.get(0).asDouble() * 1000), Double.valueOf(sample.get(1).asString()));
+      }
+      scraped.values().removeIf(value -> value > last);
+      assertThat(scraped).containsValue((double) last);
+      assertThat(stored("prometheus")).containsAllEntriesOf(scraped);
+    } finally {
+      exporter.stop(0);
+    }
+  }
+
+  @Test
+  void vmagentLosesNoSampleThroughAStorageNodesDeath() throws Exception {
+    Path program = installed("victoria-metrics", "vmagent");
+    client.execute(null, "CREATE DATABASE vmagent");
+    int port = Ports.freeRange(1);
+    var agent = new TallowClient(URI.create("http://127.0.0.1:" + port));
+    Map<Long, Double> sent = new TreeMap<>();
+    try (var process =
+        run(
+            program,
+            "-httpListenAddr=127.0.0.1:" + port,
+            "-remoteWrite.url=" + client.url() + "/api/v1/write?db=vmagent",
+            "-remoteWrite.tmpDataPath=" + folder.resolve("queue"))) {
+      process.await(() -> agent.get("/health").succeeded());
+      push(agent, sent);
+      Pause.until("the first samples", PATIENCE, () -> stored("vmagent").equals(sent));
+      String owner = ownerIn("vmagent");
+      cluster.pause(owner);
+      push(agent, sent);
+      Pause.sleep(Duration.ofMillis(1500));
+      cluster.kill(owner);
+      push(agent, sent);
+
+      Pause.until("all samples", PATIENCE, () -> stored("vmagent").size() >= sent.size());
+      assertThat(stored("vmagent")).isEqualTo(sent);
+    }
+  }
+
+  private static void push(TallowClient agent, Map<Long, Double> sent) throws IOException {
+    StringBuilder lines = new StringBuilder();
+    for (int i = 0; i < 1000; i++) {
+      long millis = 1_767_607_200_000L + sent.size();
+      double value = sent.size() + 0.5;
+      sent.put(millis, value);
+      lines.append("ticks{job=\"farm\"} ").append(value).append(' ').append(millis).append('\n');
+    }
+    agent.post("/api/v1/import/prometheus", lines.toString().getBytes(UTF_8)).orThrow();
+  }
+
+  /** The stall makes sure that a write is in flight when the node dies. */
+  private static void stallThenKillOwner(String database) throws IOException {
+    String owner = ownerIn(database);
+    cluster.pause(owner);
+    Pause.sleep(Duration.ofSeconds(1));
+    cluster.kill(owner);
+  }
+
+  /** The node that takes the one series of {@code ticks}, found by writing beside it. */
+  private static String ownerIn(String database) throws IOException {
+    Rows tags = client.execute(database, "SELECT * FROM ticks LIMIT 1");
+    StringBuilder line = new StringBuilder("ticks");
+    for (String tag : List.of("instance", "job")) {
+      int column = tags.columnNames().indexOf(tag);
+      line.append(column < 0 ? "" : "," + tag + "=" + tags.text(0, column));
+    }
+    TallowClient tracing = client.withHeader("Tallow-Trace", "regions");
+    String traced =
+        TallowClient.retrying(() -> tracing.write(database, line + " value=0 0")).orThrow().header("Tallow-Regions").orElseThrow();
+    String region = traced.substring(0, traced.indexOf(':'));
+    return client.execute(null, "SELECT node FROM system.regions WHERE region_id = " + region).text(0, 0);
+  }
+
+  /** The samples of {@code ticks}, by millisecond. */
+  private static Map<Long, Double> stored(String database) throws IOException {
+    Rows rows = client.sql(database, "SELECT time, value FROM ticks WHERE value > 0").rows();
+    Map<Long, Double> samples = new TreeMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      samples.put(rows.time(row, 0).toEpochMilli(), rows.real(row, 1));
+    }
+    return samples;
+  }
+
+  private static HttpServer exporter(AtomicInteger scrapes) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/metrics",
+        exchange -> {
+          try (exchange) {
+            byte[] page = ("ticks " + scrapes.incrementAndGet() + "\n").getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, page.length);
+            exchange.getResponseBody().write(page);
+          }
+        });
+    server.start();
+    return server;
+  }
+
+  private ServerProcess run(Path program, String... arguments) throws IOException {
+    var command = Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList();
+    return new ServerProcess(new ProcessBuilder(command).directory(folder.toFile()), folder.resolve("log"));
+  }
+
+  private static Path installed(String debianPackage, String program) {
+    try {
+      return new Installer(Path.of("target/collectors").toAbsolutePath()).debian(debianPackage, program);
+    } catch (IOException failure) {
+      return Assumptions.abort("Debian's " + debianPackage + " cannot be fetched: " + failure.getMessage());
+    }
+  }
+}

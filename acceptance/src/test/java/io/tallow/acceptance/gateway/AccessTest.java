@@ -1,32 +1,33 @@
 package io.tallow.acceptance.gateway;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import io.tallow.check.client.ClusterShape;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
-import java.util.Set;
-import java.net.Socket;
-import java.util.stream.Stream;
-import io.tallow.check.client.TallowClient;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.net.URI;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.Reply;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.SocketException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+
 /** Tries every documented endpoint and every port without credentials and with another tenant's. */
 class AccessTest {
   private static final Set<String> OPEN_PATHS = Set.of("/", "/ping", "/health");
@@ -50,8 +51,10 @@ class AccessTest {
             case "/query" -> "q=CREATE+DATABASE+victim";
             default -> "secrets v=2 1";
           };
-      return TallowClient.retrying(
-          () -> method.equals("GET") ? client.get(path + arguments) : client.post(path + arguments, body.getBytes(UTF_8)));
+      return TallowClient.retrying(() ->
+          method.equals("GET")
+              ? client.get(path + arguments)
+              : client.post(path + arguments, body.getBytes(UTF_8)));
     }
   }
 
@@ -68,14 +71,17 @@ class AccessTest {
     arguments =
         "?db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&lease=1&region=%d&id=%d"
             .formatted(
-                root.execute(null, "SELECT region_id FROM system.regions WHERE database = 'victim'").integer(0, 0),
-                root.execute(null, "SELECT id FROM system.procedures WHERE database = 'victim'").integer(0, 0));
+                root.execute(null, "SELECT region_id FROM system.regions WHERE database = 'victim'")
+                    .integer(0, 0),
+                root.execute(null, "SELECT id FROM system.procedures WHERE database = 'victim'")
+                    .integer(0, 0));
   }
 
   @AfterAll
   static void stop() throws IOException {
     try (var _ = cluster) {
-      assertThat(root.execute("victim", "SELECT v FROM secrets").rows()).containsExactly(List.of(1.0));
+      assertThat(root.execute("victim", "SELECT v FROM secrets").rows())
+          .containsExactly(List.of(1.0));
     }
   }
 
@@ -142,11 +148,18 @@ class AccessTest {
   void listingsShowATenantOnlyItsOwn() throws IOException {
     for (String table :
         List.of(
-            "system.regions", "system.procedures", "system.locks", "information_schema.tables", "information_schema.columns")) {
-      assertThat(intruder.execute("intruder", "SELECT * FROM " + table).toString()).doesNotContain("victim", "secrets");
-      assertThat(intruder.sql("victim", "SELECT * FROM " + table).text()).doesNotContain("victim", "secrets");
+            "system.regions",
+            "system.procedures",
+            "system.locks",
+            "information_schema.tables",
+            "information_schema.columns")) {
+      assertThat(intruder.execute("intruder", "SELECT * FROM " + table).toString())
+          .doesNotContain("victim", "secrets");
+      assertThat(intruder.sql("victim", "SELECT * FROM " + table).text())
+          .doesNotContain("victim", "secrets");
     }
-    assertThat(intruder.execute(null, "SHOW DATABASES").rows()).containsExactly(List.of("intruder"));
+    assertThat(intruder.execute(null, "SHOW DATABASES").rows())
+        .containsExactly(List.of("intruder"));
     assertThat(intruder.execute(null, "SELECT * FROM system.nodes").rows()).isEmpty();
     assertThat(intruder.execute(null, "SELECT DISTINCT table_name FROM system.regions").rows())
         .containsExactly(List.of("own"));
@@ -167,7 +180,13 @@ class AccessTest {
 
     assertThat(statuses)
         .isEqualTo(
-            Map.of("read", List.of(200, 403, 403), "write", List.of(403, 204, 403), "admin", List.of(200, 204, 200)));
+            Map.of(
+                "read",
+                List.of(200, 403, 403),
+                "write",
+                List.of(403, 204, 403),
+                "admin",
+                List.of(200, 204, 200)));
   }
 
   @Test
@@ -190,7 +209,9 @@ class AccessTest {
     try (Stream<Path> files = Files.walk(cluster.nodes().folder())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         String content = Files.readString(file, ISO_8859_1);
-        assertThat(content.contains(intruderToken) || content.contains(cluster.rootToken())).as("%s", file).isFalse();
+        assertThat(content.contains(intruderToken) || content.contains(cluster.rootToken()))
+            .as("%s", file)
+            .isFalse();
       }
     }
   }
@@ -201,7 +222,8 @@ class AccessTest {
     List<Integer> ports = new ArrayList<>();
     for (int row = 0; row < nodes.size(); row++) {
       int port = URI.create("tcp://" + nodes.text(row, 1)).getPort();
-      ports.addAll(nodes.text(row, 0).equals("coordinator") ? List.of(port, port + 1) : List.of(port));
+      ports.addAll(
+          nodes.text(row, 0).equals("coordinator") ? List.of(port, port + 1) : List.of(port));
     }
     assertThat(ports).hasSize(5);
 
@@ -216,7 +238,8 @@ class AccessTest {
   private static String answerOf(Socket socket) throws IOException {
     try (socket) {
       socket.setSoTimeout(60_000);
-      String request = "GET /metrics HTTP/1.1\r\nAuthorization: Bearer " + intruderToken + "\r\n\r\n";
+      String request =
+          "GET /metrics HTTP/1.1\r\nAuthorization: Bearer " + intruderToken + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
     } catch (SSLException | SocketException refused) {

@@ -1,29 +1,5 @@
 package io.tallow.acceptance.gateway;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import io.tallow.check.client.ClusterShape;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import io.tallow.check.bench.peers.Installer;
-import java.time.Instant;
-import io.tallow.check.client.Json;
-import java.util.List;
-import io.tallow.check.client.LocalCluster;
-import java.util.Map;
-import java.nio.file.Path;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.Rows;
-import io.tallow.check.bench.load.ServerProcess;
-import java.util.stream.Stream;
-import io.tallow.check.client.TallowClient;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,10 +10,35 @@ import com.influxdb.client.domain.WritePrecision;
 import com.influxdb.client.write.Point;
 import com.influxdb.exceptions.BadRequestException;
 import com.sun.net.httpserver.HttpServer;
+import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.bench.peers.Installer;
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.Json;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+
 /** Real collectors, told nothing but a URL, against a cluster of processes. */
 class CollectorsTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
@@ -61,7 +62,8 @@ class CollectorsTest {
   @Test
   void theInfluxDbClientWritesEveryTypeBitForBit() throws IOException {
     client.post("/query", "q=CREATE+DATABASE+%22influx%22".getBytes(UTF_8)).orThrow();
-    client.execute("influx", "CREATE TABLE \"wind farm\" (time TIMESTAMP, id TEXT, PRIMARY KEY (id, time))");
+    client.execute(
+        "influx", "CREATE TABLE \"wind farm\" (time TIMESTAMP, id TEXT, PRIMARY KEY (id, time))");
     Instant time = Instant.parse("2026-01-05T10:00:00.123456789Z");
     Point point =
         Point.measurement("wind farm")
@@ -73,20 +75,34 @@ class CollectorsTest {
             .time(time, WritePrecision.NS);
 
     try (InfluxDBClient influx =
-        InfluxDBClientFactory.create(client.url().toString(), "any".toCharArray(), "org", "influx").enableGzip()) {
+        InfluxDBClientFactory.create(client.url().toString(), "any".toCharArray(), "org", "influx")
+            .enableGzip()) {
       assertThat(influx.ping()).isTrue();
       influx.getWriteApiBlocking().writePoint(point);
-      assertThatThrownBy(() -> influx.getWriteApiBlocking().writeRecord(WritePrecision.S, "m v=oops"))
+      assertThatThrownBy(
+              () -> influx.getWriteApiBlocking().writeRecord(WritePrecision.S, "m v=oops"))
           .isInstanceOf(BadRequestException.class)
           .hasMessageContaining("line 1: field 'v'");
     }
     try (InfluxDBClient old =
-        InfluxDBClientFactory.createV1(client.url().toString(), "user", "any".toCharArray(), "influx", null)) {
+        InfluxDBClientFactory.createV1(
+            client.url().toString(), "user", "any".toCharArray(), "influx", null)) {
       old.getWriteApiBlocking().writePoint(point.addField("ok", false));
     }
 
-    assertThat(client.execute("influx", "SELECT time, id, \"temp[0]\", count, ok, quality FROM \"wind farm\"").rows())
-        .containsExactly(List.of(time.toString(), "ns=3;s=Rotor, 風", 0.1 + 0.2, Long.MIN_VALUE, false, "say \"OK\"\\"));
+    assertThat(
+            client
+                .execute(
+                    "influx", "SELECT time, id, \"temp[0]\", count, ok, quality FROM \"wind farm\"")
+                .rows())
+        .containsExactly(
+            List.of(
+                time.toString(),
+                "ns=3;s=Rotor, 風",
+                0.1 + 0.2,
+                Long.MIN_VALUE,
+                false,
+                "say \"OK\"\\"));
   }
 
   @Test
@@ -109,16 +125,24 @@ class CollectorsTest {
     int port = Ports.freeRange(1);
     var prometheus = new TallowClient(URI.create("http://127.0.0.1:" + port));
     try (var _ =
-        run(program, "--config.file=" + config, "--storage.tsdb.path=" + folder.resolve("data"), "--web.listen-address=127.0.0.1:" + port)) {
+        run(
+            program,
+            "--config.file=" + config,
+            "--storage.tsdb.path=" + folder.resolve("data"),
+            "--web.listen-address=127.0.0.1:" + port)) {
       Pause.until("the first samples", PATIENCE, () -> stored("prometheus").size() >= 5);
       stallThenKillOwner("prometheus");
       int last = scrapes.get() + 5;
-      Pause.until("later samples", PATIENCE, () -> stored("prometheus").containsValue((double) last));
+      Pause.until(
+          "later samples", PATIENCE, () -> stored("prometheus").containsValue((double) last));
 
       Map<Long, Double> scraped = new TreeMap<>();
-      JsonNode reply = Json.MAPPER.readTree(prometheus.get("/api/v1/query?query=ticks%5B1h%5D").orThrow().body());
+      JsonNode reply =
+          Json.MAPPER.readTree(
+              prometheus.get("/api/v1/query?query=ticks%5B1h%5D").orThrow().body());
       for (JsonNode sample : reply.at("/data/result/0/values")) {
-        scraped.put(Math.round(sample.get(0).asDouble() * 1000), Double.valueOf(sample.get(1).asString()));
+        scraped.put(
+            Math.round(sample.get(0).asDouble() * 1000), Double.valueOf(sample.get(1).asString()));
       }
       scraped.values().removeIf(value -> value > last);
       assertThat(scraped).containsValue((double) last);
@@ -185,9 +209,14 @@ class CollectorsTest {
     }
     TallowClient tracing = client.withHeader("Tallow-Trace", "regions");
     String traced =
-        TallowClient.retrying(() -> tracing.write(database, line + " value=0 0")).orThrow().header("Tallow-Regions").orElseThrow();
+        TallowClient.retrying(() -> tracing.write(database, line + " value=0 0"))
+            .orThrow()
+            .header("Tallow-Regions")
+            .orElseThrow();
     String region = traced.substring(0, traced.indexOf(':'));
-    return client.execute(null, "SELECT node FROM system.regions WHERE region_id = " + region).text(0, 0);
+    return client
+        .execute(null, "SELECT node FROM system.regions WHERE region_id = " + region)
+        .text(0, 0);
   }
 
   /** The samples of {@code ticks}, by millisecond. */
@@ -201,7 +230,8 @@ class CollectorsTest {
   }
 
   private static HttpServer exporter(AtomicInteger scrapes) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/metrics",
         exchange -> {
@@ -217,14 +247,17 @@ class CollectorsTest {
 
   private ServerProcess run(Path program, String... arguments) throws IOException {
     var command = Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList();
-    return new ServerProcess(new ProcessBuilder(command).directory(folder.toFile()), folder.resolve("log"));
+    return new ServerProcess(
+        new ProcessBuilder(command).directory(folder.toFile()), folder.resolve("log"));
   }
 
   private static Path installed(String debianPackage, String program) {
     try {
-      return new Installer(Path.of("target/collectors").toAbsolutePath()).debian(debianPackage, program);
+      return new Installer(Path.of("target/collectors").toAbsolutePath())
+          .debian(debianPackage, program);
     } catch (IOException failure) {
-      return Assumptions.abort("Debian's " + debianPackage + " cannot be fetched: " + failure.getMessage());
+      return Assumptions.abort(
+          "Debian's " + debianPackage + " cannot be fetched: " + failure.getMessage());
     }
   }
 }

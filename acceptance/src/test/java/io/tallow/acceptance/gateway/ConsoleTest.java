@@ -1,28 +1,28 @@
 package io.tallow.acceptance.gateway;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.function.BooleanSupplier;
-import io.tallow.check.client.ClusterShape;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.tallow.check.client.Pause;
-import java.util.SplittableRandom;
-import io.tallow.check.client.Sql;
-import java.util.stream.Stream;
-import io.tallow.check.client.TallowClient;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Sql;
+import io.tallow.check.client.TallowClient;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
@@ -30,6 +30,7 @@ import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+
 /** Drives the console in Chromium. It leaves screenshots in {@code target/console}. */
 class ConsoleTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -43,7 +44,8 @@ class ConsoleTest {
   static void start(@TempDir Path folder) throws Exception {
     Optional<File> chromium = onPath("chromium");
     Optional<File> driver = onPath("chromedriver");
-    assumeTrue(chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver on the PATH");
+    assumeTrue(
+        chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver on the PATH");
     cluster = SecuredCluster.start(new ClusterShape(3, 3, 3, 1, 3), folder);
     root = cluster.root();
     root.execute(null, "CREATE DATABASE north WITH (regions = 24)");
@@ -54,13 +56,22 @@ class ConsoleTest {
     var options = new ChromeOptions().setBinary(chromium.get());
     options.setAcceptInsecureCerts(true);
     options.addArguments(
-        "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-        "--disable-component-update", "--disable-sync", "--window-size=1280,1000",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + folder.resolve("browser"));
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--window-size=1280,1000",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "--user-data-dir=" + folder.resolve("browser"));
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
   }
 
   @AfterAll
@@ -82,7 +93,9 @@ class ConsoleTest {
     awaitText("#summary", "9 of 10");
     awaitText("#hosts", "down");
     awaitText("#recent", "storage-2");
-    await("regions that moved", () -> !browser.findElements(By.cssSelector(".region.good.moved")).isEmpty());
+    await(
+        "regions that moved",
+        () -> !browser.findElements(By.cssSelector(".region.good.moved")).isEmpty());
     screenshot("cluster");
     cluster.nodes().restart("storage-2");
   }
@@ -91,7 +104,8 @@ class ConsoleTest {
   void showsWhatAStuckProcedureWaitsFor() throws IOException {
     root.post("/admin/steps/hold?step=commit&db=north", new byte[0]).orThrow();
     for (String column : List.of("first", "second")) {
-      Thread.startVirtualThread(() -> alterIgnoringTheReply("ALTER TABLE masts ADD COLUMN " + column + " BIGINT"));
+      Thread.startVirtualThread(
+          () -> alterIgnoringTheReply("ALTER TABLE masts ADD COLUMN " + column + " BIGINT"));
     }
     signIn(cluster.rootToken());
     browser.findElement(By.linkText("Procedures")).click();
@@ -124,7 +138,9 @@ class ConsoleTest {
 
     run("DROP TABLE turbines");
     awaitText("#outcome", "may not");
-    assertThat(browser.executeScript("return performance.getEntriesByType('resource').map(each => each.name)"))
+    assertThat(
+            browser.executeScript(
+                "return performance.getEntriesByType('resource').map(each => each.name)"))
         .asInstanceOf(InstanceOfAssertFactories.list(String.class))
         .allMatch(url -> url.startsWith(root.url().toString()));
   }
@@ -132,8 +148,12 @@ class ConsoleTest {
   @Test
   void namesAndValuesStayText() throws IOException {
     String name = Sql.name(MARKUP);
-    root.execute("south", "CREATE TABLE %s (time TIMESTAMP, t TEXT, %s BIGINT, PRIMARY KEY (t, time)) WITH (regions = 1)".formatted(name, name));
-    root.execute("south", "INSERT INTO %s VALUES (now(), '%s', 9007199254740993)".formatted(name, MARKUP));
+    root.execute(
+        "south",
+        "CREATE TABLE %s (time TIMESTAMP, t TEXT, %s BIGINT, PRIMARY KEY (t, time)) WITH (regions = 1)"
+            .formatted(name, name));
+    root.execute(
+        "south", "INSERT INTO %s VALUES (now(), '%s', 9007199254740993)".formatted(name, MARKUP));
     signIn(cluster.createToken("tenant", "south", "admin"));
     awaitText("#recent", MARKUP);
     browser.findElement(By.linkText("Tables")).click();
@@ -165,7 +185,9 @@ class ConsoleTest {
   }
 
   private static void run(String statement) throws IOException {
-    await("the editor", () -> !textOf("#database").isEmpty() && browser.findElement(By.id("run")).isEnabled());
+    await(
+        "the editor",
+        () -> !textOf("#database").isEmpty() && browser.findElement(By.id("run")).isEnabled());
     browser.findElement(By.id("statement")).clear();
     browser.findElement(By.id("statement")).sendKeys(statement);
     browser.findElement(By.id("run")).click();
@@ -208,7 +230,9 @@ class ConsoleTest {
       long power = 700 + 200L * turbine;
       for (long second = now - 3590; second <= now; second += 10) {
         power = Math.clamp(power + random.nextInt(-40, 41), 0, 2050);
-        lines.append("turbines,farm=marge,turbine=t0%d power=%d %d000000000\n".formatted(turbine, power, second));
+        lines.append(
+            "turbines,farm=marge,turbine=t0%d power=%d %d000000000\n"
+                .formatted(turbine, power, second));
       }
     }
     return lines.toString();

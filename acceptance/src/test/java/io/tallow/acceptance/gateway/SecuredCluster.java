@@ -1,22 +1,22 @@
 package io.tallow.acceptance.gateway;
 
 import io.tallow.check.client.ClusterShape;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
 import io.tallow.check.client.Json;
-import java.util.List;
 import io.tallow.check.client.LocalCluster;
-import java.nio.file.Path;
 import io.tallow.check.client.Programs;
 import io.tallow.check.client.Reply;
 import io.tallow.check.client.TallowClient;
-
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+
 /** A local cluster with TLS and tokens, as {@code tallow credentials} sets it up. */
 record SecuredCluster(LocalCluster nodes, Path credentials, SSLContext tls, String rootToken)
     implements AutoCloseable {
@@ -27,14 +27,18 @@ record SecuredCluster(LocalCluster nodes, Path credentials, SSLContext tls, Stri
     String rootToken = Files.readString(credentials.resolve("root.token")).strip();
     List<String> prefix = List.of("env", "TALLOW_CREDENTIALS=" + credentials);
     return new SecuredCluster(
-        LocalCluster.start(shape, folder.resolve("secured"), 0, prefix), credentials, tls, rootToken);
+        LocalCluster.start(shape, folder.resolve("secured"), 0, prefix),
+        credentials,
+        tls,
+        rootToken);
   }
 
   private static SSLContext trusting(Path authority) throws IOException, GeneralSecurityException {
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
     try (InputStream pem = Files.newInputStream(authority)) {
-      trusted.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
     }
     var managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     managers.init(trusted);

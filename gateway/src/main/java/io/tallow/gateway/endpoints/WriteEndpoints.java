@@ -130,7 +130,7 @@ public final class WriteEndpoints {
 
   private static Response reply(HttpCall call, WriteOutcome outcome) {
     if (outcome.refusals().count() > 0) {
-      return Response.error(ErrorCode.INVALID_VALUE, outcome.refusals().describe());
+      throw new TallowException(ErrorCode.INVALID_VALUE, outcome.refusals().describe());
     }
     if (!"regions".equals(call.header("Tallow-Trace"))) {
       return Response.noContent();

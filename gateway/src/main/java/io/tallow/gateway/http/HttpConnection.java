@@ -45,7 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.IDLE;
   private @Nullable Admitted admitted;
-  private boolean keepAlive;
+  private boolean keepAlive; private boolean influxV2;
   private boolean draining;
 
   HttpConnection(HttpServer server, Channel channel) {
@@ -101,7 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       keepAlive = false;
       reply(Response.error(ErrorCode.INVALID_VALUE, cause), State.IDLE);
     } else if (message instanceof HttpRequest request) {
-      keepAlive = HttpUtil.isKeepAlive(request);
+      keepAlive = HttpUtil.isKeepAlive(request); influxV2 = request.uri().startsWith("/api/v2/");
       state = State.BUSY;
       server.admit(request).whenComplete((entry, failure) -> begin(request, entry, failure));
     } else if (message instanceof HttpContent content) {
@@ -114,7 +114,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     admitted = entry;
     if (failure != null) {
       keepAlive &= !waitsForLeave;
-      reply(Response.of(failure), waitsForLeave ? State.IDLE : State.DISCARDING);
+      reply(Response.of(failure, influxV2), waitsForLeave ? State.IDLE : State.DISCARDING);
     } else if (channel.isActive()) {
       if (waitsForLeave) {
         channel.writeAndFlush(
@@ -139,7 +139,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       request.call().body().append(content.content());
     } catch (TallowException refusal) {
       releaseBody();
-      reply(Response.of(refusal), last ? State.IDLE : State.DISCARDING);
+      reply(Response.of(refusal, influxV2), last ? State.IDLE : State.DISCARDING);
       return;
     }
     if (last) {
@@ -147,7 +147,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       watchdog.pause();
       completedFuture(request.call())
           .thenCompose(request.endpoint().handler())
-          .exceptionally(Response::of)
+          .exceptionally(failure -> Response.of(failure, influxV2))
           .thenAccept(response -> {
             releaseBody();
             reply(response, State.IDLE);

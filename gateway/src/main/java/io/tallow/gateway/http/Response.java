@@ -1,4 +1,5 @@
 package io.tallow.gateway.http;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -38,7 +39,8 @@ public record Response(
     CompletableFuture<Optional<ByteBuffer>> next();
   }
 
-  private record ErrorBody(String error, String code) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+private record ErrorBody(String error, String code, @Nullable String message) {}
 
   public static Response noContent() {
     return new Response(204, Map.of(), ByteBuffer.allocate(0), null);
@@ -52,25 +54,26 @@ public record Response(
     return new Response(200, JSON_TYPE, content, rest);
   }
 
-  public static Response error(ErrorCode code, String message) {
-    return error(code.httpStatus(), code, message);
-  }
+  static Response error(ErrorCode code, String message) { return error(code.httpStatus(), code, message); }
 
-  static Response error(int status, ErrorCode code, String message) {
+  static Response error(int status, ErrorCode code, String message) { return error(status, code, message, false); }
+
+private static Response error(int status, ErrorCode code, String message, boolean asInfluxV2) {
     String text =
         code == ErrorCode.UNKNOWN_DATABASE
             ? message
             : TELEGRAF_TRIGGERS
                 .matcher(message)
                 .replaceAll(found -> found.group().replace(' ', '-'));
-    Response response = json(status, new ErrorBody(text, code.sqlState()));
+    Response response = json(status, new ErrorBody(text, code.sqlState(), asInfluxV2 ? text : null));
     if (code == ErrorCode.UNAUTHENTICATED) {
       return response.with("WWW-Authenticate", "Bearer realm=\"tallow\"");
     }
     return code.isTemporary() ? response.with("Retry-After", "1") : response;
   }
 
-  static Response of(Throwable failure) {
+  /** InfluxDB 2's clients show only what an error has under "message". */
+static Response of(Throwable failure, boolean asInfluxV2) {
     Throwable cause = TallowException.unwrap(failure);
     if (cause instanceof HttpRefusal refusal) {
       return refusal.response();
@@ -79,7 +82,7 @@ public record Response(
       LOG.error("a request failed", cause);
     }
     TallowException error = TallowException.of(cause);
-    return error(error.code(), error.getMessage());
+    return error(error.code().httpStatus(), error.code(), error.getMessage(), asInfluxV2);
   }
 
   public Response with(String header, String value) {

@@ -63,7 +63,7 @@ final class ResponseSender {
             (piece, failure) -> {
               if (failure != null) {
                 // The status has gone out. Breaking off is the one sign that no client can miss.
-                write(chunk(Response.of(failure).content()), channel::close);
+                write(chunk(Response.of(failure, false).content()), channel::close);
               } else if (piece.isPresent()) {
                 write(chunk(piece.get()), () -> sendRest(rest, done));
               } else {

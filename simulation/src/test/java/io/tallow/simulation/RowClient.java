@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -95,6 +96,19 @@ final class RowClient {
   CompletableFuture<Boolean> read(Router router, TableView table, boolean whole) {
     TableSchema schema = table.schema();
     String farm = "farm-" + world.random().nextInt(FARMS);
+    long start = world.nanoTime();
+    return scan(router, table, whole ? null : farm)
+        .thenApply(answer -> {
+          answer.ifPresent(cells ->
+              history.checkAnswer(schema, start, name -> whole || name.equals(farm), cells));
+          return answer.isPresent();
+        })
+        .exceptionally(this::refused);
+  }
+
+  /** Gives the cells of one farm, or of all if that is null; or nothing if the schema is stale. */
+  CompletableFuture<Optional<Map<Cell, Long>>> scan(Router router, TableView table, String farm) {
+    TableSchema schema = table.schema();
     List<Column> fields = fieldsOf(schema);
     List<Expression.Column> columns = new ArrayList<>();
     columns.add(new Expression.Column(schema.firstTagId(), ValueType.TEXT));
@@ -105,24 +119,17 @@ final class RowClient {
             schema,
             0,
             Long.MAX_VALUE - 1,
-            whole ? List.of() : List.of(new ScanPlan.TagFilter(schema.firstTagId(), List.of(farm))),
+            farm == null
+                ? List.of()
+                : List.of(new ScanPlan.TagFilter(schema.firstTagId(), List.of(farm))),
             null,
             null,
             new ScanPlan.RawRows(
                 columns, ScanPlan.RowOrder.ANY, ScanPlan.RawRows.NO_LIMIT, 100_000));
-    long start = world.nanoTime();
     return router
         .scan(schema, table.routesOf(plan.keyRanges(KeyRange.ALL)), plan, Router.PATIENCE)
-        .thenApply(results -> {
-          results.ifPresent(found ->
-              history.checkAnswer(
-                  schema,
-                  start,
-                  name -> whole || name.equals(farm),
-                  cellsOf(ScanResults.finish(plan, found), fields)));
-          return results.isPresent();
-        })
-        .exceptionally(this::refused);
+        .thenApply(
+            results -> results.map(found -> cellsOf(ScanResults.finish(plan, found), fields)));
   }
 
   private Map<Cell, Long> cellsOf(ScanResult.Page page, List<Column> fields) {

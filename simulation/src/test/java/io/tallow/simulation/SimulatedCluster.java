@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.CoordinatorNode;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.replica.Committed;
 import io.tallow.disk.DiskNode;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.QuorumLog;
@@ -104,6 +105,10 @@ final class SimulatedCluster {
   /** Returns the one host that is ever drained, so that three always remain. */
   String drainableHost() {
     return "host-" + HOSTS;
+  }
+
+  Committed committed() {
+    return witness.committed();
   }
 
   CatalogDelta committedSince(long index) {

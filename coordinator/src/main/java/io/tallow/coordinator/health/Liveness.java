@@ -79,12 +79,13 @@ public final class Liveness {
   }
 
   /**
-   * Whether the whole cluster seems to be starting. Regions then wait for their own nodes, or the
-   * first node up would be handed them all.
+   * Whether a lease seems to have ended with the whole cluster, which is now starting again. Its
+   * regions then wait for their own node, or the first node up would be handed them all.
    */
-  public boolean isColdStart() {
+  public boolean endedInColdStart(long lease) {
     long now = term.nanoTime();
-    return !inheritedLeaseAnswered
+    return lease < firstIdOfTerm
+        && !inheritedLeaseAnswered
         && now - lastGrant < COLD_START_QUIET.toNanos()
         && now - termStart < COLD_START_LIMIT.toNanos();
   }

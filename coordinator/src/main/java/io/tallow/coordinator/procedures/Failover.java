@@ -64,7 +64,7 @@ public sealed interface Failover extends Task {
         return context.done();
       }
       List<Lease> targets = OwnerChooser.eligible(state, context.liveness());
-      if (context.liveness().isColdStart()) {
+      if (context.liveness().endedInColdStart(leaseId)) {
         String node = state.leases().get(leaseId).node().name();
         targets = targets.stream().filter(lease -> lease.node().name().equals(node)).toList();
       }

@@ -1,0 +1,224 @@
+package io.tallow.simulation;
+
+import static io.tallow.simulation.Stage.DATABASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the coordinator decides by itself, and what it tells clients. All times are simulated. */
+final class CoordinationTest {
+  private final Stage stage = new Stage(2);
+  private final Region region = stage.region();
+  private final Machine owner = stage.owner(region);
+
+  @Test
+  void pausesOfASecondCauseNoFailover() {
+    for (int i = 0; i < 40; i++) {
+      Machine paused = i % 4 == 0 ? stage.leader() : owner;
+      paused.pause();
+      stage.world.runFor(Duration.ofSeconds(1));
+      paused.resume();
+      stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 700)));
+    }
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void aKilledProcessIsFailedOverWithoutWaitingForItsSilence() {
+    owner.kill();
+    stage.world.runFor(Duration.ofMillis(200));
+    assertThat(stage.now(region).epoch()).isEqualTo(region.epoch() + 1);
+  }
+
+  @Test
+  void aNodeThatReachesNoDiskLosesItsRegions() {
+    cut(List.of(owner), Role.DISK);
+    awaitAnotherOwner();
+  }
+
+  @Test
+  void aNodeThatNoGatewayReachesLosesItsRegions() {
+    cut(List.of(owner), Role.GATEWAY);
+    awaitAnotherOwner();
+  }
+
+  @Test
+  void aLeaderThatHearsNoStorageNodeHandsOverAndFencesNobody() {
+    Machine leader = stage.leader();
+    cut(List.of(leader), Role.STORAGE);
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stage.leader()).isNotSameAs(leader);
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void afterAColdStartRegionsWaitForTheirOwnNodes() {
+    List<String> before = owners();
+    stage.cluster.machines().forEach(Machine::kill);
+    for (Machine machine : stage.cluster.machines()) {
+      stage.cluster.bootIfDown(machine);
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+    stage.settle();
+    assertThat(owners()).isEqualTo(before);
+  }
+
+  @Test
+  void aNodeThatReturnsIsGivenRegionsAndThenNothingMoves() {
+    stage.await(stage.change(Stage.createTable("wide", 33)));
+    stage.stopLoad();
+    stage.killForAWhile(owner, Duration.ofSeconds(1));
+    stage.world.runFor(Duration.ofSeconds(60));
+    List<String> balanced = owners();
+    stage.world.runFor(Duration.ofMinutes(6));
+
+    assertThat(owners()).isEqualTo(balanced);
+    assertThat(balanced.stream().collect(Collectors.groupingBy(n -> n, Collectors.counting())))
+        .hasSize(4)
+        .allSatisfy((_, count) -> assertThat(count).isBetween(8L, 12L));
+    stage.settle();
+  }
+
+  @Test
+  void tablesOfOneDatabaseKeepTheirLikeRangesTogether() {
+    stage.await(stage.change(Stage.createTable("twin", 4)));
+    assertThat(stage.regions("twin").stream().map(Region::lease).toList())
+        .doesNotHaveDuplicates()
+        .isEqualTo(stage.regions("other").stream().map(Region::lease).toList());
+  }
+
+  @Test
+  void hundredsOfCollectorsWithOneNewFieldCauseOneChange() {
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      var columns = List.of(Stage.field(i % 2 == 0 ? "power" : "status"), Stage.field("pitch"));
+      answers.add(stage.change(new SchemaChange.EnsureTable(DATABASE, "fleet", columns)));
+    }
+    answers.forEach(stage::await);
+
+    assertThat(stage.results("ensure_table")).hasSize(1);
+    assertThat(stage.schema("fleet").version()).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyGivesTheFirstOutcomeAfterALeaderChangeAndOnlyInItsDatabase() {
+    var create = new CoordinatorRequest.ChangeSchema(Stage.createTable("new", 1), "key");
+    long first = stage.await(stage.ask(create)).procedureId();
+    stage.leader().kill();
+
+    assertThat(stage.await(stage.ask(create)).procedureId()).isEqualTo(first);
+    var elsewhere = new SchemaChange.CreateDatabase("south", Database.Options.DEFAULT, false);
+    stage.await(stage.ask(new CoordinatorRequest.ChangeSchema(elsewhere, "key")));
+    assertThat(stage.state().catalog().findDatabase("south")).isNotNull();
+  }
+
+  @Test
+  void reportsShowWhoWaitsForWhom() {
+    stage.hold("commit", true);
+    stage.change(Stage.addColumn("one"));
+    stage.until("it is held", () -> stage.isAt("alter_table", "commit"));
+    long holder = stage.running("alter_table").id();
+    stage.change(new SchemaChange.DropTable(DATABASE, "fleet", false));
+    stage.until("it is queued", () -> stage.running("drop_table") != null);
+
+    Reports.Procedures report =
+        stage.await(stage.ask(new AdminRequest.ListProcedures(DATABASE, 0)));
+
+    assertThat(report.procedures())
+        .extracting(p -> p.state() + ": " + p.waitingFor())
+        .containsExactly(
+            "running: operator (held at commit)",
+            "queued: lock table/north.fleet (procedure " + holder + ")");
+    assertThat(report.locks())
+        .contains(
+            new Reports.Lock("table/north.fleet", "exclusive", holder, true),
+            new Reports.Lock("table/north.fleet", "exclusive", holder + 1, false));
+    assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures("south", 9))).procedures())
+        .isEmpty();
+  }
+
+  @Test
+  void aBackupUnderChangesRestoresIntoANewCluster(@TempDir Path folder) {
+    Map<RowHistory.Cell, Long> before = stage.cells(DATABASE, "fleet");
+    stage.atCommit(
+        () -> stage.isAt("backup", "copy"),
+        () -> {
+          stage.start(new Operation.SplitRegion(region.id()));
+          stage.change(Stage.addColumn("pitch"));
+          stage.change(new SchemaChange.DropTable(DATABASE, "other", false));
+        });
+    assertThat(stage.run(new Operation.Backup(DATABASE, folder.toString())).failure()).isNull();
+
+    Stage fresh = new Stage(3);
+    assertThat(fresh.run(new Operation.Restore("copy", folder.toString())).failure()).isNull();
+    Map<RowHistory.Cell, Long> restored = fresh.cells("copy", "fleet");
+    assertThat(before).isNotEmpty();
+    assertThat(restored.keySet()).containsAll(before.keySet());
+    fresh.cluster.machines(Role.STORAGE).getFirst().kill();
+    fresh.settle();
+    assertThat(fresh.cells("copy", "fleet")).isEqualTo(restored);
+  }
+
+  @Test
+  void unfitFoldersAreRefusedAndLeaveNoTrace(@TempDir Path folder) throws IOException {
+    String path = folder.toString();
+    assertThat(failureOf(new Operation.Restore("copy", path))).contains("header is missing");
+    assertThat(failureOf(new Operation.Backup(DATABASE, "relative"))).contains("must be absolute");
+    stage.run(new Operation.Backup(DATABASE, path));
+    assertThat(failureOf(new Operation.Backup(DATABASE, path))).contains("not empty");
+    assertThat(failureOf(new Operation.Restore(DATABASE, path))).contains("already exists");
+
+    try (Stream<Path> files = Files.walk(folder.resolve("data/regions"))) {
+      Path object = files.filter(Files::isRegularFile).sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(object);
+      bytes[0] ^= 1;
+      Files.write(object, bytes);
+    }
+    assertThat(failureOf(new Operation.Restore("copy", path))).contains("is damaged");
+    assertThat(stage.state().catalog().findDatabase("copy")).isNull();
+    stage.settle();
+  }
+
+  private String failureOf(Operation operation) {
+    return stage.run(operation).failure().message();
+  }
+
+  private List<String> owners() {
+    return stage.state().regions().all().stream().map(stage::ownerName).toList();
+  }
+
+  private void cut(List<Machine> machines, Role from) {
+    for (Machine one : machines) {
+      stage
+          .cluster
+          .machines(from)
+          .forEach(m -> stage.world.links().cutBothWays(one.address(), m.address()));
+    }
+  }
+
+  private void awaitAnotherOwner() {
+    stage.until("another node has it", () -> !stage.owner(stage.now(region)).equals(owner));
+    stage.settle();
+  }
+}

@@ -2,8 +2,8 @@ package io.tallow.simulation;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.CoordinatorNode;
-import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.replica.Committed;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.disk.DiskNode;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.QuorumLog;

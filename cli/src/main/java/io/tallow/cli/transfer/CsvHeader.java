@@ -136,7 +136,7 @@ record CsvHeader(CsvFile file, Line line, List<String> names, int timeColumn) {
     }
     throw new TransferException(
         choices.isEmpty()
-            ? "no column holds times (the columns are %s); name one with --time, and give its spelling with --time-format"
+            ? "no column holds times (the columns are %s); name one with --time, and give its spelling with --time-format (excel for day numbers)"
                 .formatted(list(names))
             : "several columns hold times (%s); choose one with --time".formatted(list(choices)));
   }

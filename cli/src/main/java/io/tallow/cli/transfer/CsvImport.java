@@ -24,6 +24,7 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
     }
     if (existing.isEmpty()) {
       createDatabaseIfMissing(client, database);
+      progress.note(rows.shape().createStatement());
       client.execute(database, rows.shape().createStatement());
     } else {
       addMissingColumns(existing.get(), rows.shape());

@@ -152,7 +152,7 @@ final class CsvSurvey {
     try {
       return times.accepts(time, line.number())
           ? null
-          : "%s in column %s is not a time%s; --time-format gives another spelling"
+          : "%s in column %s is not a time%s; --time-format gives another spelling, such as excel"
               .formatted(
                   quote(time),
                   quote(header.names().get(header.timeColumn())),

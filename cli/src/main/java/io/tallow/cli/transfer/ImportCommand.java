@@ -2,8 +2,8 @@ package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.bench.load.ScratchFolder;
 import io.tallow.check.client.GatewayOptions;
+import io.tallow.check.client.ScratchFolder;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
 import java.io.InputStream;

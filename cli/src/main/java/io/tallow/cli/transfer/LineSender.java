@@ -2,7 +2,7 @@ package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.bench.load.Parallel;
+import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Reply;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 
 /**
@@ -70,9 +69,7 @@ final class LineSender {
     part.setLength(0);
     fileLines = new ArrayList<>();
     Parallel.join(sending);
-    var task = new FutureTask<>(() -> post(body, numbers));
-    Thread.startVirtualThread(task);
-    sending = task;
+    sending = Parallel.start(() -> post(body, numbers));
   }
 
   private Reply post(byte[] body, List<Long> numbers) throws IOException {

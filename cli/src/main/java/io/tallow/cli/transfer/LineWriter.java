@@ -2,11 +2,9 @@ package io.tallow.cli.transfer;
 
 import io.tallow.cli.transfer.TableShape.Field;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Writes a table's rows as line protocol. */
 final class LineWriter {
-  private static final Pattern TO_ESCAPE = Pattern.compile("[, =]");
 
   private final TableShape shape;
   private final String measurement;
@@ -78,12 +76,15 @@ final class LineWriter {
   }
 
   private static boolean fits(String name) {
-    return !name.isEmpty()
-        && !name.endsWith("\\")
-        && name.chars().noneMatch(Character::isISOControl);
+    for (int index = 0; index < name.length(); index++) {
+      if (Character.isISOControl(name.charAt(index))) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && !name.endsWith("\\");
   }
 
   private static String escape(String name) {
-    return TO_ESCAPE.matcher(name).replaceAll("\\\\$0");
+    return name.replace(",", "\\,").replace(" ", "\\ ").replace("=", "\\=");
   }
 }

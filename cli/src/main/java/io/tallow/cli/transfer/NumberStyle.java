@@ -29,14 +29,23 @@ enum NumberStyle {
     if (isPlain(text)) {
       return text.replace(decimalMark, '.');
     }
-    Matcher parts = spelling.matcher(text);
+    return switch (text) {
+      case NOT_A_NUMBER -> "NaN";
+      case "Infinity", "inf", "Inf" -> "Infinity";
+      case "-Infinity", "-inf", "-Inf" -> "-Infinity";
+      default -> text.isEmpty() || Character.isLetter(text.charAt(0)) ? null : readDecorated(text);
+    };
+  }
+
+  private @Nullable String readDecorated(String text) {
+    // Accounting programs write a negative number in brackets, or with the minus behind it.
+    boolean bracketed = text.startsWith("(") && text.endsWith(")");
+    boolean negated = bracketed || text.endsWith("-");
+    Matcher parts =
+        spelling.matcher(
+            negated ? "-" + text.substring(bracketed ? 1 : 0, text.length() - 1) : text);
     if (!parts.matches()) {
-      return switch (text) {
-        case NOT_A_NUMBER -> "NaN";
-        case "Infinity", "inf", "Inf" -> "Infinity";
-        case "-Infinity", "-inf", "-Inf" -> "-Infinity";
-        default -> null;
-      };
+      return null;
     }
     String number =
         (parts.group(1).isEmpty() || parts.group(1).equals("+") ? "" : "-")

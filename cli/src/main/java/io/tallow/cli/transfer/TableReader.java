@@ -1,19 +1,24 @@
 package io.tallow.cli.transfer;
 
+import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.Sql;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole table in order of time, in pages that each cover a stretch of it. */
 final class TableReader {
   private static final int CELLS_A_PAGE = 500_000;
+  private static final int PAGES_AHEAD = 2;
   private static final int MOST_PARTS = 64;
 
   interface Visitor {
@@ -25,6 +30,7 @@ final class TableReader {
   private final TableShape shape;
   private final String filter;
   private final Progress progress;
+  private final Queue<Future<Rows>> fetching = new ArrayDeque<>();
   private long total;
   private long done;
 
@@ -41,6 +47,9 @@ final class TableReader {
   /** Returns the number of rows. */
   long forEach(Visitor visitor) throws IOException {
     read("(" + filter + ")", visitor);
+    while (!fetching.isEmpty()) {
+      deliver(Parallel.join(fetching.remove()), visitor);
+    }
     return done;
   }
 
@@ -57,7 +66,11 @@ final class TableReader {
     Duration span = Duration.between(first, extent.time(0, 2));
     long pages = Math.ceilDiv(count * shape.columnNames().size(), CELLS_A_PAGE);
     if (pages == 1 || span.isZero()) {
-      deliver(select(shape.quotedColumns(), condition + " ORDER BY " + time), visitor);
+      fetching.add(
+          Parallel.start(() -> select(shape.quotedColumns(), condition + " ORDER BY " + time)));
+      if (fetching.size() > PAGES_AHEAD) {
+        deliver(Parallel.join(fetching.remove()), visitor);
+      }
       return;
     }
     Duration step = span.dividedBy(Math.min(pages * 4 / 3, MOST_PARTS)).plusNanos(1);
@@ -73,14 +86,15 @@ final class TableReader {
 
   private void deliver(Rows page, Visitor visitor) throws IOException {
     int firstField = 1 + shape.tags().size();
+    Instant time = Instant.EPOCH;
     for (int row = 0; row < page.size(); row++) {
+      if (row == 0 || !page.text(row, 0).equals(page.text(row - 1, 0))) {
+        time = page.time(row, 0);
+      }
       var values = new ArrayList<@Nullable String>();
       page.rows().get(row).forEach(cell -> values.add(cell == null ? null : cell.toString()));
       visitor.visit(
-          new Row(
-              page.time(row, 0),
-              values.subList(1, firstField),
-              values.subList(firstField, values.size())));
+          new Row(time, values.subList(1, firstField), values.subList(firstField, values.size())));
     }
     done += page.size();
     progress.show("exporting", done, total);

@@ -81,6 +81,11 @@ class CsvReadingTest {
   }
 
   @Test
+  void readsAccountingNegatives() throws IOException {
+    assertThat(lines("time,x,y\n1970-01-01,(1.5),2-")).isEqualTo("t x=-1.5,y=-2i 0\n");
+  }
+
+  @Test
   void keepsCodesAndWordsAsText() throws IOException {
     assertThat(lines("time,zip,area,town\n1970-01-01,007,NA,'s-Hertogenbosch\n1970-01-02,1,EU,"))
         .startsWith("t zip=\"007\",area=\"NA\",town=\"'s-Hertogenbosch\" 0\n");

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.check.bench.features.Session.Timing;
 import io.tallow.check.bench.load.Clock;
-import io.tallow.check.bench.load.Parallel;
-import io.tallow.check.bench.load.ScratchFolder;
 import io.tallow.check.bench.load.SingleServer;
 import io.tallow.check.bench.load.TextTable;
+import io.tallow.check.client.Parallel;
+import io.tallow.check.client.ScratchFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

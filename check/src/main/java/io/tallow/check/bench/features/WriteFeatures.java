@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.bench.data.Hashes;
 import io.tallow.check.bench.data.LineBuffer;
-import io.tallow.check.bench.load.Parallel;
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.Times;
+import io.tallow.check.client.Parallel;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

@@ -56,6 +56,8 @@ final class Measurements {
     String name = kind;
     if (answered >= current.start && due < current.end) {
       name += ", " + (farms.stream().anyMatch(current.isHit) ? current.hit : current.spared);
+    } else if (due >= current.end && current.end > 0) {
+      name += ", calm after a disturbance";
     }
     latencies
         .computeIfAbsent(name, _ -> new ConcurrentHistogram(2))

@@ -3,7 +3,7 @@ package io.tallow.check.bench.fleet;
 import io.tallow.check.bench.data.Field;
 import io.tallow.check.bench.fleet.TotalsQuery.Grouping;
 import io.tallow.check.bench.load.Clock;
-import io.tallow.check.bench.load.Parallel;
+import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Reply;
 import java.io.IOException;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tallow.check.bench.fleet;
 import static java.util.stream.Collectors.toSet;
 
 import io.tallow.check.bench.load.Clock;
-import io.tallow.check.bench.load.Parallel;
+import io.tallow.check.client.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,12 +1,13 @@
-package io.tallow.check.bench.load;
+package io.tallow.check.client;
 
-import io.tallow.check.client.Pause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Does the same to many items, a bounded number at a time. */
@@ -29,6 +30,13 @@ public final class Parallel {
         join(worker);
       }
     }
+  }
+
+  /** Runs a task on a thread of its own. */
+  public static <T> Future<T> start(Callable<T> work) {
+    var task = new FutureTask<>(work);
+    Thread.startVirtualThread(task);
+    return task;
   }
 
   /** Waits for a task, and throws what it threw. */

@@ -1,6 +1,5 @@
-package io.tallow.check.bench.load;
+package io.tallow.check.client;
 
-import io.tallow.check.client.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -81,7 +81,7 @@ final class Replies {
         body -> {
           body.writeShort(columns.size());
           for (int i = 0; i < columns.size(); i++) {
-            WireType type = WireType.of(columns.get(i).type());
+            WireType type = WireType.ofResult(columns.get(i).type());
             // No table or column is named, or pgjdbc would look them up in pg_catalog.
             writeText(body, columns.get(i).name()).writeInt(0).writeShort(0);
             body.writeInt(type.oid).writeShort(type.length).writeInt(-1);

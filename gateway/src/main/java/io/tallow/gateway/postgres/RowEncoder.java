@@ -26,7 +26,8 @@ final class RowEncoder {
     this.binary = new boolean[types.length];
     this.zone = zone;
     for (int i = 0; i < binary.length; i++) {
-      binary[i] = Message.isBinary(formats, i);
+      // Text is the same in both formats.
+binary[i] = Message.isBinary(formats, i) && WireType.ofResult(types[i]) != WireType.TEXT;
     }
   }
 
@@ -60,13 +61,9 @@ final class RowEncoder {
     switch (type) {
       case BOOLEAN -> output.writeByte((int) value);
       case TIMESTAMP -> output.writeLong(Math.floorDiv(value, 1000) - EPOCH_MICROS);
-      case INTERVAL ->
-          output
-              .writeLong(value % Timestamps.DAY / 1000)
-              .writeInt((int) (value / Timestamps.DAY))
-              .writeInt(0);
+      
       case UNSIGNED -> writeNumeric(value, output);
-      case BIGINT, DOUBLE, TEXT -> output.writeLong(value);
+      default -> output.writeLong(value);
     }
   }
 

@@ -1,0 +1,114 @@
+package io.tallow.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Tallow and a real PostgreSQL hold the same rows, and must give the same answers. */
+@ExtendWith(SqlCluster.Provider.class)
+class AgainstPostgresTest {
+  private static final long SEED = Long.getLong("tallow.seed", 1);
+  private static final int QUERIES_IN_STAGE = Integer.getInteger("tallow.queries", 750);
+  private static final List<String> ZONES = List.of("UTC", "Europe/Berlin", "Australia/Sydney");
+
+  private static ReferencePostgres reference;
+
+  private final Readings readings = new Readings(SEED);
+  private final RandomQueries queries = new RandomQueries(SEED);
+  private SqlCluster cluster;
+  private String database;
+  private Connection tallow;
+  private Connection postgres;
+
+  @BeforeAll
+  static void startPostgres() throws Exception {
+    reference = new ReferencePostgres();
+  }
+
+  @AfterAll
+  static void stopPostgres() throws IOException {
+    if (reference != null) {
+      reference.close();
+    }
+  }
+
+  @BeforeEach
+  void createTables(SqlCluster shared) throws Exception {
+    cluster = shared;
+    database = cluster.newDatabase();
+    tallow = cluster.connect(database);
+    postgres = reference.connect();
+    Jdbc.execute(tallow, Readings.TABLE + " WITH (regions = 4)");
+    Jdbc.execute(postgres, "DROP TABLE IF EXISTS readings;" + Readings.TABLE);
+    insert(400);
+    insert(200);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    tallow.close();
+    postgres.close();
+  }
+
+  @Test
+  void randomQueriesAgreeWhereverTheRowsAre() throws Exception {
+    compareRandomQueries("in memory");
+    cluster.flush(database);
+    compareRandomQueries("after a flush");
+    insert(200);
+    cluster.flush(database);
+    insert(200);
+    compareRandomQueries("with versions in two flushes and in memory");
+    cluster.flush(database);
+    cluster.compact(database);
+    compareRandomQueries("after compaction");
+  }
+
+  @Test
+  void edgeCasesAgree() throws Exception {
+    Comparison comparison = new Comparison(tallow, postgres);
+    useZone("UTC");
+    try (var text = getClass().getResourceAsStream("edge-cases.sql")) {
+      new String(text.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("--"))
+          .forEach(comparison::check);
+    }
+    assertThat(comparison.differences()).isEmpty();
+    assertThat(comparison.answeredWithRows()).isGreaterThan(50);
+  }
+
+  private void compareRandomQueries(String stage) throws SQLException {
+    for (String zone : ZONES) {
+      useZone(zone);
+      Comparison comparison = new Comparison(tallow, postgres);
+      int count = QUERIES_IN_STAGE / ZONES.size();
+      for (int i = 0; i < count; i++) {
+        comparison.check(queries.next());
+      }
+      assertThat(comparison.differences()).as("%s, in %s, seed %d", stage, zone, SEED).isEmpty();
+      assertThat(comparison.answeredWithRows()).isGreaterThan(count * 2 / 3);
+    }
+  }
+
+  private void useZone(String zone) throws SQLException {
+    Jdbc.execute(tallow, "SET TIME ZONE '" + zone + "'");
+    Jdbc.execute(postgres, "SET TIME ZONE '" + zone + "'");
+  }
+
+  private void insert(int rows) throws SQLException {
+    String insert = readings.nextInsert(rows);
+    Jdbc.execute(tallow, insert);
+    Jdbc.execute(postgres, insert + Readings.MERGE_FIELDS);
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallow.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.client.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SqlCluster.Provider.class)
+class PsqlTest {
+  private final Path psql;
+  private final String url;
+
+  PsqlTest(SqlCluster cluster) throws IOException {
+    psql = Tools.require("psql", "postgresql-client");
+    url = "postgresql://operator@" + cluster.postgresAddress() + "/" + cluster.newDatabase();
+  }
+
+  @Test
+  void createsWritesAndReads() throws IOException {
+    assertThat(
+            run(
+                """
+                CREATE TABLE t (time TIMESTAMP, farm TEXT, power FLOAT8, ok BOOLEAN, PRIMARY KEY (farm, time));
+                INSERT INTO t VALUES ('2024-07-01 12:00:00.123456789Z', 'märge', 817.6, true),
+                                     ('2024-07-01 13:00Z', 'märge', NULL, false);
+                SELECT * FROM t ORDER BY time;
+                SET TIME ZONE 'Europe/Berlin';
+                SELECT max(time), max(time) - min(time) FROM t;
+                SHOW TABLES\
+                """))
+        .isEqualTo(
+            """
+            CREATE TABLE
+            INSERT 0 2
+            2024-07-01 12:00:00.123456789+00|märge|817.6|t
+            2024-07-01 13:00:00+00|märge||f
+            SET
+            2024-07-01 15:00:00+02|00:59:59.876543211
+            t
+            """);
+  }
+
+  @Test
+  void carriesOnAfterErrorsThatNameTheirCause() throws IOException {
+    assertThat(run("SELECT * FROM nowhere", "DELETE FROM t", "-- only a comment", "SELECT 'alive'"))
+        .isEqualTo(
+            """
+            ERROR:  table "nowhere" does not exist
+            ERROR:  DELETE is not supported
+            alive
+            """);
+  }
+
+  private String run(String... commands) throws IOException {
+    List<String> line = new ArrayList<>(List.of(psql.toString(), "-X", "-A", "-t", url));
+    for (String command : commands) {
+      // Arguments pass through the locale, which need not be UTF-8.
+      Path script = Files.writeString(Files.createTempFile("tallow", ".sql"), command);
+      script.toFile().deleteOnExit();
+      line.add("--file=" + script);
+    }
+    return Programs.run(line).replaceAll("(?m)^psql:\\S+ ", "");
+  }
+}

@@ -1,0 +1,93 @@
+package io.tallow.acceptance.sql;
+
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** One cluster for all of this package's tests. Each test works in a database of its own. */
+final class SqlCluster implements AutoCloseable {
+  private final LocalCluster cluster;
+  private int databases;
+
+  /** Hands the cluster to any constructor or method that asks for it. */
+  static final class Provider implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == SqlCluster.class;
+    }
+
+    @Override
+    public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .computeIfAbsent(SqlCluster.class);
+    }
+  }
+
+  SqlCluster() throws IOException {
+    cluster = LocalCluster.start(new ClusterShape(1, 1, 2, 1, 1));
+  }
+
+  TallowClient http() throws IOException {
+    return cluster.client();
+  }
+
+  String newDatabase() throws IOException {
+    String name = "sql_" + ++databases;
+    http().execute(null, "CREATE DATABASE " + name);
+    return name;
+  }
+
+  /** As host:port. */
+  String postgresAddress() throws IOException {
+    return cluster.file().postgres().getFirst();
+  }
+
+  Connection connect(String database) throws IOException, SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + postgresAddress() + "/" + database, "tallow", "");
+  }
+
+  void flush(String database) throws IOException {
+    administer("flush", database);
+  }
+
+  void compact(String database) throws IOException {
+    administer("compact", database);
+  }
+
+  /** Kills each node that holds one of the database's regions, and starts it again. */
+  void failOver(String database) throws IOException {
+    Rows owners =
+        http()
+            .execute(
+                null,
+                "SELECT DISTINCT node FROM system.regions WHERE database = '"
+                    + database
+                    + "' AND node IS NOT NULL");
+    for (int row = 0; row < owners.size(); row++) {
+      cluster.kill(owners.text(row, 0));
+      cluster.restart(owners.text(row, 0));
+    }
+  }
+
+  private void administer(String action, String database) throws IOException {
+    TallowClient client = http();
+    TallowClient.retrying(() -> client.post("/admin/" + action + "?db=" + database, new byte[0]))
+        .orThrow();
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+  }
+}

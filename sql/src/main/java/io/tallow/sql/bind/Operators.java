@@ -1,30 +1,31 @@
 package io.tallow.sql.bind;
 
-import io.tallow.model.expression.Timestamps;
-import java.time.ZoneOffset;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
 import static io.tallow.model.expression.ValueType.TEXT;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds comparisons, logic and pattern matching. */
 final class Operators {
   /** Years before 1600 or after 2299. */
-private static final Pattern FAR_TIME = Pattern.compile("-?infinity$|(0\\d|1[0-5]|2[3-9]|[3-9]\\d)\\d\\d-");
+  private static final Pattern FAR_TIME =
+      Pattern.compile("-?infinity$|(0\\d|1[0-5]|2[3-9]|[3-9]\\d)\\d\\d-");
 
-private final Binder binder;
+  private final Binder binder;
 
   Operators(Binder binder) {
     this.binder = binder;
@@ -62,7 +63,8 @@ private final Binder binder;
         && List.of("any", "some", "all").contains(call.name())) {
       return quantified(symbol, left, call.argument(0), call.name().equals("all"));
     }
-    List<Expression> sides = binder.unify(List.of(clamped(left, right), clamped(right, left)), "operator " + symbol);
+    List<Expression> sides =
+        binder.unify(List.of(clamped(left, right), clamped(right, left)), "operator " + symbol);
     // With the constant always on the right, the planner has one form to look for.
     boolean flip = sides.getFirst() instanceof Constant;
     Operation operation =
@@ -78,16 +80,22 @@ private final Binder binder;
   }
 
   /** People bound times by '9999-12-31' or 'infinity', which no stored time can reach. */
-private Syntax clamped(Syntax bound, Syntax other) {
-  String text = binder.textOf(bound instanceof Syntax.Cast cast && cast.type().type() == ValueType.TIMESTAMP ? cast.value() : bound);
-  if (text == null || !FAR_TIME.matcher(text).lookingAt() || binder.bind(other).type() != ValueType.TIMESTAMP) {
-    return bound;
+  private Syntax clamped(Syntax bound, Syntax other) {
+    String text =
+        binder.textOf(
+            bound instanceof Syntax.Cast cast && cast.type().type() == ValueType.TIMESTAMP
+                ? cast.value()
+                : bound);
+    if (text == null
+        || !FAR_TIME.matcher(text).lookingAt()
+        || binder.bind(other).type() != ValueType.TIMESTAMP) {
+      return bound;
+    }
+    long nearest = text.compareTo("2") < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    return new Syntax.Untyped(Timestamps.format(nearest, ZoneOffset.UTC));
   }
-  long nearest = text.compareTo("2") < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-  return new Syntax.Untyped(Timestamps.format(nearest, ZoneOffset.UTC));
-}
 
-private Expression quantified(String symbol, Syntax value, Syntax array, boolean all) {
+  private Expression quantified(String symbol, Syntax value, Syntax array, boolean all) {
     ValueType type = binder.bind(value).type();
     List<Syntax> elements = ArrayValues.elements(binder, array, type);
     if (elements.isEmpty()) {

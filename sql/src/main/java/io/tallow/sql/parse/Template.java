@@ -80,8 +80,13 @@ final class Template {
 
   /** JSqlParser lets some keywords pass as names; those are not placeholders. */
   private static int number(String placeholder) {
-    if (!placeholder.startsWith("_")) {
-      throw Errors.syntax("syntax error at or near \"" + placeholder + "\"");
+    boolean numbered = placeholder.startsWith("_") && placeholder.length() > 1;
+    for (int i = 1; numbered && i < placeholder.length(); i++) {
+      numbered = Character.isDigit(placeholder.charAt(i));
+    }
+    if (!numbered) {
+      throw Errors.syntax(
+          "syntax error at or near \"" + placeholder.replaceAll("_\\d+", "...") + "\"");
     }
     return Integer.parseInt(placeholder, 1, placeholder.length(), 10);
   }

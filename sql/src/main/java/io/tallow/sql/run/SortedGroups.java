@@ -53,6 +53,9 @@ final class SortedGroups {
 
   /** The rows are a group number and then the reduction's inputs. */
   private static Vector reduce(Reduction reduction, Page rows, int groups) {
+    if (groups == 0) {
+      return new VectorBuilder(reduction.type(), 0).build();
+    }
     return switch (reduction) {
       case Reduction.Plain plain -> plain(plain, rows);
       case Reduction.Percentile percentile -> {
@@ -81,7 +84,7 @@ final class SortedGroups {
       rows = Sorter.sort(rows, keys, rows.size());
       rows = rows.take(Sorter.runStarts(rows, keys));
     }
-    // With no rows there is at most the one group of a query without GROUP BY.
+    // With no rows, the one group is that of a query without GROUP BY.
     List<Expression> key =
         rows.size() == 0 ? List.of() : List.of(new Expression.Column(0, ValueType.BIGINT));
     var groups =

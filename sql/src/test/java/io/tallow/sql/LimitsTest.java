@@ -1,0 +1,101 @@
+package io.tallow.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.SqlLimits;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LimitsTest {
+  private final Client client =
+      new Client(new SqlLimits(1 << 20, 32, 1000, Duration.ofSeconds(60)));
+
+  @BeforeEach
+  void addRows() {
+    client.backend.rowsInPage = 100;
+    for (int minute = 0; minute < 2000; minute++) {
+      client.backend.add(minute, "marge", "t01", (double) (minute * 37 % 2000));
+    }
+  }
+
+  static Stream<String> oversizedStatements() {
+    return Stream.of(
+        "SELECT '" + "x".repeat(1 << 20) + "'",
+        "SELECT " + "(".repeat(33) + "1" + ")".repeat(33),
+        "SELECT " + "CASE WHEN true THEN ".repeat(33) + "1" + " END".repeat(33),
+        "SELECT 1" + " + 1".repeat(100_000),
+        "SELECT 1" + "::int".repeat(100_000),
+        "SELECT " + "NOT ".repeat(100_000) + "true",
+        "SELECT " + "nullif(".repeat(31) + "power" + ", 1)".repeat(31) + " FROM fleet",
+        "SELECT " + "(".repeat(31) + "true" + " BETWEEN false AND true)".repeat(31),
+        "SELECT " + "replace(".repeat(31) + "'a'" + ", 'a', 'aaaaaaaaaa')".repeat(31),
+        "SELECT "
+            + "(SELECT x + x AS x FROM ".repeat(30).substring(8)
+            + "(SELECT power AS x FROM fleet"
+            + ") s".repeat(30),
+        "SELECT " + "*, ".repeat(2000) + "1 FROM fleet",
+        "SELECT 'a' ~ '((a{1000}){1000}){1000}'",
+        "SELECT time, power FROM fleet ORDER BY power",
+        "SELECT median(power) FROM fleet",
+        "SELECT time, count(*) FROM fleet GROUP BY time",
+        "SELECT time_bucket_gapfill('1 ns', time, '1700-01-01', '2200-01-01') FROM fleet WHERE false GROUP BY 1");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("oversizedStatements")
+  void whatIsPastALimitIsRefused(String statement) {
+    assertThat(client.failure(statement).code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void longListsAreNotDeep() {
+    String values =
+        IntStream.range(0, 5000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+    assertThat(client.run("SELECT count(*) FROM fleet WHERE power IN (" + values + ")"))
+        .containsExactly("2000");
+    assertThat(
+            client.run(
+                "SELECT count(*) FROM fleet WHERE power = " + values.replace(",", " OR power = ")))
+        .containsExactly("2000");
+  }
+
+  @Test
+  void streamingAndTopRowsHoldLittle() {
+    assertThat(client.run("SELECT * FROM fleet")).hasSize(2000);
+    assertThat(client.run("SELECT power FROM fleet ORDER BY power DESC LIMIT 2 OFFSET 1"))
+        .containsExactly("1998", "1997");
+  }
+
+  @Test
+  void aLimitStopsTheScan() {
+    assertThat(client.run("SELECT power FROM fleet LIMIT 150")).hasSize(150);
+    assertThat(client.backend.scans).hasSize(2);
+  }
+
+  @Test
+  void aSlowQueryIsStopped() {
+    client.backend.nanosPerScan = Timestamps.SECOND;
+    client.run("SET statement_timeout = 2500");
+    assertThat(client.failure("SELECT power FROM fleet ORDER BY power LIMIT 1").code())
+        .isEqualTo(ErrorCode.CANCELLED);
+    assertThat(client.backend.scans).hasSize(3);
+  }
+
+  @Test
+  void aCancelledQueryReadsNoFurther() {
+    Result result = client.start("SELECT power FROM fleet");
+    client.session.cancel();
+    assertThatThrownBy(() -> Client.rows(result)).hasMessageContaining("user request");
+    assertThat(client.run("SELECT count(*) FROM fleet")).containsExactly("2000");
+  }
+}

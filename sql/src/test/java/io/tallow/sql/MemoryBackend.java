@@ -1,0 +1,196 @@
+package io.tallow.sql;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregator;
+import io.tallow.model.scan.Resume;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.sql.api.SystemTable;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One database, "north", with one table in a list. The gateway's copy of the schema can lag behind
+ * the region's, and every call is recorded.
+ */
+final class MemoryBackend implements Backend {
+  static final long NOW = Timestamps.parse("2024-07-01 12:00Z", ZoneOffset.UTC);
+  static final Database NORTH = new Database(1, "north", Database.Options.DEFAULT);
+  static final List<Column> COLUMNS =
+      List.of(
+          new Column(0, "time", ColumnType.TIMESTAMP, ColumnRole.TIME),
+          new Column(1, "farm", ColumnType.TEXT, ColumnRole.TAG),
+          new Column(2, "turbine", ColumnType.TEXT, ColumnRole.TAG),
+          new Column(3, "Power", ColumnType.DOUBLE, ColumnRole.FIELD),
+          new Column(4, "energy", ColumnType.UNSIGNED, ColumnRole.FIELD));
+
+  final List<ScanPlan> scans = new ArrayList<>();
+  final List<SchemaChange> changes = new ArrayList<>();
+  final List<Long> writtenVersions = new ArrayList<>();
+  final List<List<Object>> rows = new ArrayList<>();
+  TableSchema current = schema("Fleet", 1, 0, COLUMNS);
+  TableSchema mirrored = current;
+  Access granted = Access.OWN;
+  int refreshes;
+  int rowsInPage = Integer.MAX_VALUE;
+  long nanosPerScan;
+
+  static TableSchema schema(String name, long version, long additiveSince, List<Column> columns) {
+    long ttl = 30 * Timestamps.DAY;
+    return new TableSchema(7, 1, name, version, additiveSince, columns, 1, 9, ttl, Long.MIN_VALUE);
+  }
+
+  void add(int minutesAgo, String farm, String turbine, Double power) {
+    rows.add(Arrays.asList(NOW - minutesAgo * Timestamps.MINUTE, farm, turbine, power, -1L, null));
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    scans.add(plan);
+    if (isStale(table)) {
+      return failedFuture(new StaleSchemaException());
+    }
+    List<ResultColumn> columns =
+        current.columns().stream()
+            .map(c -> new ResultColumn(c.name(), ValueType.of(c.type())))
+            .toList();
+    Page all =
+        new SystemTable(columns, rows.stream().filter(row -> inRange(row, plan)).toList()).toPage();
+    for (Expression filter : Arrays.asList(plan.seriesFilter(), plan.rowFilter())) {
+      all = filter == null ? all : all.take(Evaluator.select(filter, all));
+    }
+    return completedFuture(List.of(answer(plan, all)));
+  }
+
+  private static boolean inRange(List<Object> row, ScanPlan plan) {
+    long time = (Long) row.getFirst();
+    return time >= plan.minTime()
+        && time <= plan.maxTime()
+        && plan.tagFilters().stream()
+            .allMatch(tag -> tag.values().contains(row.get(tag.columnId())));
+  }
+
+  private ScanResult answer(ScanPlan plan, Page all) {
+    ScanStatistics statistics = new ScanStatistics(1, 2, 3, all.size());
+    if (plan.output() instanceof ScanPlan.Groups groups) {
+      Aggregator aggregator = new Aggregator(groups, 0);
+      aggregator.add(all);
+      return aggregator.toPartial(statistics);
+    }
+    int from = plan.resume() == null ? 0 : (int) plan.resume().time();
+    int to = from + Math.min(rowsInPage, all.size() - from);
+    Page page = all.take(IntStream.range(from, to).toArray());
+    return new ScanResult.Page(
+        ((ScanPlan.RawRows) plan.output())
+            .columns().stream().map(c -> page.column(c.id())).toList(),
+        page.size(),
+        to == all.size() ? List.of() : List.of(new Resume(KeyRange.ALL, new byte[0], to)),
+        statistics);
+  }
+
+  @Override
+  public CompletableFuture<?> write(TableSchema table, InsertedRows inserted) {
+    if (isStale(table)) {
+      return failedFuture(new StaleSchemaException());
+    }
+    writtenVersions.add(table.version());
+    return completedFuture(null);
+  }
+
+  private boolean isStale(TableSchema planned) {
+    mirrored = current;
+    return planned.version() != current.version();
+  }
+
+  @Override
+  public CompletableFuture<?> refreshCatalog() {
+    refreshes++;
+    mirrored = current;
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<?> changeSchema(SchemaChange change, String idempotencyKey) {
+    changes.add(change);
+    return completedFuture(null);
+  }
+
+  @Override
+  public void authorize(String database, Access access) {
+    if (granted != Access.OWN && (access != granted || !database.equals("north"))) {
+      throw new TallowException(ErrorCode.FORBIDDEN, "not allowed");
+    }
+  }
+
+  @Override
+  public Database database(String name) {
+    return name.equals(NORTH.name()) ? NORTH : null;
+  }
+
+  @Override
+  public Collection<Database> databases() {
+    return List.of(NORTH);
+  }
+
+  @Override
+  public TableSchema table(Database database, String name) {
+    return name.equals(mirrored.name()) ? mirrored : null;
+  }
+
+  @Override
+  public Collection<TableSchema> tables(Database database) {
+    return List.of(mirrored);
+  }
+
+  @Override
+  public int regionCount(TableSchema table) {
+    return 8;
+  }
+
+  @Override
+  public CompletableFuture<SystemTable> systemTable(String name) {
+    return completedFuture(SystemTable.ofText("node", List.of("storage-1", "disk-1")));
+  }
+
+  @Override
+  public long wallNanos() {
+    return NOW;
+  }
+
+  @Override
+  public long nanoTime() {
+    return scans.size() * nanosPerScan;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> compute(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Runnable::run);
+  }
+}

@@ -1,0 +1,98 @@
+package io.tallow.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.sql.api.Result;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rule S5: no answer rests on a copy of the schema that nothing has confirmed. */
+class ReplanningTest {
+  private static final Column PITCH = new Column(5, "pitch", ColumnType.DOUBLE, ColumnRole.FIELD);
+
+  private final Client client = new Client();
+  private final MemoryBackend backend = client.backend;
+
+  @BeforeEach
+  void addRows() {
+    for (int minute = 0; minute < 10; minute++) {
+      backend.add(minute, "marge", "t01", 1.0 * minute);
+    }
+  }
+
+  private void addPitch(long additiveSince) {
+    List<Column> columns = new ArrayList<>(MemoryBackend.COLUMNS);
+    columns.add(PITCH);
+    backend.current = MemoryBackend.schema("Fleet", 2, additiveSince, columns);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM fleet",
+        "SELECT * FROM fleet LIMIT 0",
+        "SELECT * FROM fleet WHERE false",
+        "SELECT pitch FROM fleet"
+      })
+  void aQueryIsPlannedAgainWholeAndNeedsNoCoordinator(String query) {
+    addPitch(0);
+    assertThat(client.start(query).columns().getLast().name()).isEqualTo("pitch");
+    assertThat(backend.refreshes).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DESCRIBE fleet",
+        "SHOW CREATE TABLE fleet",
+        "EXPLAIN SELECT * FROM fleet",
+        "SELECT * FROM information_schema.columns"
+      })
+  void answersWithoutRowsAreConfirmedToo(String statement) {
+    addPitch(0);
+    assertThat(String.join("\n", client.run(statement))).contains("pitch");
+  }
+
+  @Test
+  void anInsertIsCheckedAgainstTheVersionThatItIsWrittenTo() {
+    addPitch(0);
+    client.run("INSERT INTO fleet (time, pitch) VALUES (now(), 1)");
+    assertThat(backend.writtenVersions).containsExactly(2L);
+  }
+
+  @Test
+  void aRenamedTableIsFoundOnlyByItsNewName() {
+    TableSchema old = backend.mirrored;
+    backend.current = MemoryBackend.schema("renamed", 2, 2, MemoryBackend.COLUMNS);
+    assertThat(client.run("SELECT count(*) FROM renamed")).containsExactly("10");
+    backend.mirrored = old;
+    assertThat(client.failure("SELECT count(*) FROM fleet").code())
+        .isEqualTo(ErrorCode.UNKNOWN_TABLE);
+  }
+
+  @Test
+  void aStreamedResultOutlivesAnAddedColumn() {
+    backend.rowsInPage = 3;
+    Result result = client.start("SELECT * FROM fleet");
+    addPitch(0);
+    assertThat(Client.rows(result)).hasSize(10).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aStreamedResultFailsRatherThanMixSchemas() {
+    backend.rowsInPage = 3;
+    Result result = client.start("SELECT * FROM fleet");
+    addPitch(2);
+    assertThatThrownBy(() -> Client.rows(result)).hasMessageContaining("the table changed");
+  }
+}

@@ -1,0 +1,77 @@
+package io.tallow.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What PostgreSQL lacks, and so cannot be compared with it. */
+class TimeSeriesFunctionsTest {
+  private final Client client = new Client();
+
+  @BeforeEach
+  void addRows() {
+    client.backend.rowsInPage = 2;
+    client.backend.add(1, "marge", "t01", 40.0);
+    client.backend.add(3, "marge", "t01", null);
+    client.backend.add(4, "marge", "t01", 10.0);
+    client.backend.add(5, "marge", "t01", 30.0);
+    client.backend.add(2, "marge", "t02", 7.0);
+  }
+
+  @Test
+  void gapsAreFilledWithinEachSeries() {
+    assertThat(
+            client.run(
+                """
+                SELECT turbine, extract(minute from time_bucket_gapfill('1 minute', time)), count(*),
+                       locf(avg(power)), interpolate(avg(power))
+                FROM fleet WHERE time >= now() - INTERVAL '4 minutes' AND time < now() + INTERVAL '1 minute'
+                GROUP BY turbine, time_bucket_gapfill('1 minute', time) ORDER BY 1, 2\
+                """))
+        .containsExactly(
+            "t01|0|null|40|null",
+            "t01|56|1|10|10",
+            "t01|57|1|10|20",
+            "t01|58|null|10|30",
+            "t01|59|1|40|40",
+            "t02|0|null|7|null",
+            "t02|56|null|null|null",
+            "t02|57|null|null|null",
+            "t02|58|1|7|7",
+            "t02|59|null|7|null");
+  }
+
+  @Test
+  void aRangeWithoutRowsStillHasItsBuckets() {
+    assertThat(
+            client.run(
+                """
+                SELECT time_bucket_gapfill('1 day', time, 'Europe/Berlin', '2024-03-30 12:00Z', '2024-03-31 22:00Z'),
+                       coalesce(sum(power), 0) FROM fleet WHERE farm = 'absent' GROUP BY 1\
+                """))
+        .containsExactly("2024-03-29 23:00:00+00|0", "2024-03-30 23:00:00+00|0");
+  }
+
+  @Test
+  void timeWeightsSkipNullsAndIgnoreTheOrderOfArrival() {
+    assertThat(
+            client.run(
+                """
+                SELECT turbine, time_weighted_avg(power, time), time_weighted_avg(power, time, 'locf'),
+                       median(power), first(power, time), last(power, time) FROM fleet GROUP BY 1 ORDER BY 1\
+                """))
+        .containsExactly("t01|23.75|15|30|30|40", "t02|7|7|7|7|7");
+  }
+
+  @Test
+  void unsignedValuesKeepAllTheirBits() {
+    assertThat(
+            client.run(
+                "SELECT DISTINCT energy, energy - 1, energy > 5, energy > -1, energy = 18446744073709551615 FROM fleet"))
+        .containsExactly("18446744073709551615|18446744073709551614|true|true|true");
+    assertThat(client.failure("SELECT energy + 1 FROM fleet")).hasMessageContaining("out of range");
+    assertThat(client.failure("SELECT energy::bigint FROM fleet"))
+        .hasMessageContaining("out of range");
+  }
+}

@@ -2,6 +2,7 @@ package io.tallow.gateway;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
@@ -33,6 +34,8 @@ import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A gateway node. One loop runs its clients' sockets, their statements and the router; parsing and
@@ -51,7 +54,8 @@ public final class Gateway {
   private final Backends backends;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final HttpServer http;
-final Endpoints endpoints = new Endpoints();
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
+  final Endpoints endpoints = new Endpoints();
 
   public Gateway(
       NettyLoop loop,
@@ -67,7 +71,6 @@ final Endpoints endpoints = new Endpoints();
     var authenticator = new Authenticator(router.mirror(), config.rootToken());
     backends = new Backends(router, writer, authenticator, workers);
 
-    
     new WriteEndpoints(writer, workers).addTo(endpoints);
     new HandshakeEndpoints(router).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
@@ -90,6 +93,12 @@ final Endpoints endpoints = new Endpoints();
     listen(
         config.postgres(),
         new PostgresServer(engine, backends::open, backends.needsToken(), config.clientTls()));
+  }
+
+  /** Takes no more connections, and completes when all HTTP requests are answered. Any thread. */
+  public CompletableFuture<?> drain() {
+    listeners.forEach(Channel::close);
+    return CompletableFuture.completedFuture(loop).thenComposeAsync(http::drain, loop);
   }
 
   /** Whether the catalog is loaded. Any thread may ask. */
@@ -120,5 +129,6 @@ final Endpoints endpoints = new Endpoints();
     if (!bound.isSuccess()) {
       throw new IOException("cannot listen on " + address + ": " + bound.cause().getMessage());
     }
+    listeners.add(bound.channel());
   }
 }

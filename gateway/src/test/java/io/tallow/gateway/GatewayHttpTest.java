@@ -1,11 +1,9 @@
 package io.tallow.gateway;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import io.tallow.gateway.http.Endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.gateway.http.Endpoint;
 import io.tallow.model.Database;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
@@ -27,11 +25,14 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -48,7 +49,8 @@ class GatewayHttpTest {
   private final int port = FreePorts.next().port();
   private StandInStorage storage;
   private StandInCoordinator coordinator;
-  private Database north; private Gateway gateway;
+  private Database north;
+  private Gateway gateway;
 
   private void start(String rootToken, long memoryBytes) throws IOException {
     Transport transport = new Transport(Optional.empty());
@@ -73,7 +75,14 @@ class GatewayHttpTest {
             rootToken,
             null,
             memoryBytes);
-    gateway = new Gateway(loop, transport.network(loop, self.address()), self, List.of(coordinatorAddress), config); gateway.start();
+    gateway =
+        new Gateway(
+            loop,
+            transport.network(loop, self.address()),
+            self,
+            List.of(coordinatorAddress),
+            config);
+    gateway.start();
   }
 
   @AfterEach
@@ -174,6 +183,27 @@ class GatewayHttpTest {
   }
 
   @Test
+  void drainingAnswersWhatIsInFlight() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    try (Socket sending = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String head =
+          "POST /write?db=north HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n";
+      sending.getOutputStream().write(head.getBytes(UTF_8));
+      sending.getInputStream().readNBytes(1);
+      post("/write?db=north", text("m v=1"));
+
+      CompletableFuture<?> drained = gateway.drain();
+      onLoop(() -> assertThat(drained).isNotDone());
+      sending.getOutputStream().write("m v=2".getBytes(UTF_8));
+
+      assertThat(sending.getInputStream().readAllBytes())
+          .asString()
+          .contains(" 204 ", "connection: close");
+      drained.get(30, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     start(null, 1024L * MEBIBYTE);
     String write = "POST /write?db=%s HTTP/1.1\r\nContent-Length: 5\r\n\r\nm v=1";
@@ -235,19 +265,20 @@ class GatewayHttpTest {
   }
 
   /** The acceptance tests take their list of endpoints from the manual. */
-@Test
-void everyEndpointButTheConsolesFilesIsInTheManual() throws Exception {
- start(null, MEBIBYTE);
- String manual = Files.readString(Path.of("../docs/http.md"));
+  @Test
+  void everyEndpointButTheConsolesFilesIsInTheManual() throws Exception {
+    start(null, MEBIBYTE);
+    String manual = Files.readString(Path.of("../docs/http.md"));
 
- for (Endpoint endpoint : gateway.endpoints.all()) {
-   if (endpoint.needsCredentials() || !endpoint.path().startsWith("/console/")) {
-     assertThat(manual).containsPattern("`" + endpoint.method() + " " + endpoint.path() + "[`?\\[]");
-   }
- }
-}
+    for (Endpoint endpoint : gateway.endpoints.all()) {
+      if (endpoint.needsCredentials() || !endpoint.path().startsWith("/console/")) {
+        assertThat(manual)
+            .containsPattern("`" + endpoint.method() + " " + endpoint.path() + "[`?\\[]");
+      }
+    }
+  }
 
-private static void assertError(HttpResponse<String> reply, int status, String cause) {
+  private static void assertError(HttpResponse<String> reply, int status, String cause) {
     assertThat(reply.body()).startsWith("{\"error\":").contains(cause);
     assertThat(reply.statusCode()).isEqualTo(status);
   }

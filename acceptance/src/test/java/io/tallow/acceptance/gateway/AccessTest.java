@@ -1,4 +1,10 @@
 package io.tallow.acceptance.gateway;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.ResultSet;
+import java.util.Properties;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -69,7 +75,7 @@ class AccessTest {
     intruderToken = cluster.createToken("intruder", "intruder", "admin");
     intruder = cluster.client(intruderToken);
     arguments =
-        "?db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&lease=1&region=%d&id=%d"
+        "?db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&folder=/nonexistent&lease=1&region=%d&id=%d"
             .formatted(
                 root.execute(null, "SELECT region_id FROM system.regions WHERE database = 'victim'")
                     .integer(0, 0),
@@ -217,7 +223,27 @@ class AccessTest {
   }
 
   @Test
-  void portsBetweenNodesAnswerNobodyWithoutACertificate() throws IOException {
+void thePostgresPortNeedsTlsAndTheRightToken() throws Exception {
+ assertThat(countOverPostgres("verify-full", cluster.rootToken())).isEqualTo(1);
+
+ assertThatThrownBy(() -> countOverPostgres("disable", cluster.rootToken())).isInstanceOf(SQLException.class);
+ assertThatThrownBy(() -> countOverPostgres("verify-full", "")).isInstanceOf(SQLException.class);
+ assertThatThrownBy(() -> countOverPostgres("verify-full", "tallow_guessed")).hasMessageContaining("not valid");
+ assertThatThrownBy(() -> countOverPostgres("verify-full", intruderToken)).hasMessageContaining("may not");
+}
+
+private static long countOverPostgres(String sslMode, String token) throws IOException, SQLException {
+ var settings = new Properties();
+ settings.putAll(Map.of("user", "any", "password", token, "sslmode", sslMode, "sslrootcert", cluster.credentials().resolve("ca.crt").toString()));
+ String url = "jdbc:postgresql://" + cluster.nodes().file().postgres().getFirst() + "/victim";
+ try (Connection connection = DriverManager.getConnection(url, settings);
+   ResultSet rows = connection.createStatement().executeQuery("SELECT count(*) FROM secrets")) {
+   rows.next();
+   return rows.getLong(1);
+ }
+}
+
+@Test void portsBetweenNodesAnswerNobodyWithoutACertificate() throws IOException {
     Rows nodes = root.execute(null, "SELECT role, address FROM system.nodes");
     List<Integer> ports = new ArrayList<>();
     for (int row = 0; row < nodes.size(); row++) {

@@ -33,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds each role from its parts, on the real clock, network and disk, and starts it. */
 final class Roles {
   private static final int MIN_TOKEN_LENGTH = 16;
+  private static final int DRAIN_SECONDS = 4;
 
   private final ServerCommand options;
   private final SharedOptions shared;
@@ -158,6 +160,10 @@ final class Roles {
             whole ? heap() / 4 : heap());
     var node = new Gateway(loop, network, self, coordinators, config);
     node.start();
+    // Requests in flight are answered first, so that a planned restart fails none.
+    Runnable drain =
+        () -> node.drain().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();
+    Runtime.getRuntime().addShutdownHook(new Thread(drain));
     return new RunningNode(loop, node::isReady, node::metrics);
   }
 

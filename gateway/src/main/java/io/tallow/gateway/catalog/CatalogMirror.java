@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogMirror {
   private static final int POLL_MILLIS = 500;
-  private static final Duration POLL_LIMIT = Duration.ofSeconds(5);
+
+  /** A lost reply delays news of a failover by this much. */
+  private static final Duration POLL_LIMIT = Duration.ofMillis(1500);
+
+  /** At first and after a failure, the reply may be the whole catalog. */
+  private static final Duration LONG_POLL_LIMIT = Duration.ofSeconds(10);
+
   private static final Duration CONFIRM_LIMIT = Duration.ofSeconds(3);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
@@ -37,7 +43,7 @@ public final class CatalogMirror {
 
   /** Starts the feed. The future completes with the first catalog. */
   public CompletableFuture<Catalog> start() {
-    poll();
+    poll(LONG_POLL_LIMIT);
     return loaded;
   }
 
@@ -106,15 +112,15 @@ public final class CatalogMirror {
         });
   }
 
-  private void poll() {
+  private void poll(Duration limit) {
     coordinator
-        .call(new FetchCatalog(current.index(), false, POLL_MILLIS), POLL_LIMIT)
+        .call(new FetchCatalog(current.index(), false, POLL_MILLIS), limit)
         .thenApply(this::apply)
         .whenComplete((_, failure) -> {
           if (failure == null) {
-            poll();
+            poll(POLL_LIMIT);
           } else {
-            loop.schedule(PAUSE_AFTER_FAILURE, this::poll);
+            loop.schedule(PAUSE_AFTER_FAILURE, () -> poll(LONG_POLL_LIMIT));
           }
         });
   }

@@ -1,7 +1,7 @@
 package io.tallow.gateway.http;
-import java.util.List;
 
 import io.tallow.model.ErrorCode;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -13,9 +13,11 @@ public final class Endpoints {
     byPath.computeIfAbsent(endpoint.path(), _ -> new TreeMap<>()).put(endpoint.method(), endpoint);
   }
 
-  public List<Endpoint> all() { return byPath.values().stream().flatMap(methods -> methods.values().stream()).toList(); }
+  public List<Endpoint> all() {
+    return byPath.values().stream().flatMap(methods -> methods.values().stream()).toList();
+  }
 
-/** Finds the endpoint, or else one that explains why there is none. */
+  /** Finds the endpoint, or else one that explains why there is none. */
   Endpoint find(String method, String path) {
     Map<String, Endpoint> methods = byPath.getOrDefault(path, Map.of());
     Endpoint endpoint = methods.get(method.equals("HEAD") ? "GET" : method);

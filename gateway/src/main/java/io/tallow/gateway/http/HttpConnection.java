@@ -45,8 +45,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.IDLE;
   private @Nullable Admitted admitted;
-  private boolean keepAlive; private boolean influxV2;
-  private boolean draining;
+  private boolean keepAlive;
+  private boolean influxV2;
+  private boolean takingBacklog;
 
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
@@ -59,7 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     backlog.add((HttpObject) message);
-    drain();
+    takeBacklog();
   }
 
   @Override
@@ -77,11 +78,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     context.close();
   }
 
-  private void drain() {
-    if (draining) {
+  void closeWhenIdle() {
+    keepAlive = false;
+    if (state == State.IDLE) {
+      channel.close();
+    }
+  }
+
+  private void takeBacklog() {
+    if (takingBacklog) {
       return;
     }
-    draining = true;
+    takingBacklog = true;
     while (state != State.BUSY && !backlog.isEmpty()) {
       HttpObject message = backlog.remove();
       try {
@@ -90,7 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(message);
       }
     }
-    draining = false;
+    takingBacklog = false;
     channel.config().setAutoRead(backlog.isEmpty());
   }
 
@@ -101,7 +109,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       keepAlive = false;
       reply(Response.error(ErrorCode.INVALID_VALUE, cause), State.IDLE);
     } else if (message instanceof HttpRequest request) {
-      keepAlive = HttpUtil.isKeepAlive(request); influxV2 = request.uri().startsWith("/api/v2/");
+      keepAlive = HttpUtil.isKeepAlive(request);
+      influxV2 = request.uri().startsWith("/api/v2/");
       state = State.BUSY;
       server.admit(request).whenComplete((entry, failure) -> begin(request, entry, failure));
     } else if (message instanceof HttpContent content) {
@@ -157,6 +166,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void reply(Response response, State next) {
     state = State.BUSY;
+    keepAlive &= !server.isStopping();
     sender.send(response, keepAlive, () -> enter(next));
   }
 
@@ -168,7 +178,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     state = next;
     watchdog.closeAfter(next == State.IDLE ? IDLE_LIMIT : BODY_LIMIT);
-    drain();
+    takeBacklog();
   }
 
   private void releaseBody() {

@@ -16,8 +16,13 @@ import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer extends ChannelInitializer<Channel> {
   private static final int MAX_CONNECTIONS = 20_000;
   private static final int MAX_HEAD_BYTES = 16 << 10;
+
+  /** Closing an idle connection can cross a request, so a regular client gets to send one more. */
+  private static final Duration IDLE_GRACE = Duration.ofMillis(1200);
 
   /** A request that may send its body. */
   record Admitted(Endpoint endpoint, HttpCall call) {}
@@ -34,7 +42,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Authenticator authenticator;
   private final FairBudget bodies;
   private final @Nullable SslContext tls;
-  private int connections;
+  private final Set<HttpConnection> connections = new LinkedHashSet<>();
+  private final CompletableFuture<Done> drained = new CompletableFuture<>();
+  private boolean stopping;
 
   public HttpServer(
       Endpoints endpoints,
@@ -51,12 +61,18 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    if (connections >= MAX_CONNECTIONS) {
+    if (connections.size() >= MAX_CONNECTIONS) {
       channel.close();
       return;
     }
-    connections++;
-    channel.closeFuture().addListener(_ -> connections--);
+    var connection = new HttpConnection(this, channel);
+    connections.add(connection);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          connections.remove(connection);
+          checkDrained();
+        });
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
@@ -65,7 +81,26 @@ public final class HttpServer extends ChannelInitializer<Channel> {
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
             .setMaxChunkSize(1 << 20);
-    channel.pipeline().addLast(new HttpServerCodec(limits), new HttpConnection(this, channel));
+    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+  }
+
+  /** Ends each connection after its next reply, or soon if it is idle. Call it on the loop. */
+  public CompletableFuture<?> drain(Loop loop) {
+    stopping = true;
+    loop.schedule(
+        IDLE_GRACE, () -> List.copyOf(connections).forEach(HttpConnection::closeWhenIdle));
+    checkDrained();
+    return drained;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  private void checkDrained() {
+    if (stopping && connections.isEmpty()) {
+      drained.complete(Done.DONE);
+    }
   }
 
   CompletableFuture<Admitted> admit(HttpRequest request) {

@@ -1,6 +1,6 @@
 package io.tallow.gateway.http;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import java.nio.ByteBuffer;
@@ -40,7 +40,7 @@ public record Response(
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-private record ErrorBody(String error, String code, @Nullable String message) {}
+  private record ErrorBody(String error, String code, @Nullable String message) {}
 
   public static Response noContent() {
     return new Response(204, Map.of(), ByteBuffer.allocate(0), null);
@@ -54,18 +54,23 @@ private record ErrorBody(String error, String code, @Nullable String message) {}
     return new Response(200, JSON_TYPE, content, rest);
   }
 
-  static Response error(ErrorCode code, String message) { return error(code.httpStatus(), code, message); }
+  static Response error(ErrorCode code, String message) {
+    return error(code.httpStatus(), code, message);
+  }
 
-  static Response error(int status, ErrorCode code, String message) { return error(status, code, message, false); }
+  static Response error(int status, ErrorCode code, String message) {
+    return error(status, code, message, false);
+  }
 
-private static Response error(int status, ErrorCode code, String message, boolean asInfluxV2) {
+  private static Response error(int status, ErrorCode code, String message, boolean asInfluxV2) {
     String text =
         code == ErrorCode.UNKNOWN_DATABASE
             ? message
             : TELEGRAF_TRIGGERS
                 .matcher(message)
                 .replaceAll(found -> found.group().replace(' ', '-'));
-    Response response = json(status, new ErrorBody(text, code.sqlState(), asInfluxV2 ? text : null));
+    Response response =
+        json(status, new ErrorBody(text, code.sqlState(), asInfluxV2 ? text : null));
     if (code == ErrorCode.UNAUTHENTICATED) {
       return response.with("WWW-Authenticate", "Bearer realm=\"tallow\"");
     }
@@ -73,7 +78,7 @@ private static Response error(int status, ErrorCode code, String message, boolea
   }
 
   /** InfluxDB 2's clients show only what an error has under "message". */
-static Response of(Throwable failure, boolean asInfluxV2) {
+  static Response of(Throwable failure, boolean asInfluxV2) {
     Throwable cause = TallowException.unwrap(failure);
     if (cause instanceof HttpRefusal refusal) {
       return refusal.response();

@@ -63,7 +63,7 @@ abstract class Delivery<T> {
   private final CatalogMirror mirror;
   private long pauseMillis = FIRST_PAUSE_MILLIS;
   private boolean pausing;
-  private String obstacle = "it has no answer from its owner";
+  private String obstacle = "there was no time left to ask its owner";
 
   Delivery(CatalogMirror mirror, List<Part> parts, Deadline deadline) {
     this.mirror = mirror;
@@ -159,7 +159,8 @@ abstract class Delivery<T> {
   void giveUp() {
     for (Part part : parts) {
       if (!part.settled) {
-        String message = "region " + part.target.regionId() + " is unavailable: " + obstacle;
+        String cause = part.call == null ? obstacle : part.call.node.name() + " has not answered";
+        String message = "region " + part.target.regionId() + " is unavailable: " + cause;
         result.completeExceptionally(new TallowException(ErrorCode.UNAVAILABLE, message));
         return;
       }

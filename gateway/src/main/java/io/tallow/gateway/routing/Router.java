@@ -39,6 +39,10 @@ public final class Router {
   /** How long a request waits for a region or a coordinator. Collectors time out after 5 s. */
   public static final Duration PATIENCE = Duration.ofMillis(3500);
 
+  private static final String STILL_CHANGING =
+      "the schema change has not finished yet: system.procedures shows what it waits for, unless no"
+          + " coordinator can be reached";
+
   private final Loop loop;
   private final Network network;
   private final NodeIdentity self;
@@ -121,7 +125,13 @@ public final class Router {
 
   /** Runs a schema change, and gives a catalog that shows it. */
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, String key, Duration limit) {
+    Deadline deadline = Deadline.after(loop, limit);
     return ask(new CoordinatorRequest.ChangeSchema(change, key), limit)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                deadline.hasPassed()
+                    ? new TallowException(ErrorCode.UNAVAILABLE, STILL_CHANGING)
+                    : failure))
         .thenCompose(changed -> mirror.reach(changed.index()));
   }
 

@@ -16,33 +16,37 @@ import java.util.concurrent.CompletableFuture;
 /** Decides when regions flush, compact and warm up, and when the log is trimmed. */
 final class Housekeeper {
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final long CLEAN = Long.MAX_VALUE;
+
+  /** So much dead log is trimmed at once. */
+  private static final long TRIM_BYTES = 16 << 20;
 
   /** The shares of the flush age after which each of these is due. */
-  private static final double INHERITED_FLUSH = 1 / 6.0;
-
   private static final double TRIM = 1 / 12.0;
+
   private static final double COMPACTION = 1 / 3.0;
 
   private final Services services;
   private final StorageConfig config;
   private final long lease;
   private final Regions regions;
+  private final FlushPolicy policy;
   private final Map<Region, Chores> chores = new LinkedHashMap<>();
   private Loop.Timer nextRound;
   private boolean roundRequested;
   private boolean stopped;
   private boolean warming;
   private int rewrites;
-  private long unflushedBytes;
-  private long trimmedBefore;
+  private boolean trimming;
+  private LogPosition trimmedBefore = LogPosition.START;
   private long trimDue;
 
   /** When one region's next chores are due. */
   private final class Chores {
     final Region region;
     final Rewriter rewriter;
-    long flushDue = NEVER;
+    final double patience = jitter();
+    long dirtySince = CLEAN;
     long compactionDue = after(COMPACTION);
     long restUntil = Long.MIN_VALUE;
     boolean warm;
@@ -58,6 +62,7 @@ final class Housekeeper {
     this.config = services.config();
     this.lease = lease;
     this.regions = regions;
+    this.policy = new FlushPolicy(config, regions);
     this.trimDue = services.loop().nanoTime();
     this.nextRound = services.loop().schedule(PERIOD, this::round);
   }
@@ -67,19 +72,15 @@ final class Housekeeper {
     nextRound.cancel();
   }
 
-  /**
-   * Near the limit, only regions that hold less than their share may grow: overload stays local.
-   */
   boolean hasRoomFor(Region region) {
-    long limit = config.unflushedLimit();
-    return unflushedBytes < limit * 3 / 4
-        || (unflushedBytes < limit && region.unflushedBytes() < limit / regions.all().size());
+    return policy.hasRoomFor(region);
   }
 
   void grew(Region region, int bytes) {
-    unflushedBytes += bytes;
+    policy.grew(bytes);
     if (rewrites < config.parallelRewrites()
-        && (region.tail().bytes() > config.flushBytes() || isCrowded())) {
+        && policy.isUrgent(region.tail())
+        && !rewriterOf(region).isBusy()) {
       roundSoon();
     }
   }
@@ -108,10 +109,6 @@ final class Housekeeper {
     return chores.computeIfAbsent(region, Chores::new).rewriter;
   }
 
-  private boolean isCrowded() {
-    return unflushedBytes > config.unflushedLimit() / 2;
-  }
-
   /** A round never runs inside an append's completion, when an entry may be half applied. */
   private void roundSoon() {
     if (!roundRequested) {
@@ -132,9 +129,7 @@ final class Housekeeper {
     startFlushes(idle, now);
     startCompaction(idle, now);
     warmNext();
-    if (now >= trimDue) {
-      trimLog();
-    }
+    trimLog(now);
   }
 
   /**
@@ -142,16 +137,15 @@ final class Housekeeper {
    */
   private List<Chores> survey() {
     chores.keySet().removeIf(region -> region.state() == RegionState.CLOSED);
-    unflushedBytes = 0;
+    policy.recount();
     List<Chores> idle = new ArrayList<>();
     for (Region region : regions.all()) {
-      unflushedBytes += region.unflushedBytes();
       if (region.state() == RegionState.SERVING) {
         Chores due = chores.computeIfAbsent(region, Chores::new);
         if (!region.tail().isDirty()) {
-          due.flushDue = NEVER;
-        } else if (due.flushDue == NEVER) {
-          due.flushDue = after(region.tail().isInherited() ? INHERITED_FLUSH : 1);
+          due.dirtySince = CLEAN;
+        } else if (due.dirtySince == CLEAN) {
+          due.dirtySince = services.loop().nanoTime();
         }
         if (!due.rewriter.isBusy() && services.loop().nanoTime() >= due.restUntil) {
           idle.add(due);
@@ -165,18 +159,16 @@ final class Housekeeper {
   private void startFlushes(List<Chores> idle, long now) {
     for (Chores due : idle) {
       LogTail tail = due.region.tail();
-      boolean wanted =
-          now >= due.flushDue
-              || tail.bytes() > config.flushBytes()
-              || (isCrowded() && tail.isDirty());
-      if (wanted && rewrites < config.parallelRewrites()) {
+      if (rewrites < config.parallelRewrites()
+          && tail.isDirty()
+          && policy.isDue(tail, (now - due.dirtySince) / due.patience)) {
         watch(
             due,
             due.rewriter
                 .flush()
                 .thenApply(committed -> {
                   if (committed) {
-                    due.flushDue = NEVER;
+                    due.dirtySince = now;
                   }
                   return committed;
                 }));
@@ -228,26 +220,30 @@ final class Housekeeper {
     }
   }
 
-  /** Released regions count too, until the coordinator has recorded their tails and closed them. */
-  private void trimLog() {
+  private void trimLog(long now) {
+    LogPosition needed = regions.firstNeeded();
+    boolean due = now >= trimDue || needed.offset() - trimmedBefore.offset() > TRIM_BYTES;
+    if (trimming || !due || needed.entry() <= trimmedBefore.entry()) {
+      return;
+    }
+    trimming = true;
     trimDue = after(TRIM);
-    long needed = regions.logEnd();
-    for (Region region : regions.all()) {
-      needed = Math.min(needed, region.tail().firstNeededEntry());
-    }
-    long before = needed;
-    if (before > trimmedBefore) {
-      services
-          .coordinator()
-          .call(new TrimLog(lease, before), PERIOD)
-          .thenRun(() -> trimmedBefore = Math.max(trimmedBefore, before));
-    }
+    services
+        .coordinator()
+        .call(new TrimLog(lease, needed.entry()), PERIOD)
+        .whenComplete((_, failure) -> {
+          trimming = false;
+          trimmedBefore = failure == null ? needed : trimmedBefore;
+        });
   }
 
-  /** Returns a jittered time, so that regions that opened together do not flush together. */
   private long after(double shareOfFlushAge) {
-    double jitter = services.loop().random().nextDouble(0.6, 1.2);
     return services.loop().nanoTime()
-        + (long) (config.flushAge().toNanos() * shareOfFlushAge * jitter);
+        + (long) (config.flushAge().toNanos() * shareOfFlushAge * jitter());
+  }
+
+  /** Regions that opened together must not do their chores together. */
+  private double jitter() {
+    return services.loop().random().nextDouble(0.6, 1.2);
   }
 }

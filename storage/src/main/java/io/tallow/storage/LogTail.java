@@ -1,18 +1,20 @@
 package io.tallow.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /** What the logs hold of a region beyond its committed manifest. */
 final class LogTail {
-  private static final long NONE = Long.MAX_VALUE;
-
-  private long firstEntry = NONE;
+  private @Nullable LogPosition first;
   private long bytes;
   private boolean dirty;
-  private long firstEntryInFlush = NONE;
+  private @Nullable LogPosition firstInFlush;
   private long bytesInFlush;
   private boolean inherited;
 
-  void add(long entry, int length) {
-    firstEntry = Math.min(firstEntry, entry);
+  void add(LogPosition position, int length) {
+    if (first == null) {
+      first = position;
+    }
     bytes += length;
     dirty = true;
   }
@@ -36,15 +38,15 @@ final class LogTail {
     return bytes;
   }
 
-  /** Returns the first entry of this lease's log that a replay would need. */
-  long firstNeededEntry() {
-    return Math.min(firstEntry, firstEntryInFlush);
+  /** Returns where in this lease's log a replay would have to start, if anywhere. */
+  @Nullable LogPosition firstNeeded() {
+    return firstInFlush == null ? first : firstInFlush;
   }
 
   void flushBegan() {
-    firstEntryInFlush = firstEntry;
+    firstInFlush = first;
     bytesInFlush = bytes;
-    firstEntry = NONE;
+    first = null;
     bytes = 0;
     dirty = false;
   }
@@ -53,10 +55,10 @@ final class LogTail {
     if (committed) {
       inherited = false;
     } else {
-      firstEntry = firstNeededEntry();
+      first = firstNeeded();
       bytes += bytesInFlush;
       dirty = true;
     }
-    firstEntryInFlush = NONE;
+    firstInFlush = null;
   }
 }

@@ -22,11 +22,13 @@ final class Opening {
 
   private final Services services;
   private final Region region;
+  private final long started;
   private int failures;
 
   Opening(Services services, Region region) {
     this.services = services;
     this.region = region;
+    this.started = services.loop().nanoTime();
   }
 
   void attempt() {
@@ -40,9 +42,8 @@ final class Opening {
         services
             .loop()
             .adopt(services.engine().open(spec.range(), spec.manifest(), region.folder()));
-    services
-        .loop()
-        .adopt(store.thenCombineAsync(batches, Opening::replay, services.loop().workers()))
+    store
+        .thenCompose(opened -> batches.thenCompose(logged -> replay(opened, logged)))
         .whenComplete((replayed, failure) -> {
           if (failure == null && region.state() == RegionState.OPENING) {
             serve(spec, replayed);
@@ -66,9 +67,17 @@ final class Opening {
     return all;
   }
 
-  private static RegionStore replay(RegionStore store, List<byte[]> batches) {
-    batches.forEach(store::apply);
-    return store;
+  /** Not on the workers, where it could wait behind long scans and compactions. */
+  private CompletableFuture<RegionStore> replay(RegionStore store, List<byte[]> batches) {
+    if (batches.isEmpty()) {
+      return CompletableFuture.completedFuture(store);
+    }
+    return services
+        .loop()
+        .offload(() -> {
+          batches.forEach(store::apply);
+          return store;
+        });
   }
 
   private void serve(RegionSpec spec, RegionStore store) {
@@ -77,6 +86,10 @@ final class Opening {
     }
     region.folder().committed(spec.manifest());
     region.opened(store);
+    logger.debug(
+        "Region {} opened in {} ms",
+        spec.regionId(),
+        (services.loop().nanoTime() - started) / 1_000_000);
   }
 
   private void retry(Throwable failure) {

@@ -104,10 +104,10 @@ final class Region {
   }
 
   /** Makes a durable write visible (S10). */
-  void writeLogged(long entry, byte[] rows) {
+  void writeLogged(LogPosition position, byte[] rows) {
     writesInLog--;
     if (state != RegionState.CLOSED) {
-      tail.add(entry, rows.length);
+      tail.add(position, rows.length);
       writtenBytes += rows.length;
       store().apply(rows);
       releaseOnceDrained();

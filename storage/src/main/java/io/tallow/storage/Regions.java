@@ -28,7 +28,7 @@ final class Regions {
   private final Services services;
   private final Map<Long, Region> held = new LinkedHashMap<>();
   private final Map<Long, Long> closedAtIndex = new HashMap<>();
-  private long logEnd;
+  private LogPosition logEnd = LogPosition.START;
 
   Regions(Services services) {
     this.services = services;
@@ -39,12 +39,27 @@ final class Regions {
   }
 
   /** Returns one past the last log entry that has been applied to its regions. */
-  long logEnd() {
+  LogPosition logEnd() {
     return logEnd;
   }
 
-  void applied(long entry) {
-    logEnd = entry + 1;
+  /** Moves the end past an append, and returns where that append starts. */
+  LogPosition applied(long entry, long bytes) {
+    LogPosition start = new LogPosition(entry, logEnd.offset());
+    logEnd = new LogPosition(entry + 1, start.offset() + bytes);
+    return start;
+  }
+
+  /** Released regions count too, until the coordinator has recorded their tails and closed them. */
+  LogPosition firstNeeded() {
+    LogPosition needed = logEnd;
+    for (Region region : held.values()) {
+      LogPosition first = region.tail().firstNeeded();
+      if (first != null && first.entry() < needed.entry()) {
+        needed = first;
+      }
+    }
+    return needed;
   }
 
   /** Returns the region, if it serves the target's epoch right now (S9). */
@@ -136,7 +151,7 @@ final class Regions {
     if (region != null) {
       RegionSpec spec = region.spec();
       return Stream.of(
-          new RegionStatus(regionId, spec.epoch(), spec.index(), region.state(), logEnd));
+          new RegionStatus(regionId, spec.epoch(), spec.index(), region.state(), logEnd.entry()));
     }
     Long index = closedAtIndex.get(regionId);
     return index == null

@@ -43,7 +43,7 @@ final class Rewriter {
       }
       RegionStore.Rewrite flush = region.store().flush(region.schema(), expiryClock());
       region.tail().flushBegan();
-      return run(flush, regions.logEnd())
+      return run(flush, regions.logEnd().entry())
           .whenComplete(
               (committed, failure) -> region.tail().flushEnded(failure == null && committed));
     });

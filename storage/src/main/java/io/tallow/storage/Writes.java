@@ -113,9 +113,10 @@ final class Writes {
   }
 
   private void apply(long entry, List<Admitted> admitted) {
-    regions.applied(entry);
+    LogPosition position =
+        regions.applied(entry, admitted.stream().mapToLong(write -> write.rows().length).sum());
     for (Admitted write : admitted) {
-      write.region().writeLogged(entry, write.rows());
+      write.region().writeLogged(position, write.rows());
       housekeeper.grew(write.region(), write.rows().length);
     }
   }

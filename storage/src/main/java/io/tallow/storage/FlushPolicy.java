@@ -1,0 +1,54 @@
+package io.tallow.storage;
+
+/** Weighs large blocks, which need late flushes, against memory, log space and replay time. */
+final class FlushPolicy {
+  /** A log that is longer than this makes its regions flush sooner, to keep failovers short. */
+  private static final double SHORT_LOG_BYTES = 64 << 20;
+
+  private static final double LEAST_SHARE_OF_AGE = 1 / 12.0;
+  private static final double INHERITED_SHARE_OF_AGE = 1 / 6.0;
+
+  private final StorageConfig config;
+  private final Regions regions;
+  private long unflushedBytes;
+  private double shareOfAge = 1;
+
+  FlushPolicy(StorageConfig config, Regions regions) {
+    this.config = config;
+    this.regions = regions;
+  }
+
+  void recount() {
+    unflushedBytes = regions.all().stream().mapToLong(Region::unflushedBytes).sum();
+    double logBytes = (double) (regions.logEnd().offset() - regions.firstNeeded().offset());
+    shareOfAge = Math.clamp(Math.pow(SHORT_LOG_BYTES / logBytes, 2), LEAST_SHARE_OF_AGE, 1);
+  }
+
+  /** Keeps the count roughly right between recounts. */
+  void grew(int bytes) {
+    unflushedBytes += bytes;
+  }
+
+  /**
+   * Near the limit, only regions that hold less than their share may grow: overload stays local.
+   */
+  boolean hasRoomFor(Region region) {
+    long limit = config.unflushedLimit();
+    return unflushedBytes < limit * 3 / 4
+        || (unflushedBytes < limit && region.unflushedBytes() < limit / regions.all().size());
+  }
+
+  /** Returns true if memory is short, or the region's tail is long or pins a long log. */
+  boolean isUrgent(LogTail tail) {
+    long budget = config.unflushedLimit() / 2;
+    LogPosition first = tail.firstNeeded();
+    return unflushedBytes > budget
+        || tail.bytes() > config.flushBytes()
+        || (first != null && regions.logEnd().offset() - first.offset() > budget);
+  }
+
+  boolean isDue(LogTail tail, double dirtyNanos) {
+    double share = tail.isInherited() ? Math.min(shareOfAge, INHERITED_SHARE_OF_AGE) : shareOfAge;
+    return isUrgent(tail) || dirtyNanos > config.flushAge().toNanos() * share;
+  }
+}

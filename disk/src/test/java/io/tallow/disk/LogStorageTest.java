@@ -171,6 +171,41 @@ class LogStorageTest {
         .hasMessageContaining("lacks entry 99");
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFileThatIsWrittenOverGivesOnlyItsNewEntries(int seed) {
+    DiskCluster cluster = new DiskCluster(seed, 1);
+    LogWriter writer = cluster.openWriter();
+    List<String> written = new ArrayList<>();
+    for (int i = 0; i < 250 + seed; i++) {
+      written.add(i + "x".repeat(3000));
+      cluster.write(writer, written.getLast());
+      cluster.log().trimmedBefore = Math.max(0, i - 10);
+      cluster.run(50);
+    }
+    String newest = cluster.files(0, "log/").getLast();
+    assertThat(cluster.contents(0, newest).length)
+        .as("the size of a reused file")
+        .isGreaterThanOrEqualTo(DiskSettings.SMALL.journalFileBytes());
+    cluster.disk(0).losePower();
+    cluster.writerMachine.kill();
+    cluster.restart(0);
+    assertThat(cluster.sealAndReplay())
+        .isEqualTo(written.subList(written.size() - 11, written.size()));
+  }
+
+  @Test
+  void anIdleJournalWithNothingToKeepTakesNoSpace() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    cluster.write(writer, "x".repeat(100_000), "x".repeat(100_000), "x");
+    cluster.log().trimmedBefore = 3;
+    cluster.run(10_000);
+    assertThat(cluster.files(0, "log/")).isEmpty();
+    cluster.write(writer, "a");
+    assertThat(cluster.sealAndReplay()).containsExactly("a");
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, 80);
   }

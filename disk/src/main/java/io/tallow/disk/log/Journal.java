@@ -6,7 +6,6 @@ import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.disk.log.JournalFile.Frame;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
@@ -20,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of all logs on a node, in one sequence of files. Whatever arrives during one sync
- * shares the next. A file is deleted once the index points to nothing in it.
+ * shares the next.
  */
 final class Journal {
   private static final int MOST_QUEUED_BYTES = 128 << 20;
+  private static final int TICKS_UNTIL_IDLE = 3;
   private static final int STAGING_BYTES = 512 << 10;
 
   /** A verified entry, on its way to the disk. */
@@ -32,13 +32,12 @@ final class Journal {
   private record Write(List<Entry> entries, CompletableFuture<List<Location>> synced) {}
 
   private final Loop loop;
-  private final Volume volume;
+
   private final DiskCondition condition;
   private final int fileBytes;
-  private final List<JournalFile> files;
+  private final JournalFiles files;
   private final ByteBuffer staging;
   private final byte[] zeros;
-  private long nextNumber;
 
   private List<Write> queued = new ArrayList<>();
   private long queuedBytes;
@@ -46,37 +45,15 @@ final class Journal {
   private @Nullable JournalFile active;
   private int activeEnd;
   private boolean endsWithEntries;
+  private int idleTicks;
 
-  Journal(
-      Loop loop,
-      Volume volume,
-      DiskCondition condition,
-      int fileBytes,
-      List<JournalFile> existing) {
+  Journal(Loop loop, DiskCondition condition, int fileBytes, JournalFiles files) {
     this.loop = loop;
-    this.volume = volume;
     this.condition = condition;
     this.fileBytes = fileBytes;
-    this.files = new ArrayList<>(existing);
+    this.files = files;
     this.staging = ByteBuffer.allocateDirect(Math.min(STAGING_BYTES, fileBytes / 16));
     this.zeros = new byte[staging.capacity()];
-    this.nextNumber = existing.isEmpty() ? 1 : existing.getLast().number() + 1;
-  }
-
-  /** Opens and scans the files. It blocks. */
-  static List<JournalFile> recover(Volume volume, JournalScan.Findings findings)
-      throws IOException {
-    List<JournalFile> files =
-        volume.list(JournalFile.FOLDER).stream()
-            .flatMap(name -> JournalFile.named(name).stream())
-            .toList();
-    for (JournalFile file : files) {
-      file.open(volume);
-      // A killed process leaves bytes that can be read but are not yet safe from a power loss.
-      file.handle().sync();
-      JournalScan.scan(file, findings);
-    }
-    return files;
   }
 
   /** Writes complete in order. When one fails, so do all that were queued behind it. */
@@ -94,22 +71,16 @@ final class Journal {
     return write.synced();
   }
 
-  /** Tries a failed disk again, and marks the end of an idle journal as synced. */
+  /** Frees files, tries a failed disk again, and marks the end of an idle journal as synced. */
   void tick() {
+    idleTicks++;
+    boolean busy = committing || idleTicks < TICKS_UNTIL_IDLE;
+    if (!busy && active != null && active.liveEntries == 0) {
+      active = null;
+    }
+    files.collect(active, busy);
     if (!committing && (endsWithEntries || condition.isFailing())) {
       append(List.of());
-    }
-  }
-
-  void deleteUnusedFiles() {
-    List<JournalFile> unused =
-        files.stream().filter(file -> file.liveEntries == 0 && !file.equals(active)).toList();
-    files.removeAll(unused);
-    for (JournalFile file : unused) {
-      condition.write(() -> {
-        file.delete(volume);
-        return Done.DONE;
-      });
     }
   }
 
@@ -119,13 +90,14 @@ final class Journal {
     List<Entry> entries = new ArrayList<>();
     group.forEach(write -> entries.addAll(write.entries()));
     endsWithEntries = !entries.isEmpty();
+    idleTicks = 0;
     boolean fresh = active == null || (activeEnd >= fileBytes && endsWithEntries);
     JournalFile file = fresh ? startFile() : Objects.requireNonNull(active);
     int start = activeEnd;
     condition
         .writeJournal(() -> {
           if (fresh) {
-            file.create(volume);
+            files.prepare(file);
           }
           return writeAndSync(file, start, entries);
         })
@@ -134,7 +106,7 @@ final class Journal {
           if (failure == null) {
             succeed(group, file, frames);
           } else {
-            fail(group, failure);
+            fail(group, file, failure);
           }
           committing = !queued.isEmpty();
           if (committing) {
@@ -144,8 +116,7 @@ final class Journal {
   }
 
   private JournalFile startFile() {
-    JournalFile file = new JournalFile(nextNumber++, loop.random().nextLong());
-    files.add(file);
+    JournalFile file = files.next();
     active = file;
     activeEnd = FileHeader.BYTES;
     return file;
@@ -165,13 +136,13 @@ final class Journal {
   }
 
   /** After a failed sync nothing is known of the file's end, so it is never written again. */
-  private void fail(List<Write> group, Throwable failure) {
+  private void fail(List<Write> group, JournalFile file, Throwable failure) {
+    file.length = 0;
     active = null;
     queuedBytes = 0;
     group.addAll(queued);
     queued = new ArrayList<>();
     group.forEach(write -> write.synced().completeExceptionally(failure));
-    deleteUnusedFiles();
   }
 
   private List<Frame> writeAndSync(JournalFile file, int start, List<Entry> entries)

@@ -46,15 +46,18 @@ final class JournalFile {
 
   private final long number;
   private final long salt;
+  private @Nullable JournalFile spare;
   private volatile Volume.@Nullable File handle;
 
   /** The entries here that the index points to. Only the loop touches it. */
   int liveEntries;
 
-  /** How far this boot has written, zeros included. Only the one running write touches it. */
+  /** How far this boot has written, zeros included. It is 0 after a failed write. */
   long length;
 
-  JournalFile(long number, long salt) {
+  /** {@code spare} is an unused file whose space this one takes over. */
+  JournalFile(long number, long salt, @Nullable JournalFile spare) {
+    this.spare = spare;
     this.number = number;
     this.salt = salt;
   }
@@ -64,7 +67,7 @@ final class JournalFile {
     return parts.matches()
         ? Optional.of(
             new JournalFile(
-                Long.parseLong(parts.group(1)), Long.parseUnsignedLong(parts.group(2), 16)))
+                Long.parseLong(parts.group(1)), Long.parseUnsignedLong(parts.group(2), 16), null))
         : Optional.empty();
   }
 
@@ -77,7 +80,15 @@ final class JournalFile {
   }
 
   void create(Volume volume) throws IOException {
-    handle = volume.create(path());
+    if (spare == null) {
+      handle = volume.create(path());
+    } else {
+      spare.handle().close();
+      volume.rename(spare.path(), path());
+      length = spare.length;
+      spare = null;
+      open(volume);
+    }
     FileBytes.write(handle(), 0, HEADER.encode());
     volume.syncFolder(FOLDER);
   }
@@ -91,6 +102,9 @@ final class JournalFile {
       handle().close();
     }
     volume.delete(path());
+    if (spare != null) {
+      spare.delete(volume);
+    }
   }
 
   Volume.File handle() {

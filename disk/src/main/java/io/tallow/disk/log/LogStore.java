@@ -72,8 +72,9 @@ public final class LogStore {
             copyIn(copies, lease).noteExistence(entry);
           }
         };
-    return loop.offload(() -> Journal.recover(volume, findings))
-        .thenApply(files -> new Journal(loop, volume, condition, journalFileBytes, files))
+    return loop.offload(() -> JournalFiles.recover(volume, findings))
+        .thenApply(found -> new JournalFiles(loop, volume, condition, journalFileBytes, found))
+        .thenApply(files -> new Journal(loop, condition, journalFileBytes, files))
         .thenApply(journal -> new LogStore(loop, condition, journal, copies));
   }
 
@@ -222,7 +223,7 @@ public final class LogStore {
 
   /** Does the journal's housekeeping. Call it about once a second. */
   public void tick() {
-    journal.deleteUnusedFiles();
+
     journal.tick();
   }
 }

@@ -1,0 +1,92 @@
+package io.tallow.disk.log;
+
+import io.tallow.disk.io.DiskCondition;
+import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of the journal's files. One that the index no longer points to is written over while the
+ * journal is busy, which spares the kernel finding pages and blocks anew, and else deleted.
+ */
+final class JournalFiles {
+  private static final int MOST_SPARES = 16;
+
+  private final Loop loop;
+  private final Volume volume;
+  private final DiskCondition condition;
+  private final int fileBytes;
+  private final List<JournalFile> used;
+  private final Deque<JournalFile> spares = new ArrayDeque<>();
+  private long nextNumber;
+
+  JournalFiles(
+      Loop loop,
+      Volume volume,
+      DiskCondition condition,
+      int fileBytes,
+      List<JournalFile> existing) {
+    this.loop = loop;
+    this.volume = volume;
+    this.condition = condition;
+    this.fileBytes = fileBytes;
+    this.used = new ArrayList<>(existing);
+    this.nextNumber = existing.isEmpty() ? 1 : existing.getLast().number() + 1;
+  }
+
+  /** Opens and scans the files. It blocks. */
+  static List<JournalFile> recover(Volume volume, JournalScan.Findings findings)
+      throws IOException {
+    List<JournalFile> files =
+        volume.list(JournalFile.FOLDER).stream()
+            .flatMap(name -> JournalFile.named(name).stream())
+            .toList();
+    for (JournalFile file : files) {
+      file.open(volume);
+      // A killed process leaves bytes that can be read but are not yet safe from a power loss.
+      file.handle().sync();
+      JournalScan.scan(file, findings);
+    }
+    return files;
+  }
+
+  /** Names the next file. It reaches the disk with its first write. */
+  JournalFile next() {
+    JournalFile file = new JournalFile(nextNumber++, loop.random().nextLong(), spares.poll());
+    used.add(file);
+    return file;
+  }
+
+  void prepare(JournalFile file) throws IOException {
+    file.create(volume);
+  }
+
+  void collect(@Nullable JournalFile active, boolean busy) {
+    List<JournalFile> unused =
+        used.stream().filter(file -> file.liveEntries == 0 && !file.equals(active)).toList();
+    used.removeAll(unused);
+    for (JournalFile file : unused) {
+      if (file.length >= fileBytes) {
+        spares.add(file);
+      } else {
+        delete(file);
+      }
+    }
+    while (spares.size() > (busy && condition.isHealthy() ? MOST_SPARES : 0)) {
+      delete(spares.remove());
+    }
+  }
+
+  private void delete(JournalFile file) {
+    condition.write(() -> {
+      file.delete(volume);
+      return Done.DONE;
+    });
+  }
+}

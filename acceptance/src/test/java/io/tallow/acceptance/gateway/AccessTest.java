@@ -1,14 +1,9 @@
 package io.tallow.acceptance.gateway;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.util.Properties;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.check.client.ClusterShape;
 import io.tallow.check.client.Reply;
@@ -21,9 +16,14 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -223,27 +223,42 @@ class AccessTest {
   }
 
   @Test
-void thePostgresPortNeedsTlsAndTheRightToken() throws Exception {
- assertThat(countOverPostgres("verify-full", cluster.rootToken())).isEqualTo(1);
+  void thePostgresPortNeedsTlsAndTheRightToken() throws Exception {
+    assertThat(countOverPostgres("verify-full", cluster.rootToken())).isEqualTo(1);
 
- assertThatThrownBy(() -> countOverPostgres("disable", cluster.rootToken())).isInstanceOf(SQLException.class);
- assertThatThrownBy(() -> countOverPostgres("verify-full", "")).isInstanceOf(SQLException.class);
- assertThatThrownBy(() -> countOverPostgres("verify-full", "tallow_guessed")).hasMessageContaining("not valid");
- assertThatThrownBy(() -> countOverPostgres("verify-full", intruderToken)).hasMessageContaining("may not");
-}
+    assertThatThrownBy(() -> countOverPostgres("disable", cluster.rootToken()))
+        .isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> countOverPostgres("verify-full", "")).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> countOverPostgres("verify-full", "tallow_guessed"))
+        .hasMessageContaining("not valid");
+    assertThatThrownBy(() -> countOverPostgres("verify-full", intruderToken))
+        .hasMessageContaining("may not");
+  }
 
-private static long countOverPostgres(String sslMode, String token) throws IOException, SQLException {
- var settings = new Properties();
- settings.putAll(Map.of("user", "any", "password", token, "sslmode", sslMode, "sslrootcert", cluster.credentials().resolve("ca.crt").toString()));
- String url = "jdbc:postgresql://" + cluster.nodes().file().postgres().getFirst() + "/victim";
- try (Connection connection = DriverManager.getConnection(url, settings);
-   ResultSet rows = connection.createStatement().executeQuery("SELECT count(*) FROM secrets")) {
-   rows.next();
-   return rows.getLong(1);
- }
-}
+  private static long countOverPostgres(String sslMode, String token)
+      throws IOException, SQLException {
+    var settings = new Properties();
+    settings.putAll(
+        Map.of(
+            "user",
+            "any",
+            "password",
+            token,
+            "sslmode",
+            sslMode,
+            "sslrootcert",
+            cluster.credentials().resolve("ca.crt").toString()));
+    String url = "jdbc:postgresql://" + cluster.nodes().file().postgres().getFirst() + "/victim";
+    try (Connection connection = DriverManager.getConnection(url, settings);
+        ResultSet rows =
+            connection.createStatement().executeQuery("SELECT count(*) FROM secrets")) {
+      rows.next();
+      return rows.getLong(1);
+    }
+  }
 
-@Test void portsBetweenNodesAnswerNobodyWithoutACertificate() throws IOException {
+  @Test
+  void portsBetweenNodesAnswerNobodyWithoutACertificate() throws IOException {
     Rows nodes = root.execute(null, "SELECT role, address FROM system.nodes");
     List<Integer> ports = new ArrayList<>();
     for (int row = 0; row < nodes.size(); row++) {

@@ -1,0 +1,35 @@
+# One loop for each node, handed its world
+
+## Problem
+
+Most of the 25 bugs collected from HBase, GreptimeDB and IoTDB need two things to happen in an unlucky order: a late
+report after a crash was handled, a wake-up before its wait, a pause exactly at a log roll. Real processes meet such
+orders once in hours, and cannot replay them.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Blocking code on virtual threads | Reads top to bottom | The JDK has no public way to schedule virtual threads from a seed, so no run can be replayed |
+| A model of the protocols, checked apart from the code | Exhaustive at small sizes | Says nothing of the code that ships |
+| One thread for each node, callbacks, and an injected clock, network and disk | The shipped code runs in the simulator; no locks; a message crosses no thread | Callback style; a slow task delays the node's probes |
+
+Only the third was built. The first two were rejected by argument, not by measurement.
+
+## Result
+
+A run of 13 nodes for 20 simulated seconds is about 30,000 events and 0.12 s of one core.
+
+The first 1,500 seeds had five failures, all "a failover never finishes". The first guess was a hole in the sealing
+rule (S12). The trace showed a fault in the harness: an injected sync failure hit a disk node while it was starting,
+and the simulator left that process alive and deaf, where a real one exits and is restarted. The harness now restarts
+it. The next 6,000 seeds found a real fault four times: an object deleted while it was being written or copied took the
+whole disk out of use.
+
+## What surprised us
+
+- All nodes draw from one random stream, so any change to the code turns a seed into a different run. Three of the five
+  failures vanished after an unrelated commit, and had to be explained at the commit that showed them. `ONCE_FAILED` is
+  therefore a weak guard, and each real fault also needs a test of its own.
+- An assertion thrown inside a future's callback is swallowed. Violations are recorded, and thrown after the event.
+- Raft is replaced by an ideal log, since Ratis has its own threads and clocks. S15 is tested only on real Ratis.

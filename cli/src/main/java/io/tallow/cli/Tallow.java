@@ -16,6 +16,7 @@ import io.tallow.cli.cluster.HostCommand;
 import io.tallow.cli.cluster.OptimizeCommand;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
+import io.tallow.cli.standin.CoordinatorBenchCommand;
 import io.tallow.cli.transfer.ExportCommand;
 import io.tallow.cli.transfer.ImportCommand;
 import io.tallow.model.TallowException;
@@ -93,6 +94,11 @@ public final class Tallow {
                     && arguments[0].equals(type.getAnnotation(Command.class).name()))
             .toList();
     (named.isEmpty() ? subcommands() : named).forEach(commandLine::addSubcommand);
+    CommandLine bench = commandLine.getSubcommands().get("bench");
+    if (bench != null) {
+      // The other benchmarks use public interfaces only, so they live in another module.
+      bench.addSubcommand(CoordinatorBenchCommand.class);
+    }
     addHelp(commandLine);
     commandLine
         .getCommandSpec()

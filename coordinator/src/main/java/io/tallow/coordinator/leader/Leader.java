@@ -9,7 +9,6 @@ import io.tallow.coordinator.disks.RestoreCopies;
 import io.tallow.coordinator.health.Lookout;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
-import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.AdminRequest;
@@ -65,9 +64,7 @@ public final class Leader {
   }
 
   public void start() {
-    if (workspace.state().clusterId().isEmpty()) {
-      workspace.change(new Change.ClusterFounded(Long.toHexString(term.random().nextLong())));
-    }
+
     membership.start();
     lookout.start();
     reconciler.start();

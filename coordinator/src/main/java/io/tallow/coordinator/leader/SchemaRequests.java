@@ -13,6 +13,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Failure;
+import io.tallow.procedure.Procedure;
 import io.tallow.wire.CoordinatorRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns schema changes into procedures, and their results into replies. */
 final class SchemaRequests {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+  /** Just within a gateway's patience, so that its client learns what the change waits for. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private final Workspace workspace;
   private final Executor<Task, Change> executor;
@@ -83,8 +85,7 @@ final class SchemaRequests {
     return Completion.await(workspace, id, LONGEST_WAIT)
         .thenApply(result -> {
           if (result.isEmpty()) {
-            throw new TallowException(
-                ErrorCode.UNAVAILABLE, "procedure " + id + " is still running");
+            throw unfinished(id);
           }
           Failure failure = result.get().failure();
           if (failure != null) {
@@ -92,6 +93,15 @@ final class SchemaRequests {
           }
           return changed(id);
         });
+  }
+
+  private TallowException unfinished(long id) {
+    Procedure<Task> procedure = workspace.ledger().find(id);
+    String reason = procedure == null ? null : executor.progress(procedure).waitingFor();
+    return new TallowException(
+        ErrorCode.UNAVAILABLE,
+        "the schema change goes on as procedure %d, which waits for %s"
+            .formatted(id, reason == null ? "the coordinators' log" : reason));
   }
 
   private CoordinatorRequest.Changed changed(long id) {

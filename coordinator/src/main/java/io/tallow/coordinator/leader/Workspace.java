@@ -17,10 +17,12 @@ import io.tallow.procedure.Host;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Procedure;
+import io.tallow.procedure.Result;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -159,6 +161,10 @@ public final class Workspace implements Host<Task, Change> {
   public void record(Event<Task> event) {
     ledger.apply(event);
     writer.add(event);
+    if (event instanceof Event.Finished<Task> finished) {
+      Result result = Objects.requireNonNull(ledger.result(finished.id()));
+      afterCommit(() -> Chronicle.finished(result));
+    }
   }
 
   @Override

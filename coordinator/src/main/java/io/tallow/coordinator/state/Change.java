@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Change {
-  record ClusterFounded(String clusterId) implements Change {}
 
   /** A node has started, for the first time or again. */
   record NodeJoined(NodeIdentity node) implements Change {}

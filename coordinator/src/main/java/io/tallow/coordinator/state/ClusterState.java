@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   /** The state as immutable values, for a snapshot or a copy. */
   public record Image(
-      String clusterId,
       long index,
       long nextId,
       List<Node> nodes,
@@ -33,11 +32,10 @@ public final class ClusterState {
       List<Region> regions) {
     public static final Image EMPTY =
         new Image(
-            "", 0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   final NavigableMap<String, Node> nodes = new TreeMap<>();
-  String clusterId;
   private final Catalog catalog = new Catalog();
   private final Leases leases = new Leases();
   private final Regions regions = new Regions();
@@ -45,7 +43,6 @@ public final class ClusterState {
   private long nextId;
 
   public ClusterState(Image image) {
-    clusterId = image.clusterId();
     index = image.index();
     nextId = image.nextId();
     image.nodes().forEach(node -> nodes.put(node.name(), node));
@@ -59,7 +56,6 @@ public final class ClusterState {
 
   public Image image() {
     return new Image(
-        clusterId,
         index,
         nextId,
         List.copyOf(nodes.values()),
@@ -74,11 +70,6 @@ public final class ClusterState {
   public void apply(Change change, Observer observer) {
     index++;
     new Transition(this, observer).apply(change);
-  }
-
-  /** Random, and empty until the first leader has chosen it. */
-  public String clusterId() {
-    return clusterId;
   }
 
   /** How many changes have been applied. It orders commands and catalogs (S2). */

@@ -30,7 +30,6 @@ final class Transition {
 
   void apply(Change change) {
     switch (change) {
-      case Change.ClusterFounded c -> state.clusterId = c.clusterId();
       case Change.NodeJoined c -> join(c.node());
       case Change.NodeDraining c -> {
         Node node = state.node(c.node());

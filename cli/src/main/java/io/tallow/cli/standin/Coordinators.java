@@ -1,0 +1,113 @@
+package io.tallow.cli.standin;
+
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Programs;
+import io.tallow.cli.server.ClusterIds;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Reports;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.NettyNetwork;
+import io.tallow.wire.netty.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Three real coordinator processes, and a client of theirs. */
+final class Coordinators implements AutoCloseable {
+  /** Each coordinator has a second port for Raft. */
+  static final int PORTS = 6;
+
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  private final List<Address> addresses;
+  private final List<Process> processes = new ArrayList<>();
+  private final Transport transport = new Transport(Optional.empty());
+  private final NettyLoop loop = new NettyLoop("client");
+  private final NettyNetwork network = transport.network(loop, new Address("127.0.0.1", 0));
+  private final CoordinatorClient client;
+  private final Thread stopAtExit = new Thread(this::stop);
+
+  Coordinators(int firstPort) {
+    addresses =
+        IntStream.range(0, 3).mapToObj(i -> new Address("127.0.0.1", firstPort + 2 * i)).toList();
+    client = new CoordinatorClient(loop, network, addresses);
+  }
+
+  void start(Path folder) throws IOException {
+    Runtime.getRuntime().addShutdownHook(stopAtExit);
+    String all = addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+    for (Address address : addresses) {
+      Path own = folder.resolve("coordinator-" + (processes.size() + 1));
+      List<String> arguments =
+          List.of(
+              "server",
+              "--role=coordinator",
+              "--dir=" + own,
+              "--port=" + address.port(),
+              "--coordinators=" + all);
+      var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
+      process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
+      processes.add(process.redirectOutput(Path.of(own + ".log").toFile()).start());
+    }
+    ClusterIds ids = new ClusterIds(loop, network, addresses);
+    Pause.until("the coordinators to start", LIMIT, () -> ids.ask().isPresent());
+    transport.join(ids.ask().orElseThrow());
+    Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
+  }
+
+  List<Address> addresses() {
+    return addresses;
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
+  /** Asks from any thread, and again for as long as the answer is to try later. */
+  <R> CompletableFuture<R> ask(CoordinatorRequest<R> request) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(_ -> insist(request), loop)
+        .orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  List<Reports.Node> nodes() {
+    return ask(new AdminRequest.ListNodes()).join().nodes();
+  }
+
+  Process leader() {
+    Address leader =
+        nodes().stream().filter(Reports.Node::isLeader).findAny().orElseThrow().address();
+    return processes.get(addresses.indexOf(leader));
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(stopAtExit);
+    stop();
+    loop.close();
+  }
+
+  private <R> CompletableFuture<R> insist(CoordinatorRequest<R> request) {
+    return client
+        .call(request, StandIn.CALL_LIMIT)
+        .exceptionallyCompose(failure ->
+            TallowException.of(failure).code().isTemporary()
+                ? loop.sleep(Duration.ofMillis(50)).thenCompose(_ -> insist(request))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private void stop() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+}

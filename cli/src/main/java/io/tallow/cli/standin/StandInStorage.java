@@ -1,0 +1,140 @@
+package io.tallow.cli.standin;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Request;
+import io.tallow.wire.Segment;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a lease, opens regions at once, and commits flushes and trims at a real node's pace. */
+final class StandInStorage extends StandIn {
+  private static final Duration FLUSH_AGE = Duration.ofMinutes(3);
+  private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
+
+  /** What a stand-in remembers of a region. */
+  record Held(
+      long epoch, long index, long version, long placement, @Nullable ObjectName manifest) {}
+
+  private final Map<Long, Held> regions = new ConcurrentHashMap<>();
+  private final Map<Long, Long> closedAt = new HashMap<>();
+  private volatile boolean ready;
+  private long lease;
+  private long entries;
+
+  StandInStorage(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
+    super(identity, loop, coordinator);
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  Map<Long, Held> regions() {
+    return Collections.unmodifiableMap(regions);
+  }
+
+  @Override
+  void start() {
+    insist(new CoordinatorRequest.AcquireLease(identity, 0))
+        .thenCompose(granted -> {
+          lease = granted.id();
+          return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of()));
+        })
+        .thenCompose(chosen ->
+            insist(
+                new CoordinatorRequest.RollSegment(
+                    new Segment(1, lease, 0, Segment.OPEN, chosen.disks()))))
+        .thenRun(() -> {
+          ready = true;
+          every(TRIM_PERIOD, this::flushAndTrim);
+        });
+  }
+
+  @Override
+  Probe.Reply state() {
+    return new Probe.Reply(identity.bootId(), lease, true, List.of());
+  }
+
+  @Override
+  Object answer(Request<?> request) {
+    return switch (request) {
+      case StorageRequest.ApplyRegions orders -> apply(orders);
+      case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
+      case RegionRequest.ReportLoad _ ->
+          new RegionRequest.Load(
+              regions.entrySet().stream()
+                  .map(r -> new RegionRequest.RegionLoad(r.getKey(), r.getValue().epoch(), 0, 0, 0))
+                  .toList());
+      default -> throw new TallowException(ErrorCode.NOT_SUPPORTED, "this is a stand-in");
+    };
+  }
+
+  private StorageRequest.Applied apply(StorageRequest.ApplyRegions orders) {
+    for (StorageRequest.Closure closure : orders.closures()) {
+      if (isNews(closure.regionId(), closure.index())) {
+        regions.remove(closure.regionId());
+        closedAt.put(closure.regionId(), closure.index());
+      }
+    }
+    List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
+    for (RegionSpec spec : orders.specs()) {
+      if (isNews(spec.regionId(), spec.index())) {
+        long version = spec.schema().version();
+        regions.put(
+            spec.regionId(),
+            new Held(
+                spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
+        StorageRequest.RegionState state =
+            spec.goal() == RegionSpec.Goal.SERVE
+                ? StorageRequest.RegionState.SERVING
+                : StorageRequest.RegionState.RELEASED;
+        statuses.add(
+            new StorageRequest.RegionStatus(
+                spec.regionId(), spec.epoch(), spec.index(), state, entries));
+      }
+    }
+    return new StorageRequest.Applied(statuses);
+  }
+
+  private boolean isNews(long regionId, long index) {
+    Held held = regions.get(regionId);
+    return index >= (held == null ? closedAt.getOrDefault(regionId, 0L) : held.index());
+  }
+
+  private void flushAndTrim() {
+    ask(new CoordinatorRequest.TrimLog(lease, ++entries));
+    regions.forEach((id, held) -> {
+      if (loop.random().nextLong(FLUSH_AGE.dividedBy(TRIM_PERIOD)) == 0) {
+        flush(id, held);
+      }
+    });
+  }
+
+  private void flush(long id, Held held) {
+    ObjectName manifest = new ObjectName(held.epoch(), entries);
+    Held flushed = new Held(held.epoch(), held.index(), held.version(), held.placement(), manifest);
+    ask(new CoordinatorRequest.CommitManifest(
+            lease, id, held.epoch(), held.placement(), held.manifest(), manifest, entries))
+        .thenAccept(committed -> {
+          if (committed.accepted()) {
+            regions.replace(id, held, flushed);
+          }
+        });
+  }
+}

@@ -14,7 +14,14 @@ The probe finds a farm name for each region beforehand, by writing under made-up
 header, so it knows nothing of the hash function. Its queries cover the real farms' rows as well as its own.
 
 A stalled gateway would hold the probe for the client's whole time-out, which says more about the client than about the
-cluster. So after 250 ms the probe asks a second gateway too. The ordinary load does not, and its latencies show the difference.
+cluster. The first version asked a second gateway after 250 ms. That doubled the probes during every real failover,
+and still hung when both gateways were on the dead host. Now the probe pings the slow gateway, and moves on only if that
+goes unanswered too.
 
 For faults made from outside, the time in the file can be earlier than the harm. The first probe after it would then succeed
 and report almost nothing. The longest probe of the next 30 s therefore counts too.
+
+**A wrong guess.** For outside faults the probes first ran five times a second throughout, on the belief that a round was
+cheap. A round touches every region twice. At the reference load on 25 hosts that took the hosts to 85% CPU and inflated the
+blind time that it was measuring. The rate buys nothing: a probe begun at any moment of an outage ends with it. They now run once a second,
+spread out, and only after the steady stretch.

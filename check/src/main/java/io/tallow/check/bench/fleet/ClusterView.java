@@ -6,7 +6,10 @@ import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.Sql;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -17,10 +20,13 @@ final class ClusterView {
 
   private final Gateways gateways;
   private final String database;
+  // One generator is enough, and the list of procedures can be long.
+  private final boolean counting;
   private final Set<String> failovers = ConcurrentHashMap.newKeySet();
 
   ClusterView(Load load) {
     this.gateways = load.gateways;
+    this.counting = load.shard.index() == 0;
     this.database = load.collectors.getFirst().farm().tenant().database();
   }
 
@@ -32,13 +38,16 @@ final class ClusterView {
         .toList();
   }
 
-  /** The regions of a tenant's own tables, without those that schema changes come and go with. */
-  List<String> regionsOf(Tenant tenant, List<Table> tables) throws IOException {
-    return column(
-        "SELECT region_id FROM system.regions WHERE database = %s AND table_name IN (%s)"
-            .formatted(
-                Sql.literal(tenant.database()),
-                tables.stream().map(table -> Sql.literal(table.name())).collect(joining(", "))));
+  /** The regions of these tables, without those that schema changes come and go with. */
+  Map<String, Set<Long>> regionsByDatabase(List<Table> tables) throws IOException {
+    String names = tables.stream().map(table -> Sql.literal(table.name())).collect(joining(", "));
+    Rows rows =
+        ask("SELECT database, region_id FROM system.regions WHERE table_name IN (" + names + ")");
+    var regions = new HashMap<String, Set<Long>>();
+    for (int row = 0; row < rows.size(); row++) {
+      regions.computeIfAbsent(rows.text(row, 0), _ -> new HashSet<>()).add(rows.integer(row, 1));
+    }
+    return regions;
   }
 
   List<String> storageNodes() throws IOException {
@@ -56,6 +65,9 @@ final class ClusterView {
 
   /** The node failovers seen so far. Results expire, so this must be asked every few minutes. */
   int countFailovers() throws IOException {
+    if (!counting) {
+      return 0;
+    }
     failovers.addAll(column("SELECT id FROM system.procedures WHERE type = 'failover'"));
     return failovers.size();
   }

@@ -70,7 +70,7 @@ public final class FleetCommand implements Callable<Integer> {
     options.fleet(); // Refuses bad options before anything starts.
     if (!urls.isEmpty() && !options.faults.isEmpty()) {
       throw new IllegalArgumentException(
-          "--fault needs a local cluster. With --url, give --probe-every, make the faults yourself,"
+          "--fault needs a local cluster. With --url, give --outside-faults, make the faults yourself,"
               + " and pass their times to `tallow bench report`");
     }
     if (!urls.isEmpty()) {

@@ -59,10 +59,22 @@ public final class FleetOptions {
   public boolean backlog;
 
   @Option(
+      names = "--outside-faults",
+      paramLabel = "SECONDS",
+      description = "After the steady load, keep probing this long, while you make faults.")
+  public int outsideFaultSeconds;
+
+  @Option(
       names = "--probe-every",
       paramLabel = "MS",
-      description = "Probe all regions this often, for the blind time of faults made from outside.")
-  public int probeMillis;
+      description = "How often, then. A shorter blind time cannot be told from this.")
+  public int probeMillis = 1_000;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIXTIME",
+      description = "Warm up until this second, so that all shards measure together.")
+  public @Nullable Long startAt;
 
   @Option(
       names = "--shard",
@@ -88,6 +100,7 @@ public final class FleetOptions {
     require(prefix.matches("[a-z][a-z0-9_]*"), "--prefix must be a lower-case SQL name");
     require(storedSeconds >= 5, "--stored must be at least 5 seconds");
     require(steadySeconds > 0, "--duration must be at least 1 second");
+    require(probeMillis > 0, "--probe-every must be at least 1");
     require(connections > 0, "--connections must be at least 1");
     require(!backlog || storedSeconds >= 1800, "--backlog needs --stored of at least 1800");
     int total = regions != null ? regions : (int) Math.round(Fleet.REFERENCE_REGIONS * scale);

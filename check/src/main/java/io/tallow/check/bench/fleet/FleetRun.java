@@ -11,6 +11,7 @@ import io.tallow.check.bench.fleet.FleetResult.Usage;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.bench.load.ProcessUsage;
+import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.TextTable;
 import io.tallow.check.client.LocalCluster;
 import io.tallow.check.client.Parallel;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +66,10 @@ public final class FleetRun implements AutoCloseable {
     writes = new WriteLoad(load, options.backlog);
     queries = new QueryLoad(load, random.split());
     schemaChanges = new SchemaLoad(load, random.split());
-    boolean probing = options.probeMillis > 0 || !options.faults.isEmpty();
+    boolean probing = options.outsideFaultSeconds > 0 || !options.faults.isEmpty();
     probes =
-        load.fleet.tenants().stream()
-            .filter(tenant -> probing && options.shard.owns(tenant.index()))
+        load.ownTenants().stream()
+            .filter(_ -> probing)
             .map(tenant -> new TenantProbe(load, tenant))
             .toList();
   }
@@ -83,22 +85,32 @@ public final class FleetRun implements AutoCloseable {
         format(fleet.regions()),
         format(fleet.farms().size() * fleet.samplesPerFarmSecond()));
     createTables();
-    Parallel.forEach(probes, options.connections, probe -> probe.findRegions(view));
+    Map<String, Set<Long>> regions =
+        probes.isEmpty() ? Map.of() : view.regionsByDatabase(fleet.tables());
+    Parallel.forEach(
+        probes,
+        8,
+        probe -> probe.findFarmNames(regions.getOrDefault(probe.tenant().database(), Set.of())));
     preload();
     earlierFailovers = view.countFailovers();
     writes.start();
     queries.start(options.queries);
     schemaChanges.start(options.changes);
-    repeat(60_000, view::countFailovers);
-    if (options.probeMillis > 0) {
-      probes.forEach(probe -> repeat(options.probeMillis, probe::round));
-    }
+    repeat(Clock.now() + 60 * Clock.SECOND, 60_000, view::countFailovers);
   }
 
   /** Lets the load warm up, and then measures it. */
   public void measureSteadyLoad() throws IOException {
-    say("warming up for %d s, then measuring %d s", options.warmUpSeconds, options.steadySeconds);
-    long warm = Clock.now() + options.warmUpSeconds * Clock.SECOND;
+    long warm =
+        options.startAt != null
+            ? options.startAt * Clock.SECOND
+            : Clock.now() + options.warmUpSeconds * Clock.SECOND;
+    if (warm < Clock.now() - Clock.SECOND) {
+      say("this generator is %s s late for --start-at", format(Clock.secondsSince(warm)));
+    }
+    say(
+        "measuring %d s from %s",
+        options.steadySeconds, Instant.ofEpochSecond(warm / Clock.SECOND));
     for (int round = 0; round < 3; round++) {
       Parallel.forEach(probes, probes.size(), TenantProbe::round);
     }
@@ -109,7 +121,7 @@ public final class FleetRun implements AutoCloseable {
     double cpu = ProcessUsage.cpuSeconds(self);
     double samples = writes.acknowledgedSamples();
     long start = Clock.now();
-    Clock.sleepUntil(start + options.steadySeconds * Clock.SECOND);
+    Clock.sleepUntil(Math.max(start + Clock.SECOND, warm + options.steadySeconds * Clock.SECOND));
     double seconds = Clock.secondsSince(start);
     double rate = (writes.acknowledgedSamples() - samples) / seconds;
     double generatorCores = (ProcessUsage.cpuSeconds(self) - cpu) / seconds;
@@ -123,6 +135,9 @@ public final class FleetRun implements AutoCloseable {
       backlogSeconds = writes.sendBacklog();
       say("the backlog took %s s", format(backlogSeconds));
     }
+    if (options.outsideFaultSeconds > 0) {
+      probeThroughOutsideFaults();
+    }
     if (cluster == null) {
       return;
     }
@@ -135,6 +150,16 @@ public final class FleetRun implements AutoCloseable {
         Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
       }
     }
+  }
+
+  private void probeThroughOutsideFaults() throws IOException {
+    say("probing for %d s; make the faults now", options.outsideFaultSeconds);
+    load.measurements.beginPhase(_ -> true, "while probing for faults from outside", "");
+    for (TenantProbe probe : probes) {
+      long offsetMillis = Hashes.below(options.probeMillis, options.seed, probe.tenant().index());
+      repeat(Clock.now() + offsetMillis * 1000, options.probeMillis, probe::round);
+    }
+    Pause.sleep(Duration.ofSeconds(options.outsideFaultSeconds));
   }
 
   /** Shows the largest tenant's average power by farm, after checking it. */
@@ -197,13 +222,9 @@ public final class FleetRun implements AutoCloseable {
   }
 
   private void createTables() throws IOException {
-    List<Tenant> needed =
-        load.fleet.tenants().stream()
-            .filter(each -> options.shard.owns(each.index()) || !load.collectorsOf(each).isEmpty())
-            .toList();
     Parallel.forEach(
-        needed,
-        8,
+        load.ownTenants(),
+        16,
         tenant -> {
           String database = tenant.database();
           load.gateways.execute(database, "CREATE DATABASE IF NOT EXISTS " + database);
@@ -212,6 +233,13 @@ public final class FleetRun implements AutoCloseable {
           }
         });
     Farm farm = load.collectors.getFirst().farm();
+    // The first farm's tenant may be another generator's to create.
+    var lastTable =
+        Request.sql(farm.tenant().database(), "DESCRIBE " + load.fleet.tables().getLast().name());
+    Pause.until(
+        "the tables of " + farm.tenant().database(),
+        Duration.ofMinutes(5),
+        () -> load.gateways.send(lastTable).succeeded());
     String count = "SELECT count(*) FROM turbines WHERE farm = " + Sql.literal(farm.name());
     if (options.resume == null
         && load.gateways.execute(farm.tenant().database(), count).integer(0, 0) > 0) {
@@ -235,9 +263,9 @@ public final class FleetRun implements AutoCloseable {
     say("loaded %s samples in %s s", format(samples), format(Clock.secondsSince(start)));
   }
 
-  private void repeat(long everyMillis, Load.Task task) {
+  private void repeat(long first, long everyMillis, Load.Task task) {
     load.start(() -> {
-      long next = Clock.now();
+      long next = first;
       while (load.awaitUnlessStopping(next)) {
         next = Clock.now() + everyMillis * 1000;
         task.run();

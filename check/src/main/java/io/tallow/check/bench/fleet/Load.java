@@ -39,8 +39,7 @@ final class Load implements AutoCloseable {
     this.gateways = gateways;
     this.origin = origin;
     this.collectors =
-        fleet.farms().stream()
-            .filter(farm -> shard.owns(farm.index()))
+        shard.partOf(fleet.farms()).stream()
             .map(farm -> new Collector(farm, fleet.tables(), gateways, origin, acknowledged))
             .toList();
     this.byTenant = collectors.stream().collect(groupingBy(each -> each.farm().tenant()));
@@ -48,6 +47,15 @@ final class Load implements AutoCloseable {
 
   List<Collector> collectorsOf(Tenant tenant) {
     return byTenant.getOrDefault(tenant, List.of());
+  }
+
+  /** The tenants that this generator creates and probes: those of which it has the first farm. */
+  List<Tenant> ownTenants() {
+    int first = collectors.getFirst().farm().index();
+    return fleet.tenants().stream()
+        .filter(byTenant::containsKey)
+        .filter(tenant -> first == 0 || !fleet.farms().get(first - 1).tenant().equals(tenant))
+        .toList();
   }
 
   /** A tenant with the chance of its size, which follows Zipf's law. */

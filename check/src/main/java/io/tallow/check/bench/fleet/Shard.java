@@ -1,5 +1,7 @@
 package io.tallow.check.bench.fleet;
 
+import java.util.List;
+
 /** The part of the load that one of several generators sends. */
 public record Shard(int index, int count) {
   public static final Shard WHOLE = new Shard(0, 1);
@@ -19,7 +21,8 @@ public record Shard(int index, int count) {
         Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
   }
 
-  boolean owns(int item) {
-    return item % count == index;
+  /** Neighbouring farms stay together, so that a generator deals with few tenants. */
+  List<Farm> partOf(List<Farm> farms) {
+    return farms.subList(farms.size() * index / count, farms.size() * (index + 1) / count);
   }
 }

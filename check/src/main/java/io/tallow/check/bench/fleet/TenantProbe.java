@@ -7,20 +7,17 @@ import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.WrongAnswerException;
 import io.tallow.check.client.Parallel;
-import io.tallow.check.client.Pause;
 import io.tallow.check.client.Reply;
 import io.tallow.check.client.Rows;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Gets an acknowledged write and a right last-hour answer from every region of one tenant. One
@@ -28,8 +25,6 @@ import java.util.concurrent.ThreadLocalRandom;
  * round adds little to what it measures.
  */
 final class TenantProbe {
-  /** After this, the request also goes to a second gateway, in case the first one hangs. */
-  private static final Duration HEDGE_AFTER = Duration.ofMillis(250);
 
   private final Load load;
   private final Tenant tenant;
@@ -50,17 +45,27 @@ final class TenantProbe {
   }
 
   /** Tries made-up farm names until it has one for each region. */
-  void findRegions(ClusterView cluster) throws IOException {
-    Set<Long> missing = new HashSet<>();
-    cluster.regionsOf(tenant, load.fleet.tables()).forEach(id -> missing.add(Long.valueOf(id)));
-    int mostTries = 100 + 10 * missing.size();
-    for (int index = 0; !missing.isEmpty(); index++) {
-      if (index == mostTries) {
-        throw new IOException("no write to " + tenant.database() + " reached regions " + missing);
+  void findFarmNames(Set<Long> regions) throws IOException {
+    var missing = new HashSet<>(regions);
+    Parallel.forEach(
+        IntStream.range(0, 100 + 10 * regions.size()).boxed().toList(),
+        8,
+        index -> tryFarmName("probe" + index, missing));
+    if (regions.isEmpty() || !missing.isEmpty()) {
+      throw new IOException("no write to " + tenant.database() + " reached regions " + missing);
+    }
+  }
+
+  private void tryFarmName(String name, Set<Long> missing) throws IOException {
+    synchronized (this) {
+      if (missing.isEmpty()) {
+        return;
       }
-      String name = "probe" + index;
-      Request write = write(List.of(name), (load.origin - 1) * Clock.SECOND);
-      Reply reply = load.gateways.send(Collector.traced(write)).orThrow();
+    }
+    // Before the history, so that no query sees it.
+    Request write = write(List.of(name), (load.origin - 1) * Clock.SECOND);
+    Reply reply = load.gateways.send(Collector.traced(write)).orThrow();
+    synchronized (this) {
       if (missing.removeAll(Collector.tracedRegions(reply))) {
         farmNames.add(name);
       }
@@ -74,11 +79,11 @@ final class TenantProbe {
         rounds.stream().filter(each -> hour.contains(each.start() / Clock.SECOND)).count();
     var questions = new ArrayList<Question>();
     var answers = new ArrayList<Future<Reply>>();
-    Future<Reply> acknowledgement = sendHedged(write(farmNames, start));
+    Future<Reply> acknowledgement = load.gateways.sendImpatiently(write(farmNames, start));
     for (Table table : load.fleet.tables()) {
       var query = new TotalsQuery(table, null, 0, Grouping.BY_FARM, Window.HOUR, hour);
       questions.add(new Question(load, query, tenant, load.collectorsOf(tenant)));
-      answers.add(sendHedged(questions.getLast().request()));
+      answers.add(load.gateways.sendImpatiently(questions.getLast().request()));
     }
     Parallel.join(acknowledgement).orThrow();
     for (Future<Reply> answer : answers) {
@@ -113,24 +118,5 @@ final class TenantProbe {
       }
     }
     return Request.post("/write?db=" + tenant.database(), lines.toBytes());
-  }
-
-  private Future<Reply> sendHedged(Request request) {
-    var first = new CompletableFuture<Reply>();
-    int lane = ThreadLocalRandom.current().nextInt(1 << 20);
-    for (int copy = 0; copy < 2; copy++) {
-      int offset = copy;
-      Thread.startVirtualThread(() -> {
-        try {
-          Pause.sleep(HEDGE_AFTER.multipliedBy(offset));
-          if (!first.isDone()) {
-            first.complete(load.gateways.send(lane + offset, request));
-          }
-        } catch (IOException failure) {
-          first.completeExceptionally(failure);
-        }
-      });
-    }
-    return first;
   }
 }

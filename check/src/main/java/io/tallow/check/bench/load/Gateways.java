@@ -1,5 +1,6 @@
 package io.tallow.check.bench.load;
 
+import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Pause;
 import io.tallow.check.client.Reply;
 import io.tallow.check.client.Rows;
@@ -7,19 +8,28 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** All of a cluster's gateways, used as a client would: it retries, and moves on to the next. */
+/** All of a cluster's gateways, used as a client would: it retries, and avoids silent ones. */
 public final class Gateways implements AutoCloseable {
   private static final long PATIENCE = 120 * Clock.SECOND;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Duration DOUBT_AFTER = Duration.ofMillis(150);
+  private static final int MOST_COPIES = 4;
 
-  private final List<Endpoint> endpoints;
+  private final List<Gateway> gateways;
   private final LongAdder retries = new LongAdder();
 
   public Gateways(List<Endpoint> endpoints) {
-    this.endpoints = List.copyOf(endpoints);
+    this.gateways = endpoints.stream().map(Gateway::new).toList();
   }
 
   /** How many tries met a 503, a time-out or a broken connection. */
@@ -27,30 +37,32 @@ public final class Gateways implements AutoCloseable {
     return retries.sum();
   }
 
-  /** Returns the first reply that is not temporary. Starts at the gateway that lane picks. */
+  /** Returns the first reply that is not temporary. Prefers the gateway that the lane picks. */
   public Reply send(int lane, Request request) throws IOException {
-    long deadline = Clock.now() + PATIENCE;
-    for (int attempt = 0; ; attempt++) {
-      String failure;
-      try {
-        Reply reply = endpoints.get(Math.floorMod(lane + attempt, endpoints.size())).post(request);
-        if (!reply.retryable()) {
-          return reply;
-        }
-        failure = reply.toString();
-      } catch (IOException lost) {
-        failure = String.valueOf(lost.getMessage());
-      }
-      retries.increment();
-      if (Clock.now() > deadline) {
-        throw new IOException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
-      }
-      Pause.sleep(attempt == 0 ? Duration.ZERO : RETRY_PAUSE);
-    }
+    return send(lane, request, _ -> {});
   }
 
   public Reply send(Request request) throws IOException {
-    return send(ThreadLocalRandom.current().nextInt(endpoints.size()), request);
+    return send(randomLane(), request);
+  }
+
+  /**
+   * Does not wait for a time-out: while the reply is overdue and its gateway ignores pings too, the
+   * request also goes to another. It must be harmless to repeat.
+   */
+  public Future<Reply> sendImpatiently(Request request) {
+    var first = new CompletableFuture<Reply>();
+    Parallel.start(() -> {
+      for (int copy = 0; copy < MOST_COPIES && !first.isDone(); copy++) {
+        var asked = new AtomicReference<@Nullable Gateway>();
+        Thread.startVirtualThread(() -> complete(first, request, asked));
+        do {
+          Pause.sleep(DOUBT_AFTER);
+        } while (!first.isDone() && answersPing(asked.get()));
+      }
+      return first;
+    });
+    return first;
   }
 
   /** Runs a statement to its end, and throws if it fails. */
@@ -65,6 +77,103 @@ public final class Gateways implements AutoCloseable {
 
   @Override
   public void close() {
-    endpoints.forEach(Endpoint::close);
+    gateways.forEach(gateway -> gateway.endpoint.close());
+  }
+
+  private Reply send(int lane, Request request, Consumer<Gateway> onTry) throws IOException {
+    long deadline = Clock.now() + PATIENCE;
+    for (int attempt = 0; ; attempt++) {
+      Gateway gateway = choose(lane + attempt);
+      onTry.accept(gateway);
+      String failure;
+      try {
+        Reply reply = gateway.endpoint.post(request);
+        if (!reply.retryable()) {
+          return reply;
+        }
+        failure = reply.toString();
+      } catch (IOException lost) {
+        gateway.avoid();
+        failure = String.valueOf(lost.getMessage());
+      }
+      retries.increment();
+      if (Clock.now() > deadline) {
+        throw new IOException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
+      }
+      Pause.sleep(attempt == 0 ? Duration.ZERO : RETRY_PAUSE);
+    }
+  }
+
+  private void complete(
+      CompletableFuture<Reply> first, Request request, AtomicReference<@Nullable Gateway> asked) {
+    try {
+      first.complete(send(randomLane(), request, asked::set));
+    } catch (IOException failure) {
+      first.completeExceptionally(failure);
+    }
+  }
+
+  private static boolean answersPing(@Nullable Gateway gateway) {
+    if (gateway == null
+        || gateway
+            .ping()
+            .copy()
+            .completeOnTimeout(false, DOUBT_AFTER.toMillis(), TimeUnit.MILLISECONDS)
+            .join()) {
+      return true;
+    }
+    gateway.avoid();
+    return false;
+  }
+
+  private Gateway choose(int lane) {
+    return IntStream.range(0, gateways.size())
+        .mapToObj(step -> gateways.get(Math.floorMod(lane + step, gateways.size())))
+        .filter(Gateway::isUsable)
+        .findFirst()
+        .orElse(gateways.get(Math.floorMod(lane, gateways.size())));
+  }
+
+  private int randomLane() {
+    return ThreadLocalRandom.current().nextInt(gateways.size());
+  }
+
+  /** One that has failed is avoided until it answers a ping again. */
+  private static final class Gateway {
+    private final Endpoint endpoint;
+    private volatile boolean avoided;
+    private CompletableFuture<Boolean> ping = CompletableFuture.completedFuture(true);
+
+    Gateway(Endpoint endpoint) {
+      this.endpoint = endpoint;
+    }
+
+    void avoid() {
+      avoided = true;
+    }
+
+    boolean isUsable() {
+      if (avoided) {
+        ping();
+      }
+      return !avoided;
+    }
+
+    /** Callers share the ping that is under way. */
+    synchronized CompletableFuture<Boolean> ping() {
+      if (ping.isDone()) {
+        ping = CompletableFuture.supplyAsync(this::isHealthy, Thread::startVirtualThread);
+      }
+      return ping;
+    }
+
+    private boolean isHealthy() {
+      try {
+        avoided = !endpoint.get("/health").succeeded();
+      } catch (IOException unreachable) {
+        avoided = true;
+      }
+      return !avoided;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.tallow.check.faults;
 
 import static io.tallow.check.faults.FaultKind.CUT_FROM_COORDINATORS;
+import static io.tallow.check.faults.FaultKind.CUT_FROM_DISKS;
 import static io.tallow.check.faults.FaultKind.CUT_FROM_OTHER_DISKS;
 import static io.tallow.check.faults.FaultKind.EMPTY_DISK;
 import static io.tallow.check.faults.FaultKind.KILL;
@@ -70,7 +71,7 @@ public final class Schedule {
   /** Combinations at which a design like this one is most likely to break. */
   private List<Strike> ambush() {
     int later = random.nextInt(200, 1200);
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(7)) {
       // A deposed owner and a gateway with old routes, both unaware, can still reach the disks.
       case 0, 1 ->
           List.of(
@@ -97,6 +98,12 @@ public final class Schedule {
             new Strike(OLD_DISK, role, first + 2, Duration.ofMillis(1800), Duration.ofMillis(200)),
             strike(KILL, BUSIEST_STORAGE, 1800, 2000));
       }
+      // The owner cannot even learn from the disks that it is deposed, and is still asked to read.
+      case 5 ->
+          List.of(
+              strike(CUT_FROM_COORDINATORS, GATEWAY, 0, 7000),
+              strike(CUT_FROM_COORDINATORS, BUSIEST_STORAGE, 0, 7000),
+              strike(CUT_FROM_DISKS, BUSIEST_STORAGE, later, 6000));
       // An owner dies while no coordinator can notice.
       default ->
           List.of(

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnarEngine implements Engine {
   private static final int OBJECT_BYTES = 8 << 20;
 
+  /** Minute summaries may take one part in this many of the cache, on top of it. */
+  private static final int SUMMARY_SHARE = 8;
+
   private final Resources resources;
   private final Scanner scanner;
+  private final AtomicLong regionsOpened = new AtomicLong();
 
   /**
    * What the regions share.
@@ -45,7 +50,8 @@ public final class ColumnarEngine implements Engine {
 
   ColumnarEngine(Resources resources, int parallelism) {
     this.resources = resources;
-    scanner = new Scanner(resources.workers(), parallelism, resources.nanoClock());
+    long summaryBytes = resources.cache().capacity() / SUMMARY_SHARE;
+    scanner = new Scanner(resources.workers(), parallelism, resources.nanoClock(), summaryBytes);
   }
 
   @Override
@@ -57,7 +63,9 @@ public final class ColumnarEngine implements Engine {
             : objects
                 .read(manifest, 0, -1)
                 .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
-    return runs.thenApply(all -> new ColumnarRegion(resources, range, objects, manifest, all));
+    return runs.thenApply(all ->
+        new ColumnarRegion(
+            resources, regionsOpened.getAndIncrement(), range, objects, manifest, all));
   }
 
   @Override

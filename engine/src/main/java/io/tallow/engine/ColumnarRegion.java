@@ -36,6 +36,7 @@ final class ColumnarRegion implements RegionStore {
 
   ColumnarRegion(
       ColumnarEngine.Resources resources,
+      long number,
       KeyRange range,
       RegionObjects folder,
       @Nullable ObjectName manifest,
@@ -45,7 +46,7 @@ final class ColumnarRegion implements RegionStore {
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
-    versions = new Versions(Run.keeping(runs, extent -> range.overlaps(extent.keys())));
+    versions = new Versions(number, Run.keeping(runs, extent -> range.overlaps(extent.keys())));
     active = newMemtable();
   }
 
@@ -65,7 +66,7 @@ final class ColumnarRegion implements RegionStore {
     if (!active.isEmpty()) {
       memtables.add(active.view());
     }
-    return new Pin(version, new RegionView(range, version.objects, memtables));
+    return new Pin(version, new RegionView(range, version.stamp, version.objects, memtables));
   }
 
   private List<MemtableView> frozenViews() {
@@ -110,7 +111,7 @@ final class ColumnarRegion implements RegionStore {
     }
     List<Run> runs = versions.current().runs;
     long flushTime = Math.max(nowNanos, runs.isEmpty() ? 0 : runs.getLast().lastFlush());
-    RegionView input = new RegionView(range, List.of(), frozenViews());
+    RegionView input = new RegionView(range, RegionView.Stamp.NONE, List.of(), frozenViews());
     RewritePlan plan =
         new RewritePlan(runs, input, List.of(), flushTime, flushTime, schema, nowNanos);
     return new Replacement(plan);

@@ -91,7 +91,9 @@ final class CompactionPolicy {
   }
 
   private RewritePlan merging(List<Run> runs, int start, int end) {
-    RegionView input = new RegionView(range, Run.objectsOf(runs.subList(start, end)), List.of());
+    RegionView input =
+        new RegionView(
+            range, RegionView.Stamp.NONE, Run.objectsOf(runs.subList(start, end)), List.of());
     return new RewritePlan(
         runs.subList(0, start),
         input,

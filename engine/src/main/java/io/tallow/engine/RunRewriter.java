@@ -53,7 +53,7 @@ final class RunRewriter {
     Effort effort = objects.isEmpty() ? Effort.QUICK : Effort.THOROUGH;
     RunWriter writer = new RunWriter(selection.fields(), resources.objectBytes(), effort);
     SliceWalk.Visitor visitor =
-        series -> {
+        (_, series) -> {
           writer.addAll(series);
           return storeFinished(writer);
         };

@@ -2,6 +2,7 @@ package io.tallow.engine;
 
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.RegionView;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,18 +15,20 @@ final class Versions {
 
   /** One list of runs, oldest first, and the number of snapshots that hold it. */
   static final class Version {
+    final RegionView.Stamp stamp;
     final List<Run> runs;
     final List<StoredObject> objects;
     private int pins;
 
-    private Version(List<Run> runs) {
+    private Version(RegionView.Stamp stamp, List<Run> runs) {
+      this.stamp = stamp;
       this.runs = runs;
       objects = Run.objectsOf(runs);
     }
   }
 
-  Versions(List<Run> runs) {
-    current = new Version(runs);
+  Versions(long region, List<Run> runs) {
+    current = new Version(new RegionView.Stamp(region, 0), runs);
   }
 
   Version current() {
@@ -46,7 +49,8 @@ final class Versions {
   void install(List<Run> runs) {
     Version previous = pin();
     retired.add(previous);
-    current = new Version(runs);
+    RegionView.Stamp stamp = previous.stamp;
+    current = new Version(new RegionView.Stamp(stamp.region(), stamp.version() + 1), runs);
     release(previous);
   }
 

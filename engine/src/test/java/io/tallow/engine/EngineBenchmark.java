@@ -30,7 +30,7 @@ import java.util.SplittableRandom;
  * Times one region on one thread, without parsing, network or disk. See docs/storage-engine.md.
  *
  * <p>Arguments: series, fast fields, slow fields, seconds between rows, rows between flushes, and
- * rounds. One hour is written, with 2% of the rows a few ticks late if there are slow fields.
+ * rounds. One hour is written, with 2% of the rows a few ticks late if they come every second.
  */
 final class EngineBenchmark {
   private static final long SECOND = 1_000_000_000;
@@ -112,13 +112,13 @@ final class EngineBenchmark {
     RowBatchWriter writer = new RowBatchWriter(FARM.id(), 1024);
     RowBuilder row = new RowBuilder();
     for (int each = 0; each < series; each++) {
-      if (fields > fastFields && random.nextInt(50) == 0) {
+      if (period == SECOND && random.nextInt(50) == 0) {
         lateSeriesByTick.computeIfAbsent(tick, _ -> new ArrayDeque<>()).add(each);
       } else {
         writer.append(fill(row, each, tick), START + tick * period);
       }
     }
-    int lateTick = tick - 20;
+    int lateTick = tick - 45;
     for (int each : lateSeriesByTick.getOrDefault(lateTick, new ArrayDeque<>())) {
       writer.append(fill(row, each, lateTick), START + lateTick * period);
     }
@@ -165,7 +165,14 @@ final class EngineBenchmark {
 
   private long median(List<ScanPlan.TagFilter> filters, ScanPlan.Output output) {
     ScanPlan plan =
-        ScanPlan.of(Turbines.SCHEMA, START, START + 3600 * SECOND, filters, null, null, output);
+        ScanPlan.of(
+            Turbines.SCHEMA,
+            START + 25 * SECOND,
+            START + 3600 * SECOND,
+            filters,
+            null,
+            null,
+            output);
     LongArrayList times = new LongArrayList();
     for (long spent = 0;
         spent < SECOND / 2 || times.size() < 3;

@@ -16,6 +16,7 @@ import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 
 /** Draws plans that between them take every path of a scan. */
 final class RandomPlans {
@@ -29,7 +30,7 @@ final class RandomPlans {
     this.random = random;
   }
 
-  ScanPlan next(List<Expression.Column> columns, long now) {
+  ScanPlan next(List<Expression.Column> columns, long now, long tick) {
     long minTime = random.nextBoolean() ? Long.MIN_VALUE : random.nextLong(-10, now + 1);
     long maxTime = random.nextBoolean() ? Long.MAX_VALUE : random.nextLong(-10, now + 1);
     List<ScanPlan.TagFilter> filters = new ArrayList<>();
@@ -49,9 +50,34 @@ final class RandomPlans {
         switch (random.nextInt(4)) {
           case 0 -> rawRows(columns);
           case 1 -> lastValues(columns);
-          default -> groups(columns, now);
+          default -> groups(columns, now, tick);
         };
     return ScanPlan.of(Turbines.SCHEMA, minTime, maxTime, filters, seriesFilter, rowFilter, output);
+  }
+
+  ScanPlan dashboard(long now) {
+    long minute = TimeUnit.MINUTES.toNanos(1);
+    int width = random.nextInt(1, 4);
+    List<Expression> keys =
+        some(
+            List.of(
+                TURBINE,
+                new Expression.Bucket(TIME, width * minute, random.nextInt(width) * minute)));
+    List<Aggregate> aggregates =
+        List.of(
+            new Aggregate(Function.COUNT, null, null),
+            Turbines.aggregate(Function.AVG, Turbines.POWER),
+            Turbines.aggregate(Function.MAX, STATUS),
+            Turbines.aggregate(Function.FIRST, Turbines.POWER));
+    long maxTime = random.nextBoolean() ? Long.MAX_VALUE : now - random.nextLong(now / 4 + 1);
+    return ScanPlan.of(
+        Turbines.SCHEMA,
+        random.nextLong(now / 4 + 1),
+        maxTime,
+        List.of(),
+        null,
+        null,
+        new ScanPlan.Groups(keys, aggregates, 1 << 20));
   }
 
   private ScanPlan.RawRows rawRows(List<Expression.Column> columns) {
@@ -70,8 +96,8 @@ final class RandomPlans {
     return new ScanPlan.Groups(some(List.of(FARM, TURBINE, BLADE)), aggregates, 1 << 20);
   }
 
-  private ScanPlan.Groups groups(List<Expression.Column> columns, long now) {
-    long width = random.nextLong(1, random.nextBoolean() ? 20 : now + 2);
+  private ScanPlan.Groups groups(List<Expression.Column> columns, long now, long tick) {
+    long width = random.nextLong(1, random.nextBoolean() ? 20 * tick : now + 2);
     List<Expression> keys =
         some(
             List.of(

@@ -26,6 +26,8 @@ class RegionModelTest {
   private KeyRange range = KeyRange.ALL;
   private int turbines;
   private int mostRowsPerBatch;
+  private long tick;
+  private boolean regular;
   private long ttl;
   private long now;
 
@@ -39,7 +41,10 @@ class RegionModelTest {
     random = new Random(seed * 7919L);
     // Few long series cross chunks; many short ones cross stripes.
     turbines = seed % 4 == 0 ? 1 : seed % 4 == 1 ? 60 : 3;
-    mostRowsPerBatch = seed % 8 == 0 ? 6000 : seed % 4 == 1 ? 600 : 60;
+    mostRowsPerBatch = seed % 8 == 0 ? 2500 : seed % 8 == 3 ? 60 : 600;
+    // A quarter of a second makes series fast enough for minute summaries.
+    tick = seed % 3 == 1 ? 1 : seed % 4 == 0 ? 250_000_000 : 50_000_000;
+    regular = seed % 16 >= 8;
     try (ExecutorService workers = Executors.newFixedThreadPool(2)) {
       region = new TestRegion(workers, seed % 3 == 0 ? 0 : 1 << 26, seed % 5 < 2 ? 500 : 1 << 23);
       for (int step = 0; step < 50; step++) {
@@ -124,18 +129,21 @@ class RegionModelTest {
 
   /** Doubles are quarters, so that their sums are exact in any order. */
   private Object[] randomRow(int sparseness) {
-    now += random.nextInt(3);
-    long late = random.nextInt(10) > 0 ? 0 : random.nextLong(random.nextBoolean() ? 20 : now + 10);
+    now += tick * (regular ? 1 : random.nextInt(3));
+    long late =
+        random.nextInt(regular ? 3000 : 10) > 0
+            ? 0
+            : tick * random.nextLong(random.nextInt(regular ? 200 : 2) > 0 ? 20 : now / tick + 10);
     boolean varied = turbines > 1;
     Object[] row = {
       now - late,
-      varied && random.nextInt(50) == 0 ? null : "f" + random.nextInt(varied ? 3 : 2),
+      varied && random.nextInt(50) == 0 ? null : "f" + random.nextInt(varied ? 3 : regular ? 1 : 2),
       "t" + random.nextInt(turbines),
       random.nextInt(-400, 400) / 4.0,
       random.nextInt(30) == 0 ? 1L << 33 : (long) random.nextInt(4),
       "alarm é" + random.nextInt(3),
-      varied && now > 200 && random.nextBoolean() ? "b" + random.nextInt(2) : null,
-      Math.floorDiv(now, 500) / 4.0
+      varied && now > 200 * tick && random.nextBoolean() ? "b" + random.nextInt(2) : null,
+      Math.floorDiv(now, 500 * tick) / 4.0
     };
     for (Expression.Column field :
         List.of(Turbines.POWER, Turbines.STATUS, Turbines.ALARM, Turbines.PITCH)) {
@@ -147,8 +155,16 @@ class RegionModelTest {
   }
 
   private void check() {
-    ScanPlan plan =
-        new RandomPlans(random).next(columns, now).notBefore(schema().oldestLiveTime(now));
+    ScanPlan plan = new RandomPlans(random).next(columns, now, tick);
+    check(plan.notBefore(schema().oldestLiveTime(now)));
+    if (tick > 1) {
+      // The same aggregates every time, so that summaries made in one step meet the next step's
+      // writes.
+      check(new RandomPlans(random).dashboard(now).notBefore(schema().oldestLiveTime(now)));
+    }
+  }
+
+  private void check(ScanPlan plan) {
     List<List<Object>> expected = reference.query(plan);
     List<List<Object>> actual = region.query(plan);
     if (plan.output() instanceof ScanPlan.RawRows raw && raw.limit() < expected.size()) {

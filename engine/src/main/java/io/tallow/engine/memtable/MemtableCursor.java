@@ -149,6 +149,17 @@ final class MemtableCursor extends SeriesSource {
   }
 
   @Override
+  public boolean isStored() {
+    return false;
+  }
+
+  @Override
+  public long firstUnflushedTime() {
+    Samples times = load();
+    return times.size == 0 ? Long.MAX_VALUE : times.times[0];
+  }
+
+  @Override
   public int blocksOpened() {
     return 0;
   }

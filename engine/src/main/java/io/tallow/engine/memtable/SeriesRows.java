@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /** The addresses of one series' rows, by time and among equal times by arrival. */
 final class SeriesRows {
-  private static final int INSERTION_MOVES_PER_ROW = 16;
+  private static final int INSERTION_MOVES_PER_ROW = 128;
 
   final Samples times = new Samples(Samples.Holds.ONLY_TIMES);
   int[] addresses = {};
@@ -19,7 +19,7 @@ final class SeriesRows {
     this.view = view;
   }
 
-  /** Tells whether all rows have one shape, and no two the same time. */
+  /** Tells whether all rows have one shape, in which case no two have the same time. */
   boolean isUniform() {
     return uniform;
   }
@@ -27,6 +27,7 @@ final class SeriesRows {
   void collect(int series, long minTime, long maxTime) {
     int count = 0;
     int firstShape = 0;
+    boolean inOrder = true;
     uniform = true;
     for (int address = view.head(series); address != RowArena.NONE; ) {
       byte[] page = view.page(address);
@@ -39,6 +40,7 @@ final class SeriesRows {
         }
         firstShape = count == 0 ? RowArena.shape(page, row) : firstShape;
         uniform &= RowArena.shape(page, row) == firstShape;
+        inOrder &= count == 0 || time < times.times[count - 1];
         times.times[count] = time;
         addresses[count++] = address;
       }
@@ -49,24 +51,52 @@ final class SeriesRows {
     for (int i = 0; i < count / 2; i++) {
       swap(i, count - 1 - i);
     }
-    sort(times.times, count);
+    if (!inOrder) {
+      sort(times.times, count);
+    }
+    if (!inOrder && uniform) {
+      dropReplaced(times.times, count);
+    }
   }
 
   /** Rows are nearly in order, unless they come from a shuffled backfill. */
   private void sort(long[] time, int count) {
     long movesLeft = (long) count * INSERTION_MOVES_PER_ROW;
     for (int i = 1; i < count && movesLeft >= 0; i++) {
-      for (int place = i; place > 0 && time[place - 1] > time[place]; place--) {
-        swap(place - 1, place);
-        movesLeft--;
+      if (time[i] < time[i - 1]) {
+        movesLeft -= moveBack(time, i);
       }
     }
     if (movesLeft < 0) {
       it.unimi.dsi.fastutil.Arrays.quickSort(0, count, this::compare, this::swap);
     }
-    for (int i = 1; i < count; i++) {
-      uniform &= time[i - 1] != time[i];
+  }
+
+  /** Moves a late row to its place among the sorted ones before it, and returns how far. */
+  private int moveBack(long[] time, int late) {
+    long lateTime = time[late];
+    int lateAddress = addresses[late];
+    int found = Arrays.binarySearch(time, 0, late, lateTime);
+    int place = found < 0 ? ~found : found;
+    while (time[place] == lateTime) {
+      place++;
     }
+    System.arraycopy(time, place, time, place + 1, late - place);
+    System.arraycopy(addresses, place, addresses, place + 1, late - place);
+    time[place] = lateTime;
+    addresses[place] = lateAddress;
+    return late - place;
+  }
+
+  /** A row replaces an earlier one of its time and shape whole. */
+  private void dropReplaced(long[] time, int count) {
+    int last = 0;
+    for (int i = 1; i < count; i++) {
+      last += time[i] != time[last] ? 1 : 0;
+      time[last] = time[i];
+      addresses[last] = addresses[i];
+    }
+    times.size = last + 1;
   }
 
   private int compare(int one, int other) {

@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** The chunks of one stored series, with the row times of the one that was last chosen. */
 final class ChunkTimes {
+  private static final int EVENLY_SPACED = -1;
+
   private final Decoders decoders;
   private final ByteSource headers = new ByteSource();
   private final Samples decoded = new Samples(Samples.Holds.ONLY_TIMES);
@@ -32,7 +34,8 @@ final class ChunkTimes {
       rowCounts[chunk] = headers.getCount();
       maxTimes[chunk] = baseTime + headers.getSigned();
       minTimes[chunk] = maxTimes[chunk] - headers.getUnsigned();
-      timesStarts[chunk] = headers.skip(headers.getCount());
+      int length = headers.getCount();
+      timesStarts[chunk] = length == 0 ? EVENLY_SPACED : headers.skip(length);
     }
     count = chunkCount;
     decoded.size = 0;
@@ -65,26 +68,62 @@ final class ChunkTimes {
     return rowCounts[chosen];
   }
 
+  /** The chunk must reach that time. */
   int firstRowAtOrAfter(long time) {
-    return time <= minTimes[chosen] ? 0 : decode().firstAtOrAfter(time);
+    return time <= minTimes[chosen] ? 0 : firstRowAfter(time - 1);
   }
 
+  /** The chunk must start at or before that time. */
   int firstRowAfter(long time) {
-    return time >= maxTimes[chosen] ? rowCount() : decode().firstAfter(time);
-  }
-
-  long[] times() {
-    return decode().times;
-  }
-
-  void appendTimes(int firstRow, int endRow, Samples into) {
-    into.reserve(into.size + endRow - firstRow);
-    if (firstRow == rowCount() - 1) {
-      into.times[into.size] = maxTimes[chosen];
-    } else {
-      System.arraycopy(times(), firstRow, into.times, into.size, endRow - firstRow);
+    if (time >= maxTimes[chosen]) {
+      return rowCount();
     }
+    return isEvenlySpaced()
+        ? (int) ((time - minTimes[chosen]) / step()) + 1
+        : decode().firstAfter(time);
+  }
+
+  private boolean isEvenlySpaced() {
+    return timesStarts[chosen] == EVENLY_SPACED;
+  }
+
+  private long step() {
+    return (maxTimes[chosen] - minTimes[chosen]) / Math.max(1, rowCount() - 1);
+  }
+
+  /** Appends the times of a range of rows. */
+  void appendTimes(int firstRow, int endRow, Samples into) {
+    int start = into.size;
     into.size += endRow - firstRow;
+    into.reserve(into.size);
+    long[] times = into.times;
+    if (firstRow == rowCount() - 1) {
+      times[start] = maxTimes[chosen];
+    } else if (isEvenlySpaced()) {
+      long step = step();
+      long time = minTimes[chosen] + firstRow * step;
+      for (int i = start; i < start + endRow - firstRow; i++) {
+        times[i] = time;
+        time += step;
+      }
+    } else {
+      System.arraycopy(decode().times, firstRow, times, start, endRow - firstRow);
+    }
+  }
+
+  /** Appends the times of listed rows, within the reserved room. */
+  void appendTimes(long[] rows, int from, int to, Samples into) {
+    if (isEvenlySpaced()) {
+      long step = step();
+      for (int i = from; i < to; i++) {
+        into.times[into.size++] = minTimes[chosen] + rows[i] * step;
+      }
+    } else {
+      long[] all = decode().times;
+      for (int i = from; i < to; i++) {
+        into.times[into.size++] = all[(int) rows[i]];
+      }
+    }
   }
 
   private Samples decode() {

@@ -66,19 +66,19 @@ final class FieldBlockReader {
     long[] rows = decoders.rowNumbers(needed);
     decoders.integers.decodeSized(source, count, rows, 0, needed);
     int valuesStart = source.position();
-    int found = Arrays.binarySearch(rows, 0, needed, firstRow);
-    int first = found < 0 ? ~found : found;
-    if (first == needed || rows[first] >= endRow) {
+    int first = positionOf(rows, needed, firstRow);
+    int end = positionOf(rows, needed, endRow);
+    if (first == end) {
       return;
     }
     into.reserve(start + needed - first);
-    long[] rowTimes = chunk.times();
-    int size = start;
-    for (int i = first; i < needed && rows[i] < endRow; i++) {
-      into.times[size++] = rowTimes[(int) rows[i]];
-    }
-    into.size = size;
+    chunk.appendTimes(rows, first, end, into);
     decode(valuesStart, count, into, start, start + needed - first);
+  }
+
+  private static int positionOf(long[] rows, int count, int row) {
+    int found = Arrays.binarySearch(rows, 0, count, row);
+    return found < 0 ? ~found : found;
   }
 
   /** Returns the last row of the chunk that the entry has a value for. */

@@ -25,6 +25,7 @@ final class ObjectCursor extends SeriesSource {
   private int nextChunk;
   private int chunksStart;
   private boolean chunksOpen;
+  private long stripeMinTime;
   private long stripeMaxTime;
   private int blocksOpened;
 
@@ -69,6 +70,7 @@ final class ObjectCursor extends SeriesSource {
     Stripe stripe = stripes.get(nextStripe++);
     baseTime = seriesBlock.moveTo(pages[stripe.page(0)], stripe.start(0)).getLong();
     seriesLeft = stripe.extent().seriesCount();
+    stripeMinTime = stripe.extent().minTime();
     stripeMaxTime = stripe.extent().maxTime();
     nextChunk = 0;
     blocksOpened++;
@@ -93,7 +95,7 @@ final class ObjectCursor extends SeriesSource {
 
   @Override
   public long windowEnd(long minTime) {
-    if (nextChunk - firstChunk == 1) {
+    if (nextChunk - firstChunk == 1 || minTime > stripeMaxTime) {
       return Long.MAX_VALUE;
     }
     openChunks();
@@ -103,6 +105,9 @@ final class ObjectCursor extends SeriesSource {
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
+    if (minTime > stripeMaxTime || maxTime < stripeMinTime) {
+      return;
+    }
     openChunks();
     for (int chunk = chunks.firstReaching(minTime);
         chunk < chunks.count() && chunks.minTime(chunk) <= maxTime;
@@ -147,6 +152,16 @@ final class ObjectCursor extends SeriesSource {
     } else if (firstRow < endRow) {
       fieldBlocks[field].read(chunks, firstRow, endRow, into);
     }
+  }
+
+  @Override
+  public boolean isStored() {
+    return true;
+  }
+
+  @Override
+  public long firstUnflushedTime() {
+    return Long.MAX_VALUE;
   }
 
   @Override

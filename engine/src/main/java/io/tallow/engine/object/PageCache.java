@@ -34,6 +34,10 @@ public final class PageCache {
     return value instanceof ObjectIndex index ? index.heapBytes() : ((byte[]) value).length;
   }
 
+  public long capacity() {
+    return capacity;
+  }
+
   public long heapBytes() {
     return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }

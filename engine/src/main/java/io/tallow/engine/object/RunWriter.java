@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stripe's series block starts with a base time. Each series follows as its key, tag set,
  * number of chunks and, behind their total length, its chunks: row count, last time less the base,
- * time span, and row times less the last.
+ * time span, and the sized row times less the last, which are empty if the rows are evenly spaced.
  */
 public final class RunWriter {
   private static final int STRIPE_SERIES = 128;
@@ -111,14 +111,27 @@ public final class RunWriter {
       baseTime = last;
       seriesBlock.putLong(baseTime);
     }
+    chunks.putUnsigned((long) to - from);
+    chunks.putSigned(last - baseTime);
+    chunks.putUnsigned(last - times[from]);
+    if (isEvenlySpaced(times, from, to)) {
+      chunks.putUnsigned(0);
+      return;
+    }
     relativeTimes = LongArrays.grow(relativeTimes, to - from, 0);
     for (int i = from; i < to; i++) {
       relativeTimes[i - from] = times[i] - last;
     }
-    chunks.putUnsigned((long) to - from);
-    chunks.putSigned(last - baseTime);
-    chunks.putUnsigned(last - times[from]);
     encoders.integers.encodeSized(relativeTimes, 0, to - from, chunks);
+  }
+
+  private static boolean isEvenlySpaced(long[] times, int from, int to) {
+    long unevenness = 0;
+    for (int i = from + 2; i < to; i++) {
+      unevenness |= (times[i] - times[i - 1]) ^ (times[from + 1] - times[from]);
+    }
+    // Readers divide the span, which therefore must not overflow.
+    return unevenness == 0 && times[to - 1] - times[from] >= 0;
   }
 
   private void endStripe(Extent extent) {

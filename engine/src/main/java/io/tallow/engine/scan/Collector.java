@@ -30,7 +30,8 @@ abstract sealed class Collector permits GroupCollector, PageCollector, TopRowsCo
   /** Returns the answer, given the slices that were not visited. */
   abstract ScanResult finish(List<Slice> unvisited, ScanStatistics statistics);
 
-  final boolean addAll(SeriesMerger series) {
+  /** Takes the series of a slice. Returns false when it has no room for more. */
+  boolean addAll(Slice slice, SeriesMerger series) {
     Expression filter = columns.plan.seriesFilter();
     while (series.nextSeries()) {
       tags.moveTo(series.series());

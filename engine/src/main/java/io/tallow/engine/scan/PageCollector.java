@@ -9,7 +9,6 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +66,9 @@ final class PageCollector extends Collector {
 
   private static Resume resumeAt(SeriesMerger merger, long time) {
     SeriesSource series = merger.series();
-    int offset = series.tagOffset();
+
     return new Resume(
-        new KeyRange(series.key(), merger.selection().keys().last()),
-        Arrays.copyOfRange(series.tagBytes(), offset, offset + series.tagLength()),
-        time);
+        new KeyRange(series.key(), merger.selection().keys().last()), series.copyOfTags(), time);
   }
 
   @Override

@@ -10,7 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The places that hold a region's rows at one moment, oldest first. Any thread may read it. */
-public record RegionView(KeyRange range, List<StoredObject> objects, List<MemtableView> memtables) {
+public record RegionView(
+    KeyRange range, Stamp stamp, List<StoredObject> objects, List<MemtableView> memtables) {
+  /** Tells this region from the engine's others, and this list of objects from its other lists. */
+  public record Stamp(long region, long version) {
+    /** For a view that no scan reads. */
+    public static final Stamp NONE = new Stamp(-1, -1);
+  }
+
   /** An object whose index is at hand. */
   public record Indexed(StoredObject object, ObjectIndex index) {}
 

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts the columns that a plan reads into time, tags and fields. */
@@ -21,6 +22,8 @@ final class ScanColumns {
 
   private final int[] fieldIds;
   private final ValueType[] fieldTypes;
+  private final boolean needsOnlyLast;
+  private final boolean canUseMinutes;
 
   ScanColumns(ScanPlan plan) {
     this.plan = plan;
@@ -40,6 +43,8 @@ final class ScanColumns {
     fieldTypes = types.values().toArray(ValueType[]::new);
     fields = new int[fieldIds.length];
     Arrays.setAll(fields, field -> kindOf(fieldTypes[field]).field(fieldIds[field]));
+    needsOnlyLast = isUnfiltered(this::readsOnlyTags, this::isLast);
+    canUseMinutes = !needsOnlyLast && isUnfiltered(this::keepsMinutesWhole, this::isOfPlainNumbers);
   }
 
   private static FieldKind kindOf(ValueType type) {
@@ -92,10 +97,33 @@ final class ScanColumns {
 
   /** Tells whether the answer depends on nothing but each series' last values and last time. */
   boolean needsOnlyLast() {
+    return needsOnlyLast;
+  }
+
+  /** Tells whether the answer can be merged from aggregates of each series and minute. */
+  boolean canUseMinutes() {
+    return canUseMinutes;
+  }
+
+  private boolean isUnfiltered(Predicate<Expression> keyTest, Predicate<Aggregate> aggregateTest) {
     return plan.rowFilter() == null
         && plan.output() instanceof ScanPlan.Groups groups
-        && groups.keys().stream().allMatch(this::readsOnlyTags)
-        && groups.aggregates().stream().allMatch(this::isLast);
+        && groups.keys().stream().allMatch(keyTest)
+        && groups.aggregates().stream().allMatch(aggregateTest);
+  }
+
+  private boolean keepsMinutesWhole(Expression key) {
+    return readsOnlyTags(key)
+        || (key instanceof Expression.Bucket bucket
+            && isTime(bucket.input())
+            && bucket.width() % MinuteSummaries.MINUTE == 0
+            && bucket.origin() % MinuteSummaries.MINUTE == 0);
+  }
+
+  private boolean isOfPlainNumbers(Aggregate aggregate) {
+    Expression input = aggregate.input();
+    return (input == null || (input instanceof Expression.Column && input.type() != ValueType.TEXT))
+        && (aggregate.order() == null || isTime(aggregate.order()));
   }
 
   private boolean isLast(Aggregate aggregate) {

@@ -27,13 +27,16 @@ public final class Scanner {
   private static final long LEAST_WORK_PER_WORKER = 48 << 10;
   private static final long PAGE_BYTES = 16 << 20;
   private static final double SHARE_PER_TAG_FILTER = 1.0 / 16;
+  private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
 
   private final Executor workers;
   private final int parallelism;
   private final LongSupplier nanoClock;
+  private final MinuteSummaries summaries;
 
-  public Scanner(Executor workers, int parallelism, LongSupplier nanoClock) {
+  public Scanner(Executor workers, int parallelism, LongSupplier nanoClock, long summaryBytes) {
+    summaries = new MinuteSummaries(summaryBytes);
     this.workers = workers;
     this.parallelism = parallelism;
     this.nanoClock = nanoClock;
@@ -42,13 +45,15 @@ public final class Scanner {
   public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views) {
     ScanColumns columns = new ScanColumns(plan);
     TagMatcher tags = new TagMatcher(plan.tagFilters());
-    double share = columns.needsOnlyLast() ? 0 : share(plan);
+
     List<CompletableFuture<List<Slice>>> regions = new ArrayList<>();
     for (RegionView view : views) {
       Selection all =
           new Selection(view.range(), plan.minTime(), plan.maxTime(), columns.fields, tags);
       List<KeyRange> ranges = plan.keyRanges(view.range());
-      regions.add(view.indexes(all).thenApply(objects -> cut(view, objects, all, ranges, share)));
+      regions.add(
+          view.indexes(all)
+              .thenApply(objects -> cut(view, objects, all, ranges, share(columns, objects, all))));
     }
     long deadline = nanoClock.getAsLong() + TIME_LIMIT.toNanos();
     return Futures.all(regions)
@@ -56,8 +61,15 @@ public final class Scanner {
         .thenApply(parts -> ScanResults.merge(plan, parts));
   }
 
-  private static double share(ScanPlan plan) {
-    double share = 1;
+  /** Guesses what share of the values in reach a scan will decode. */
+  private static double share(
+      ScanColumns columns, List<RegionView.Indexed> objects, Selection all) {
+    if (columns.needsOnlyLast()) {
+      return 0;
+    }
+    ScanPlan plan = columns.plan;
+    boolean summarized = columns.canUseMinutes() && MinuteSummaries.spanOf(objects, all) != null;
+    double share = summarized ? SHARE_WITH_SUMMARIES : 1;
     for (ScanPlan.TagFilter filter : plan.tagFilters()) {
       if (filter.columnId() != plan.table().firstTagId()) {
         share *= Math.min(1, filter.values().size() * SHARE_PER_TAG_FILTER);
@@ -129,7 +141,7 @@ public final class Scanner {
       this.deadline = deadline;
       collector =
           switch (columns.plan.output()) {
-            case ScanPlan.Groups groups -> new GroupCollector(columns, groups);
+            case ScanPlan.Groups groups -> new GroupCollector(columns, groups, summaries);
             case ScanPlan.RawRows rows
                 when rows.order() != ScanPlan.RowOrder.ANY
                     && rows.limit() > 0
@@ -150,13 +162,13 @@ public final class Scanner {
     }
 
     @Override
-    public CompletableFuture<Boolean> visit(SeriesMerger series) {
+    public CompletableFuture<Boolean> visit(Slice slice, SeriesMerger series) {
       if (nanoClock.getAsLong() - deadline > 0) {
         throw new TallowException(
             ErrorCode.CANCELLED,
             "the scan ran for more than " + TIME_LIMIT.toSeconds() + " s: narrow its time range");
       }
-      boolean hasRoom = collector.addAll(series);
+      boolean hasRoom = collector.addAll(slice, series);
       statistics = statistics.plus(series.statistics());
       return completedFuture(hasRoom);
     }

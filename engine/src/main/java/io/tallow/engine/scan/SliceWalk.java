@@ -13,10 +13,10 @@ import java.util.concurrent.Executor;
  * Visits slices in turn. It holds no thread while it waits for pages, and gives way now and then.
  */
 public final class SliceWalk {
-  private static final long WORK_BETWEEN_YIELDS = 1 << 20;
+  private static final long WORK_BETWEEN_YIELDS = 1 << 18;
 
   /** Counting each slice for at least this much also bounds the depth of the stack. */
-  private static final long LEAST_WORK_PER_SLICE = 1 << 14;
+  private static final long LEAST_WORK_PER_SLICE = 1 << 12;
 
   private final List<Slice> slices;
   private final Executor workers;
@@ -28,7 +28,7 @@ public final class SliceWalk {
   /** Is called once for each slice, by one thread at a time. */
   public interface Visitor {
     /** Gives false to stop the walk. */
-    CompletableFuture<Boolean> visit(SeriesMerger series);
+    CompletableFuture<Boolean> visit(Slice slice, SeriesMerger series);
   }
 
   public SliceWalk(List<Slice> slices, Executor workers, boolean keepPages, Visitor visitor) {
@@ -56,7 +56,8 @@ public final class SliceWalk {
   }
 
   private CompletableFuture<Integer> visit(int index, List<SeriesSource> sources) {
-    CompletableFuture<Boolean> visited = visitor.visit(slices.get(index).merger(sources));
+    Slice slice = slices.get(index);
+    CompletableFuture<Boolean> visited = visitor.visit(slice, slice.merger(sources));
     return visited.thenComposeAsync(
         goOn -> goOn ? from(index + 1) : completedFuture(index + 1),
         visited.isDone() ? Runnable::run : workers);

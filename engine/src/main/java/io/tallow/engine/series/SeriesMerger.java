@@ -17,6 +17,8 @@ public final class SeriesMerger {
   private final Overlay overlay = new Overlay();
   private int liveCount;
   private int currentCount;
+  private int readCount;
+  private long lastTime;
   private long windowStart;
   private long windowEnd;
   private boolean windowsLeft;
@@ -54,8 +56,7 @@ public final class SeriesMerger {
         current[currentCount++] = source;
       }
     }
-    nextWindowStart = selection.minTime();
-    windowsLeft = true;
+    restrictTo(selection.minTime(), selection.maxTime(), true);
     seriesCount += currentCount > 0 ? 1 : 0;
     return currentCount > 0;
   }
@@ -80,21 +81,40 @@ public final class SeriesMerger {
     return current[0];
   }
 
+  /** Starts the current series' windows again, over part of the selected times or sources. */
+  public void restrictTo(long minTime, long maxTime, boolean withUnflushed) {
+    nextWindowStart = Math.max(minTime, selection.minTime());
+    lastTime = maxTime;
+    windowsLeft = nextWindowStart <= maxTime;
+    readCount = currentCount;
+    while (!withUnflushed && readCount > 0 && !current[readCount - 1].isStored()) {
+      readCount--;
+    }
+  }
+
   /** Leaves out the current series' rows before a time. */
   public void skipBefore(long time) {
-    nextWindowStart = Math.max(nextWindowStart, time);
-    windowsLeft &= nextWindowStart <= selection.maxTime();
+    restrictTo(time, selection.maxTime(), true);
+  }
+
+  /** Returns the current series' first time that is not stored yet, or else the greatest time. */
+  public long firstUnflushedTime() {
+    long first = Long.MAX_VALUE;
+    for (int i = 0; i < currentCount; i++) {
+      first = Math.min(first, current[i].firstUnflushedTime());
+    }
+    return first;
   }
 
   /** Moves to the current series' next window that has rows. */
   public boolean nextWindow() {
     while (windowsLeft) {
       windowStart = nextWindowStart;
-      windowEnd = selection.maxTime();
-      for (int i = 0; i < currentCount; i++) {
+      windowEnd = lastTime;
+      for (int i = 0; i < readCount; i++) {
         windowEnd = Math.min(windowEnd, current[i].windowEnd(windowStart));
       }
-      windowsLeft = windowEnd < selection.maxTime();
+      windowsLeft = windowEnd < lastTime;
       nextWindowStart = windowEnd + 1;
       read(SeriesSource.ROW_TIMES, rowTimes);
       if (rowTimes.size > 0) {
@@ -112,7 +132,7 @@ public final class SeriesMerger {
   /** Replaces a buffer's contents with one field's samples in the window. */
   public void read(int field, Samples into) {
     into.size = 0;
-    for (int i = 0; i < currentCount; i++) {
+    for (int i = 0; i < readCount; i++) {
       int older = into.size;
       current[i].read(field, windowStart, windowEnd, into);
       if (older > 0 && into.size > older && into.times[older] <= into.times[older - 1]) {

@@ -5,14 +5,14 @@ import java.util.Arrays;
 
 /**
  * A cursor over the selected series of one memtable or object, in order of key and then of tag set.
- * Times given to it lie within its selection, and do not go back within a series.
+ * Times given to it lie within its selection.
  */
 public abstract class SeriesSource {
   /** Stands for a field, to read the times of the rows themselves. */
   public static final int ROW_TIMES = -1;
 
   /** The most rows of one series that are encoded together. */
-  public static final int CHUNK_ROWS = 4096;
+  public static final int CHUNK_ROWS = 1024;
 
   private static final byte[] NO_TAGS = {};
 
@@ -32,6 +32,12 @@ public abstract class SeriesSource {
 
   /** Appends only the last of those samples, if there is one. */
   public abstract void readLast(int field, long minTime, long maxTime, Samples into);
+
+  /** Tells an object from a memtable. */
+  public abstract boolean isStored();
+
+  /** Returns the series' first selected time that is not stored yet, or else the greatest time. */
+  public abstract long firstUnflushedTime();
 
   /** Returns how many stored blocks this cursor has opened. */
   public abstract int blocksOpened();
@@ -57,6 +63,10 @@ public abstract class SeriesSource {
 
   public final int tagLength() {
     return tagLength;
+  }
+
+  public final byte[] copyOfTags() {
+    return Arrays.copyOfRange(tagBytes, tagOffset, tagOffset + tagLength);
   }
 
   /** Compares the current series with another. */

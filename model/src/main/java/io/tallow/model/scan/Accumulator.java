@@ -72,10 +72,11 @@ abstract sealed class Accumulator
     }
   }
 
-  final void merge(int[] ownGroups, ScanResult.State other) {
-    for (int group = 0; group < ownGroups.length; group++) {
-      if (other.cells()[group * width] > 0) {
-        merge(ownGroups[group], other, group);
+  /** Adds consecutive groups of another state, from {@code first} on. */
+  final void mergeAll(int[] ownGroups, ScanResult.State other, int first) {
+    for (int i = 0; i < ownGroups.length; i++) {
+      if (other.cells()[(first + i) * width] > 0) {
+        merge(ownGroups[i], other, first + i);
       }
     }
   }

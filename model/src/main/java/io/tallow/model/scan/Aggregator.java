@@ -120,7 +120,27 @@ public final class Aggregator {
     }
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
-      accumulators[i].merge(ownGroups, other.states().get(i));
+      accumulators[i].mergeAll(ownGroups, other.states().get(i), 0);
+    }
+  }
+
+  /**
+   * Adds a range of the groups of another result, all under one key. That result has the same
+   * aggregates, and ascending time buckets that each lie within one bucket of this plan.
+   */
+  public void mergeSeries(int key, ScanResult.Partial other, int from, int to) {
+    Samples starts = new Samples(Samples.Holds.ONLY_TIMES);
+    starts.times = Arrays.copyOfRange(other.bucketOfGroup(), from, to);
+    starts.size = to - from;
+    startSeries(key, starts);
+    int[] ownGroups = new int[starts.size];
+    for (int run = 0, start = 0; run < runs.count; run++) {
+      for (int end = runs.end(run, starts, start); start < end; start++) {
+        ownGroups[start] = runs.groups[run];
+      }
+    }
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i].mergeAll(ownGroups, other.states().get(i), from);
     }
   }
 

@@ -1,0 +1,121 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Aggregator;
+import io.tallow.model.scan.Samples;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds an aggregator whose keys are tags and a time bucket. It finds groups once for each series
+ * and bucket, and hands decoded samples over as they are.
+ */
+final class SeriesFeeder {
+  private final Collector collector;
+  private final ScanColumns columns;
+  private final List<Aggregate> aggregates;
+  private final int[] bareFields;
+  private final boolean[] decoded;
+  private final Samples rows = new Samples(Samples.Holds.ONLY_TIMES);
+  private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
+  private final Samples texts = new Samples(Samples.Holds.TEXTS);
+
+  SeriesFeeder(Collector collector, List<Aggregate> aggregates) {
+    this.collector = collector;
+    this.aggregates = aggregates;
+    columns = collector.columns;
+    bareFields = new int[aggregates.size()];
+    Arrays.setAll(bareFields, i -> columns.bareField(aggregates.get(i).input()));
+    decoded = new boolean[columns.fields.length];
+  }
+
+  /** Returns the current series' key in an aggregator. */
+  int keyIn(Aggregator aggregator) {
+    List<Expression> keys = aggregator.plainKeys();
+    Vector[] values = new Vector[keys.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Evaluator.evaluate(keys.get(i), collector.tags);
+    }
+    return aggregator.keyOf(values, 0);
+  }
+
+  /** Feeds only the last time, and the last value of each field. */
+  void feedLast(SeriesMerger series, Aggregator aggregator) {
+    series.readLast(SeriesSource.ROW_TIMES, rows);
+    if (rows.size > 0) {
+      for (int field = 0; field < decoded.length; field++) {
+        series.readLast(field, collector.buffers[field]);
+        decoded[field] = true;
+      }
+      feed(series, aggregator, rows, null);
+    }
+  }
+
+  void feedWindows(SeriesMerger series, Aggregator aggregator) {
+    while (series.nextWindow()) {
+      Arrays.fill(decoded, false);
+      if (columns.plan.rowFilter() == null) {
+        feed(series, aggregator, series.rowTimes(), null);
+      } else {
+        feedFiltered(series, aggregator, collector.window(series).filtered());
+      }
+    }
+  }
+
+  private void feedFiltered(SeriesMerger series, Aggregator aggregator, Rows filtered) {
+    if (filtered.size() > 0) {
+      rows.reserve(filtered.size());
+      System.arraycopy(collector.timesOf(filtered), 0, rows.times, 0, filtered.size());
+      rows.size = filtered.size();
+      feed(series, aggregator, rows, filtered);
+    }
+  }
+
+  private void feed(
+      SeriesMerger series, Aggregator aggregator, Samples rowTimes, @Nullable Rows filtered) {
+    aggregator.startSeries(keyIn(aggregator), rowTimes);
+    Rows general = filtered;
+    for (int i = 0; i < bareFields.length; i++) {
+      Expression input = aggregates.get(i).input();
+      if (input == null) {
+        aggregator.addSeries(i, rowTimes);
+      } else if (bareFields[i] >= 0 && filtered == null) {
+        aggregator.addSeries(i, field(series, bareFields[i]));
+      } else if (columns.isTime(input)) {
+        aggregator.addSeries(
+            i, present(new Vector.Longs(rowTimes.times, null, rowTimes.size), rowTimes));
+      } else {
+        general = general == null ? collector.window(series) : general;
+        aggregator.addSeries(i, present(Evaluator.evaluate(input, general), rowTimes));
+      }
+    }
+  }
+
+  private Samples field(SeriesMerger series, int field) {
+    if (!decoded[field]) {
+      series.read(field, collector.buffers[field]);
+      decoded[field] = true;
+    }
+    return collector.buffers[field];
+  }
+
+  /** Returns the values that are not null, with the times of their rows. */
+  private Samples present(Vector values, Samples rowTimes) {
+    Samples samples = values instanceof Vector.Texts ? texts : numbers;
+    samples.size = 0;
+    samples.reserve(rowTimes.size);
+    for (int row = 0; row < rowTimes.size; row++) {
+      if (!values.isNull(row)) {
+        samples.add(rowTimes.times[row], values, row);
+      }
+    }
+    return samples;
+  }
+}

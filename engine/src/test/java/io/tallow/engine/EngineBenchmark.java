@@ -17,10 +17,8 @@ import io.tallow.model.scan.ScanResults;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,7 @@ import java.util.SplittableRandom;
  * Times one region on one thread, without parsing, network or disk. See docs/storage-engine.md.
  *
  * <p>Arguments: series, fast fields, slow fields, seconds between rows, rows between flushes, and
- * rounds. One hour is written, with 2% of the rows a few ticks late if they come every second.
+ * rounds. One hour is written, with 2% of the rows late and 2% repeated if they come every second.
  */
 final class EngineBenchmark {
   private static final long SECOND = 1_000_000_000;
@@ -39,6 +37,9 @@ final class EngineBenchmark {
   private static final int FARM_SIZE = 50;
   private static final int FIRST_FIELD = 10;
   private static final int SLOW_EVERY = 30;
+
+  /** In ticks. The first half hold a row back, and the second half repeat it. */
+  private static final int[] DELAYS = {3, 20, 90, 400, 2, 2, 2, 2};
 
   private final int series;
   private final int fastFields;
@@ -50,7 +51,7 @@ final class EngineBenchmark {
   private final int[] levels;
   private final byte[][] farms;
   private final byte[][] turbines;
-  private final Map<Integer, Deque<Integer>> lateSeriesByTick = new HashMap<>();
+  private final Map<Integer, List<int[]>> lateRowsByTick = new HashMap<>();
   private long samples;
 
   private EngineBenchmark(int[] arguments) {
@@ -112,15 +113,18 @@ final class EngineBenchmark {
     RowBatchWriter writer = new RowBatchWriter(FARM.id(), 1024);
     RowBuilder row = new RowBuilder();
     for (int each = 0; each < series; each++) {
-      if (period == SECOND && random.nextInt(50) == 0) {
-        lateSeriesByTick.computeIfAbsent(tick, _ -> new ArrayDeque<>()).add(each);
-      } else {
+      int fate = period == SECOND ? random.nextInt(200) : Integer.MAX_VALUE;
+      if (fate < DELAYS.length) {
+        lateRowsByTick
+            .computeIfAbsent(tick + DELAYS[fate], _ -> new ArrayList<>())
+            .add(new int[] {each, tick});
+      }
+      if (fate >= DELAYS.length / 2) {
         writer.append(fill(row, each, tick), START + tick * period);
       }
     }
-    int lateTick = tick - 45;
-    for (int each : lateSeriesByTick.getOrDefault(lateTick, new ArrayDeque<>())) {
-      writer.append(fill(row, each, lateTick), START + lateTick * period);
+    for (int[] late : lateRowsByTick.getOrDefault(tick, List.of())) {
+      writer.append(fill(row, late[0], late[1]), START + late[1] * period);
     }
     samples += writer.sampleCount();
     return writer.toBytes();

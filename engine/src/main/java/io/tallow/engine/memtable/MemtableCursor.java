@@ -77,7 +77,7 @@ final class MemtableCursor extends SeriesSource {
   @Override
   public long windowEnd(long minTime) {
     Samples times = load();
-    int end = times.firstAtOrAfter(minTime) + CHUNK_ROWS;
+    int end = times.firstAtOrAfter(minTime) + WINDOW_ROWS;
     return end < times.size ? times.times[end - 1] : Long.MAX_VALUE;
   }
 
@@ -151,12 +151,6 @@ final class MemtableCursor extends SeriesSource {
   @Override
   public boolean isStored() {
     return false;
-  }
-
-  @Override
-  public long firstUnflushedTime() {
-    Samples times = load();
-    return times.size == 0 ? Long.MAX_VALUE : times.times[0];
   }
 
   @Override

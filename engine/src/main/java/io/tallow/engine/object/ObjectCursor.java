@@ -11,6 +11,7 @@ import java.util.List;
 /** Reads some stripes of an object, whose pages are at hand, decoding only what is asked for. */
 final class ObjectCursor extends SeriesSource {
   private static final byte[] NO_PAGE = {};
+  private static final int WINDOW_CHUNKS = WINDOW_ROWS / RunWriter.CHUNK_ROWS;
 
   private final List<Stripe> stripes;
   private final byte[][] pages;
@@ -95,12 +96,12 @@ final class ObjectCursor extends SeriesSource {
 
   @Override
   public long windowEnd(long minTime) {
-    if (nextChunk - firstChunk == 1 || minTime > stripeMaxTime) {
+    if (nextChunk - firstChunk <= WINDOW_CHUNKS || minTime > stripeMaxTime) {
       return Long.MAX_VALUE;
     }
     openChunks();
-    int chunk = chunks.firstReaching(minTime);
-    return chunk < chunks.count() - 1 ? chunks.maxTime(chunk) : Long.MAX_VALUE;
+    int last = chunks.firstReaching(minTime) + WINDOW_CHUNKS - 1;
+    return last < chunks.count() - 1 ? chunks.maxTime(last) : Long.MAX_VALUE;
   }
 
   @Override
@@ -157,11 +158,6 @@ final class ObjectCursor extends SeriesSource {
   @Override
   public boolean isStored() {
     return true;
-  }
-
-  @Override
-  public long firstUnflushedTime() {
-    return Long.MAX_VALUE;
   }
 
   @Override

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * time span, and the sized row times less the last, which are empty if the rows are evenly spaced.
  */
 public final class RunWriter {
+  /** The most rows of one series that are encoded together. */
+  public static final int CHUNK_ROWS = 1024;
+
+  private static final int SHORT_CHUNK_ROWS = 256;
   private static final int STRIPE_SERIES = 128;
   private static final int STRIPE_ROWS = 64 << 10;
   private static final int STRIPE_BYTES = 4 << 20;
@@ -89,7 +93,7 @@ public final class RunWriter {
   }
 
   private void addWindow(SeriesMerger merger, Samples rows) {
-    int pieces = Math.ceilDiv(rows.size, SeriesSource.CHUNK_ROWS);
+    int pieces = Math.ceilDiv(rows.size, chunkRows(rows));
     int pieceRows = Math.ceilDiv(rows.size, pieces);
     for (int field = 0; field < fields.length; field++) {
       Samples samples = FieldKind.of(fields[field]) == FieldKind.TEXT ? texts : numbers;
@@ -103,6 +107,17 @@ public final class RunWriter {
     for (int from = 0; from < rows.size; from += pieceRows) {
       addChunk(rows.times, from, Math.min(rows.size, from + pieceRows));
     }
+  }
+
+  /**
+   * A scan of a fast series decodes little but its first part of a minute, and must start at the
+   * end of that minute's chunk. So there chunks are kept to a few minutes.
+   */
+  private static int chunkRows(Samples rows) {
+    double rate = Extent.rowsPerMinute(rows.size, rows.times[0], rows.times[rows.size - 1]);
+    return rate < Extent.FAST_ROWS_PER_MINUTE
+        ? CHUNK_ROWS
+        : Math.clamp((long) (rate * 4), SHORT_CHUNK_ROWS, CHUNK_ROWS);
   }
 
   private void addChunk(long[] times, int from, int to) {

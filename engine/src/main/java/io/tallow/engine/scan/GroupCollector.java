@@ -75,25 +75,28 @@ final class GroupCollector extends Collector {
   }
 
   private void addSummarized(SeriesMerger series, MinuteSummaries.Span span) {
-    long unflushed = Math.clamp(series.firstUnflushedTime(), span.start(), span.end());
-    long end = unflushed - Math.floorMod(unflushed, MinuteSummaries.MINUTE);
-    if (end > span.start()) {
-      ScanResult.Partial minutes =
-          summaries.of(
-              requireNonNull(view),
-              series.series(),
-              requireNonNull(summaryName),
-              span,
-              () -> summarize(series, span));
-      series.restrictTo(series.selection().minTime(), span.start() - 1, true);
-      feeder.feedWindows(series, aggregator);
-      int from = positionOf(minutes, span.start());
-      int to = positionOf(minutes, end);
-      if (from < to) {
-        aggregator.mergeSeries(feeder.keyIn(aggregator), minutes, from, to);
-      }
-      series.restrictTo(end, series.selection().maxTime(), true);
+    long rewritten = Math.min(series.firstRewrittenTime(span.start(), span.lastTime()), span.end());
+    long end = rewritten - Math.floorMod(rewritten, MinuteSummaries.MINUTE);
+    ScanResult.Partial minutes =
+        summaries.of(
+            requireNonNull(view),
+            series.series(),
+            requireNonNull(summaryName),
+            span,
+            () -> summarize(series, span));
+    addRows(series, series.selection().minTime(), span.start() - 1, SeriesMerger.Sources.ALL);
+    int from = positionOf(minutes, span.start());
+    int to = positionOf(minutes, end);
+    if (from < to) {
+      aggregator.mergeSeries(feeder.keyIn(aggregator), minutes, from, to);
     }
+    addRows(series, span.start(), end - 1, SeriesMerger.Sources.UNFLUSHED);
+    addRows(series, end, series.selection().maxTime(), SeriesMerger.Sources.ALL);
+  }
+
+  private void addRows(
+      SeriesMerger series, long minTime, long maxTime, SeriesMerger.Sources sources) {
+    series.restrictTo(minTime, maxTime, sources);
     feeder.feedWindows(series, aggregator);
   }
 
@@ -108,7 +111,7 @@ final class GroupCollector extends Collector {
     Aggregator byMinute =
         new Aggregator(
             new ScanPlan.Groups(minute, aggregates, Integer.MAX_VALUE), columns.timeId());
-    series.restrictTo(span.start(), span.end() - 1, false);
+    series.restrictTo(span.start(), span.end() - 1, SeriesMerger.Sources.STORED);
     feeder.feedWindows(series, byMinute);
     return byMinute.toPartial(ScanStatistics.NONE);
   }

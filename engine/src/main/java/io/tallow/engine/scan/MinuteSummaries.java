@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Per-minute partial aggregates of fast series, made from stored rows when a scan first needs them.
  *
- * <p>An entry belongs to one list of objects, which never changes, and scans read every minute that
- * unflushed rows touch from the rows themselves. So no write has to find or correct a summary.
+ * <p>An entry belongs to one list of objects, which never changes. Scans add unflushed rows on top,
+ * and go back to the rows themselves from where one replaces a stored row. So no write has to find
+ * or correct a summary.
  */
 final class MinuteSummaries {
   static final long MINUTE = TimeUnit.MINUTES.toNanos(1);
-
-  /** With fewer, a summary would take more memory than the rows that it stands for. */
-  private static final int LEAST_ROWS_A_MINUTE = 20;
 
   private static final int FEWEST_MINUTES = 3;
   private static final int MOST_MINUTES = 180;
@@ -34,8 +32,10 @@ final class MinuteSummaries {
 
   record Entry(long version, byte[] tagSet, Span span, ScanResult.Partial minutes) {}
 
-  /** Whole minutes, up to but without {@code end}. */
-  record Span(long start, long end) {}
+  /**
+   * Whole minutes, up to but without {@code end}, in which no stored row is after {@code lastTime}.
+   */
+  record Span(long start, long end, long lastTime) {}
 
   MinuteSummaries(long capacity) {
     entries =
@@ -63,14 +63,16 @@ final class MinuteSummaries {
       Extent extent = object.object().extent();
       minTime = Math.min(minTime, Math.max(extent.minTime(), selection.minTime()));
       maxTime = Math.max(maxTime, Math.min(extent.maxTime(), selection.maxTime()));
-      double minutes = Math.max(1, ((double) extent.maxTime() - extent.minTime()) / MINUTE);
-      isFast |= extent.rowCount() >= LEAST_ROWS_A_MINUTE * minutes * extent.seriesCount();
+      isFast |= extent.isFast();
     }
     // Rounding inwards cannot overflow once there are minutes between the two.
     long first = Math.ceilDiv(minTime, MINUTE);
-    long end = Math.floorDiv(maxTime, MINUTE);
+    long end =
+        Math.min(Math.floorDiv(maxTime, MINUTE) + 1, Math.floorDiv(selection.maxTime(), MINUTE));
     boolean pays = isFast && end - first >= FEWEST_MINUTES && end - first <= MOST_MINUTES;
-    return pays ? new Span(first * MINUTE, end * MINUTE) : null;
+    return pays
+        ? new Span(first * MINUTE, end * MINUTE, Math.min(maxTime, end * MINUTE - 1))
+        : null;
   }
 
   /** Returns summaries of a series' stored rows that cover at least the span. */

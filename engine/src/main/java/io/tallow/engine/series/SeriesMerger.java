@@ -14,10 +14,12 @@ public final class SeriesMerger {
   private final SeriesSource[] live;
   private final SeriesSource[] current;
   private final Samples rowTimes = new Samples(Samples.Holds.ONLY_TIMES);
+  private final Samples probe = new Samples(Samples.Holds.ONLY_TIMES);
   private final Overlay overlay = new Overlay();
   private int liveCount;
   private int currentCount;
-  private int readCount;
+  private int firstRead;
+  private int endRead;
   private long lastTime;
   private long windowStart;
   private long windowEnd;
@@ -25,6 +27,13 @@ public final class SeriesMerger {
   private long nextWindowStart;
   private long seriesCount;
   private long rowCount;
+
+  /** Which sources the windows draw on. */
+  public enum Sources {
+    ALL,
+    STORED,
+    UNFLUSHED
+  }
 
   /** Takes unstarted sources, oldest first. */
   public SeriesMerger(Selection selection, List<SeriesSource> sources) {
@@ -56,7 +65,7 @@ public final class SeriesMerger {
         current[currentCount++] = source;
       }
     }
-    restrictTo(selection.minTime(), selection.maxTime(), true);
+    restrictTo(selection.minTime(), selection.maxTime(), Sources.ALL);
     seriesCount += currentCount > 0 ? 1 : 0;
     return currentCount > 0;
   }
@@ -82,28 +91,47 @@ public final class SeriesMerger {
   }
 
   /** Starts the current series' windows again, over part of the selected times or sources. */
-  public void restrictTo(long minTime, long maxTime, boolean withUnflushed) {
+  public void restrictTo(long minTime, long maxTime, Sources wanted) {
     nextWindowStart = Math.max(minTime, selection.minTime());
     lastTime = maxTime;
-    windowsLeft = nextWindowStart <= maxTime;
-    readCount = currentCount;
-    while (!withUnflushed && readCount > 0 && !current[readCount - 1].isStored()) {
-      readCount--;
+    int storedCount = wanted == Sources.ALL ? 0 : storedCount();
+    firstRead = wanted == Sources.UNFLUSHED ? storedCount : 0;
+    endRead = wanted == Sources.STORED ? storedCount : currentCount;
+    windowsLeft = nextWindowStart <= maxTime && firstRead < endRead;
+  }
+
+  private int storedCount() {
+    int count = currentCount;
+    while (count > 0 && !current[count - 1].isStored()) {
+      count--;
     }
+    return count;
   }
 
   /** Leaves out the current series' rows before a time. */
   public void skipBefore(long time) {
-    restrictTo(time, selection.maxTime(), true);
+    restrictTo(time, selection.maxTime(), Sources.ALL);
   }
 
-  /** Returns the current series' first time that is not stored yet, or else the greatest time. */
-  public long firstUnflushedTime() {
-    long first = Long.MAX_VALUE;
-    for (int i = 0; i < currentCount; i++) {
-      first = Math.min(first, current[i].firstUnflushedTime());
+  /**
+   * Returns the first time in a range that has both a stored and an unflushed row, or else the
+   * greatest time. It uses up the series' windows.
+   */
+  public long firstRewrittenTime(long minTime, long maxTime) {
+    restrictTo(minTime, maxTime, Sources.UNFLUSHED);
+    probe.size = 0;
+    while (nextWindow()) {
+      for (int row = 0; row < rowTimes.size; row++) {
+        long time = rowTimes.times[row];
+        for (int i = 0; i < firstRead; i++) {
+          current[i].read(SeriesSource.ROW_TIMES, time, time, probe);
+        }
+        if (probe.size > 0) {
+          return time;
+        }
+      }
     }
-    return first;
+    return Long.MAX_VALUE;
   }
 
   /** Moves to the current series' next window that has rows. */
@@ -111,7 +139,7 @@ public final class SeriesMerger {
     while (windowsLeft) {
       windowStart = nextWindowStart;
       windowEnd = lastTime;
-      for (int i = 0; i < readCount; i++) {
+      for (int i = firstRead; i < endRead; i++) {
         windowEnd = Math.min(windowEnd, current[i].windowEnd(windowStart));
       }
       windowsLeft = windowEnd < lastTime;
@@ -132,7 +160,7 @@ public final class SeriesMerger {
   /** Replaces a buffer's contents with one field's samples in the window. */
   public void read(int field, Samples into) {
     into.size = 0;
-    for (int i = 0; i < readCount; i++) {
+    for (int i = firstRead; i < endRead; i++) {
       int older = into.size;
       current[i].read(field, windowStart, windowEnd, into);
       if (older > 0 && into.size > older && into.times[older] <= into.times[older - 1]) {

@@ -11,8 +11,8 @@ public abstract class SeriesSource {
   /** Stands for a field, to read the times of the rows themselves. */
   public static final int ROW_TIMES = -1;
 
-  /** The most rows of one series that are encoded together. */
-  public static final int CHUNK_ROWS = 1024;
+  /** About the most rows that one source adds to a window. */
+  protected static final int WINDOW_ROWS = 4096;
 
   private static final byte[] NO_TAGS = {};
 
@@ -24,7 +24,7 @@ public abstract class SeriesSource {
   /** Moves to the next series, if there is one. */
   public abstract boolean next();
 
-  /** Returns a time up to which this source has at most a chunk of rows, from {@code minTime}. */
+  /** Returns a time up to which this source has at most a window of rows, from {@code minTime}. */
   public abstract long windowEnd(long minTime);
 
   /** Appends a field's samples between two times, both included, oldest first. */
@@ -35,9 +35,6 @@ public abstract class SeriesSource {
 
   /** Tells an object from a memtable. */
   public abstract boolean isStored();
-
-  /** Returns the series' first selected time that is not stored yet, or else the greatest time. */
-  public abstract long firstUnflushedTime();
 
   /** Returns how many stored blocks this cursor has opened. */
   public abstract int blocksOpened();

@@ -3,7 +3,7 @@ package io.tallow.engine.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.object.RunWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,8 +41,8 @@ class RealDataTest {
       long values = 0;
       for (List<String[]> turbine : turbines) {
         double[] series = numbers(turbine, column);
-        for (int from = 0; from < series.length; from += SeriesSource.CHUNK_ROWS) {
-          int to = Math.min(series.length, from + SeriesSource.CHUNK_ROWS);
+        for (int from = 0; from < series.length; from += RunWriter.CHUNK_ROWS) {
+          int to = Math.min(series.length, from + RunWriter.CHUNK_ROWS);
           bytes += roundTrips.ofDoubles(Arrays.copyOfRange(series, from, to));
         }
         values += series.length;

@@ -3,6 +3,7 @@ package io.tallow.check.scenario;
 import io.tallow.check.client.ClusterShape;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Testbed;
+import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
 final class Overload extends Scenario {
   private static final Duration MEASUREMENT = Duration.ofSeconds(15);
   private static final Duration OVERLOAD = Duration.ofSeconds(60);
+  private static final double UNLIMITED = 1e6;
+  private static final int MOST_IN_FLIGHT = 20_000;
 
   @Option(
       names = "--cores",
@@ -34,27 +37,46 @@ final class Overload extends Scenario {
     return List.of(new Trial("overload", setup, load, seed, Overload::play));
   }
 
+  /** Batches a second. */
+  private record Rates(double offered, double stored) {}
+
   private static Assessment play(Run run) throws IOException {
     var bulk = new BulkLoad(run, Duration.ofHours(1));
-    bulk.offer(1e6, 16, MEASUREMENT.multipliedBy(2));
-    long warm = bulk.storedBatches();
-    bulk.offer(1e6, 16, MEASUREMENT);
-    double capacity = (bulk.storedBatches() - warm) / (double) MEASUREMENT.toSeconds();
-    run.say("the cluster holds %.0f samples/s".formatted(capacity * BulkLoad.SAMPLES_PER_BATCH));
-
-    long sentBefore = bulk.sentBatches();
-    long storedBefore = bulk.storedBatches();
     Active overload = run.faults().declare("overload", run.testbed().nodes());
-    bulk.offer(3.1 * capacity, 10_000, OVERLOAD);
+    offer(bulk, UNLIMITED, 16, MEASUREMENT);
+    double capacity = offer(bulk, UNLIMITED, 64, MEASUREMENT).stored();
+    Rates rates = offer(bulk, 3.3 * capacity, MOST_IN_FLIGHT, OVERLOAD);
+    // Larger queues batch better, so the first measurement may have been too low.
+    for (int repeat = 0; repeat < 2 && rates.offered() < 3 * rates.stored(); repeat++) {
+      run.say(describe(rates));
+      rates = offer(bulk, 3.6 * rates.stored(), MOST_IN_FLIGHT, OVERLOAD);
+    }
     overload.end();
-    double offered = (bulk.sentBatches() - sentBefore) / capacity / OVERLOAD.toSeconds();
-    double stored = (bulk.storedBatches() - storedBefore) / capacity / OVERLOAD.toSeconds();
+    String figure =
+        describe(rates)
+            + ", and %.0f before the overload".formatted(capacity * BulkLoad.SAMPLES_PER_BATCH);
     run.expect(
-        offered >= 3, "the client could offer only %.1f times the capacity".formatted(offered));
+        rates.offered() >= 3 * Math.max(capacity, rates.stored()),
+        "the client could not offer three times the capacity");
     run.awaitHealth();
     bulk.check();
-    return (_, _) ->
-        "offered %.1f times the %.0f samples/s that it holds, it stored %.2f times that"
-            .formatted(offered, capacity * BulkLoad.SAMPLES_PER_BATCH, stored);
+    return (_, _) -> figure;
+  }
+
+  private static Rates offer(BulkLoad bulk, double rate, int inFlight, Duration length) {
+    long sent = bulk.sentBatches();
+    long stored = bulk.storedBatches();
+    long start = RunClock.now();
+    bulk.offer(rate, inFlight, length);
+    return new Rates(
+        (bulk.sentBatches() - sent) / (double) length.toSeconds(),
+        (bulk.storedBatches() - stored) / RunClock.seconds(RunClock.now() - start));
+  }
+
+  private static String describe(Rates rates) {
+    return "offered %.0f samples/s, it stored %.0f"
+        .formatted(
+            rates.offered() * BulkLoad.SAMPLES_PER_BATCH,
+            rates.stored() * BulkLoad.SAMPLES_PER_BATCH);
   }
 }

@@ -18,6 +18,7 @@ public final class Gateways {
   /** Well beyond the 4 s within which a gateway promises to answer. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration LONG_QUERY = Duration.ofSeconds(60);
   private static final long PATIENCE = 120 * RunClock.SECOND;
 
   /** One try at a request. */
@@ -98,7 +99,8 @@ public final class Gateways {
 
   /** Runs a statement exactly once, whichever gateways are up, and throws if it fails. */
   public Rows execute(@Nullable String database, String statement) throws IOException {
-    Exchange exchange = untilDecided(client -> client.sql(database, statement));
+    Exchange exchange =
+        untilDecided(client -> client.withTimeout(LONG_QUERY).sql(database, statement));
     if (!exchange.call().succeeded()) {
       throw new IOException(statement + " failed: " + exchange.call().describe());
     }

@@ -23,6 +23,7 @@ import io.tallow.gateway.postgres.PostgresServer;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
+import io.tallow.model.ErrorCode;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.Address;
@@ -45,6 +46,7 @@ public final class Gateway {
   /** A body is in memory beside its batches and their encoded copies. */
   private static final int HEAP_PER_BODY_BYTE = 4;
 
+  private static final int HEAP_PER_QUERY_BYTE = 3;
   private static final int BACKLOG = 4096;
 
   private final NettyLoop loop;
@@ -69,7 +71,9 @@ public final class Gateway {
     writer = new Writer(router);
     var workers = new FairWorkers(loop.workers());
     var authenticator = new Authenticator(router.mirror(), config.rootToken());
-    backends = new Backends(router, writer, authenticator, workers);
+    backends =
+        new Backends(
+            router, writer, authenticator, workers, config.memoryBytes() / HEAP_PER_QUERY_BYTE);
 
     new WriteEndpoints(writer, workers).addTo(endpoints);
     new HandshakeEndpoints(router).addTo(endpoints);
@@ -80,7 +84,9 @@ public final class Gateway {
     new ConsoleEndpoints(router.mirror()).addTo(endpoints);
     boolean localOnly =
         !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
-    var bodies = new FairBudget("request bodies", config.memoryBytes() / HEAP_PER_BODY_BYTE);
+    var bodies =
+        new FairBudget(
+            "request bodies", config.memoryBytes() / HEAP_PER_BODY_BYTE, ErrorCode.TOO_LARGE);
     http =
         new HttpServer(
             endpoints, new BrowserGuard(localOnly), authenticator, bodies, config.clientTls());

@@ -180,6 +180,15 @@ final class MemoryBackend implements Backend {
   }
 
   @Override
+  public void hold(long values) {}
+
+  @Override
+  public void release() {}
+
+  @Override
+  public void close() {}
+
+  @Override
   public long wallNanos() {
     return NOW;
   }

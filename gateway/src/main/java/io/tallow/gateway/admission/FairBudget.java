@@ -12,10 +12,15 @@ import java.util.Map;
 public final class FairBudget {
   private final String what;
   private final Map<String, Long> held = new HashMap<>();
+  private final ErrorCode pastLargest;
+  private final long largest;
   private long free;
 
-  public FairBudget(String what, long capacity) {
+  /** A request that could never fit fails with {@code pastLargest}, so that it is not retried. */
+  public FairBudget(String what, long capacity, ErrorCode pastLargest) {
     this.what = what;
+    this.pastLargest = pastLargest;
+    this.largest = capacity - capacity / 4;
     this.free = capacity;
   }
 
@@ -38,9 +43,17 @@ public final class FairBudget {
       this.tenant = tenant;
     }
 
-    /** Takes more, or throws OVERLOADED. A tenant's only request may take all that is free. */
+    /** Takes more, or throws OVERLOADED. A tenant's only request may take more than half. */
     public void add(long more) {
       synchronized (FairBudget.this) {
+        if (amount + more > largest) {
+          throw new TallowException(
+              pastLargest,
+              "the request needs more than the "
+                  + largest
+                  + " bytes that this gateway's memory allows for "
+                  + what);
+        }
         long own = heldBy(tenant);
         if (released || more > free || (own > amount && own + more > free - more)) {
           throw new TallowException(
@@ -49,6 +62,15 @@ public final class FairBudget {
         free -= more;
         amount += more;
         held.put(tenant, own + more);
+      }
+    }
+
+    /** Takes what is missing to hold this much. */
+    public void growTo(long total) {
+      synchronized (FairBudget.this) {
+        if (total > amount || released) {
+          add(total - amount);
+        }
       }
     }
 

@@ -53,6 +53,7 @@ public final class SqlEndpoint {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
     Backend backend = backends.of(call.principal(), call.database());
+    call.atEnd(backend::close);
     return engine
         .execute(new Session(backend, call.database()), call.text(), key)
         .thenCompose(result -> new Reply(backend, result).begin(result.first()));

@@ -20,6 +20,7 @@ public final class HttpCall {
   private final Map<String, List<String>> parameters;
   private final Principal principal;
   private @Nullable BodyBuffer body;
+  private Runnable atEnd = () -> {};
 
   HttpCall(HttpRequest request, Map<String, List<String>> parameters, Principal principal) {
     this.headers = request.headers();
@@ -81,6 +82,15 @@ public final class HttpCall {
     } catch (CharacterCodingException _) {
       throw new TallowException(ErrorCode.INVALID_TEXT, "the body is not valid UTF-8");
     }
+  }
+
+  /** Runs once the reply is sent, or the client has gone. */
+  public void atEnd(Runnable action) {
+    atEnd = action;
+  }
+
+  void end() {
+    atEnd.run();
   }
 
   void receiveInto(BodyBuffer buffer) {

@@ -45,6 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.IDLE;
   private @Nullable Admitted admitted;
+  private @Nullable HttpCall answering;
   private boolean keepAlive;
   private boolean influxV2;
   private boolean takingBacklog;
@@ -67,6 +68,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
+    endCall();
     if (state == State.RECEIVING) {
       releaseBody();
     }
@@ -154,6 +156,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (last) {
       state = State.BUSY;
       watchdog.pause();
+      answering = request.call();
       completedFuture(request.call())
           .thenCompose(request.endpoint().handler())
           .exceptionally(failure -> Response.of(failure, influxV2))
@@ -170,7 +173,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     sender.send(response, keepAlive, () -> enter(next));
   }
 
+  private void endCall() {
+    if (answering != null) {
+      answering.end();
+      answering = null;
+    }
+  }
+
   private void enter(State next) {
+    endCall();
     if (next == State.IDLE && !keepAlive) {
       state = State.BUSY;
       channel.close();

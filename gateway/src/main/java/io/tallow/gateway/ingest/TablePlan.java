@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** One table's part of a write: its batches, or else the columns that it still lacks. */
 public final class TablePlan {
   private static final String TIME_COLUMN = "time";
-  private static final int FIRST_BATCH_BYTES = 2048;
+  private static final int FIRST_BATCH_BYTES = 512;
 
+  private final WritePlan plan;
   private final String name;
   private final @Nullable TableView table;
-  private final @Nullable String whyFixed;
+
   private final @Nullable ActiveSeries activeSeries;
-  private final long nowNanos;
+
   private final long oldestLiveTime;
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
@@ -39,18 +40,14 @@ public final class TablePlan {
   private boolean refusedBySchema;
   private boolean refusedUnknownName;
 
-  TablePlan(
-      String name,
-      @Nullable TableView table,
-      long nowNanos,
-      @Nullable String whyFixed,
-      @Nullable ActiveSeries activeSeries) {
+  TablePlan(WritePlan plan, String name, @Nullable TableView table) {
+    this.plan = plan;
     this.name = name;
-    this.activeSeries = activeSeries;
-    this.nowNanos = nowNanos;
+    this.activeSeries = plan.activeSeries();
     this.table = table;
-    this.whyFixed = whyFixed;
-    oldestLiveTime = table == null ? Long.MIN_VALUE : table.schema().oldestLiveTime(nowNanos);
+
+    oldestLiveTime =
+        table == null ? Long.MIN_VALUE : table.schema().oldestLiveTime(plan.nowNanos());
     firstTagId = table == null ? TableSchema.NO_TAG : table.schema().firstTagId();
     writers = new RowBatchWriter[table == null ? 0 : table.routes().size()];
   }
@@ -68,10 +65,14 @@ public final class TablePlan {
 
   /** Asks for the columns that an otherwise good row lacks. */
   public void want(List<ColumnDefinition> columns) {
+    String whyFixed = plan.whyFixed(name);
     if (whyFixed != null) {
       refusedUnknownName = true;
       String what = table == null ? "" : "column '" + columns.getFirst().name() + "' of ";
       throw new BadLine(what + "table '" + name + "' does not exist: " + whyFixed);
+    }
+    if (!plan.canWantMore()) {
+      return;
     }
     Map<String, ColumnDefinition> added = new LinkedHashMap<>();
     for (ColumnDefinition column : columns) {
@@ -82,6 +83,7 @@ public final class TablePlan {
       }
     }
     wanted.putAll(added);
+    plan.countWanted(added.size());
     incomplete = true;
   }
 
@@ -99,7 +101,7 @@ public final class TablePlan {
   public void append(RowBuilder row, long time) {
     TableView view = requireNonNull(table);
     if (activeSeries != null
-        && !activeSeries.admit(view.schema().id(), row.key(firstTagId), nowNanos)) {
+        && !activeSeries.admit(view.schema().id(), row.key(firstTagId), plan.nowNanos())) {
       overSeriesQuota = true;
       return;
     }

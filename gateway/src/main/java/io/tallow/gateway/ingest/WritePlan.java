@@ -1,6 +1,8 @@
 package io.tallow.gateway.ingest;
 
 import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.lineprotocol.BadLine;
+import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange.EnsureTable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to encode a request against one state of the catalog (S5). */
 public final class WritePlan {
+  /** Further new columns wait for the next attempt, which bounds the memory of this one. */
+  private static final int MAX_WANTED_COLUMNS = 20_000;
+
   private final DatabaseView database;
   private final long nowNanos;
   private final Map<String, String> unalterable;
@@ -20,6 +25,7 @@ public final class WritePlan {
   private final List<RegionBatch> batches = new ArrayList<>();
   private @Nullable ActiveSeries activeSeries;
   private long samples;
+  private int wantedColumns;
 
   /** {@code unalterable} says, by table, why the coordinator would not make or extend it. */
   public WritePlan(DatabaseView database, long nowNanos, Map<String, String> unalterable) {
@@ -34,14 +40,27 @@ public final class WritePlan {
   }
 
   public TablePlan table(String name) {
+    if (tables.size() >= LineParser.MAX_TABLES && !tables.containsKey(name)) {
+      throw new BadLine("the request writes to more than " + LineParser.MAX_TABLES + " tables");
+    }
     return tables.computeIfAbsent(
-        name,
-        _ ->
-            new TablePlan(
-                name, database.tables().get(name), nowNanos, whyFixed(name), activeSeries));
+        name, _ -> new TablePlan(this, name, database.tables().get(name)));
   }
 
-  private @Nullable String whyFixed(String table) {
+  boolean canWantMore() {
+    return wantedColumns < MAX_WANTED_COLUMNS;
+  }
+
+  void countWanted(int columns) {
+    wantedColumns += columns;
+  }
+
+  @Nullable ActiveSeries activeSeries() {
+    return activeSeries;
+  }
+
+  /** Why this table cannot be made or extended, or null if it can. */
+  @Nullable String whyFixed(String table) {
     return database.database().options().autoCreate()
         ? unalterable.get(table)
         : "auto_create is off";

@@ -14,6 +14,10 @@ public final class LineParser {
   public static final int MAX_STRING_BYTES = 1 << 16;
   public static final int MAX_TAG_VALUE_BYTES = 4096;
   public static final int MAX_TABLES = 10_000;
+  static final int MAX_VALUES_IN_LINE = 8192;
+
+  /** Bounds the memory of predictions, which a body of tiny names would blow up fortyfold. */
+  private static final int MAX_SLOTS = 400_000;
 
   /** Takes what the parser finds. */
   public interface Sink {
@@ -37,6 +41,7 @@ public final class LineParser {
 
   private @Nullable Line previous;
   private int position;
+  private int slots;
   private int numberedUpTo;
   private int lineNumber = 1;
 
@@ -182,10 +187,7 @@ public final class LineParser {
   /** Reads a key with its equals sign, and gives the position of the value. */
   private int readKey(Line line, int slot, int start, String kind) {
     if (slot == line.names.length) {
-      if (slot > MAX_LINE_BYTES / "a=1,".length()) {
-        throw new BadLine("the line is longer than " + MAX_LINE_BYTES + " bytes");
-      }
-      line.grow();
+      grow(line);
     }
     Name name = line.names[slot];
     if (!name.isAt(bytes, start)) {
@@ -193,6 +195,18 @@ public final class LineParser {
       line.rename(slot, name);
     }
     return start + name.writtenLength();
+  }
+
+  private void grow(Line line) {
+    if (line.names.length >= MAX_VALUES_IN_LINE) {
+      throw new BadLine("the line has more than " + MAX_VALUES_IN_LINE + " tags and fields");
+    }
+    if (slots > MAX_SLOTS) {
+      throw new BadLine(
+          "the request's tables have more than " + MAX_SLOTS / 2 + " columns together");
+    }
+    slots += line.names.length;
+    line.grow();
   }
 
   private int readOtherValue(Line line, int slot, int start) {

@@ -82,6 +82,7 @@ final class Conversation implements Stage {
     skippingToSync = false;
     if (!session.inTransaction()) {
       registry.closePortals();
+      session.backend().release();
     }
     for (String name : REPORTED_SETTINGS) {
       String value = session.settings().get(name.toLowerCase(Locale.ROOT));

@@ -85,6 +85,7 @@ final class Login implements Stage {
   }
 
   private Conversation start(Backend backend) {
+    channel.closeFuture().addListener(_ -> backend.close());
     // The database need not exist: the client may be about to create it.
     Session session = new Session(backend, parameters.get("database"));
     for (Matcher option = OPTION.matcher(parameters.getOrDefault("options", "")); option.find(); ) {

@@ -6,6 +6,7 @@ import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
+import io.tallow.model.ErrorCode;
 import io.tallow.sql.api.Backend;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,17 @@ public final class Backends {
   final Router router;
   final Writer writer;
   final FairWorkers workers;
-  final FairBudget scans = new FairBudget("queries", MAX_SCANS);
+  final FairBudget scans = new FairBudget("queries", MAX_SCANS, ErrorCode.OVERLOADED);
+  final FairBudget memory;
   private final Authenticator authenticator;
 
-  public Backends(Router router, Writer writer, Authenticator authenticator, FairWorkers workers) {
+  public Backends(
+      Router router,
+      Writer writer,
+      Authenticator authenticator,
+      FairWorkers workers,
+      long memoryBytes) {
+    this.memory = new FairBudget("queries", memoryBytes, ErrorCode.LIMIT_EXCEEDED);
     this.router = router;
     this.writer = writer;
     this.authenticator = authenticator;
@@ -36,8 +44,8 @@ public final class Backends {
     return authenticator.authenticate(token).thenApply(principal -> of(principal, null));
   }
 
-  /** {@code database} says whose turn on the workers the session uses, if its token does not. */
+  /** {@code database} says whose share of the gateway the session uses, if its token does not. */
   public Backend of(Principal principal, @Nullable String database) {
-    return new ClusterBackend(this, principal, workers.of(principal.tenant(database)));
+    return new ClusterBackend(this, principal, principal.tenant(database));
   }
 }

@@ -41,16 +41,24 @@ import org.jspecify.annotations.Nullable;
 final class ClusterBackend implements Backend {
   private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
 
+  /** A value, its copy while it is sorted, and its encoded form. */
+  private static final int BYTES_PER_VALUE = 32;
+
   private final Backends shared;
   private final Router router;
   private final Principal principal;
+  private final String tenant;
   private final Executor workers;
+  private volatile Reservation memory;
+  private boolean closed;
 
-  ClusterBackend(Backends shared, Principal principal, Executor workers) {
+  ClusterBackend(Backends shared, Principal principal, String tenant) {
     this.shared = shared;
     this.router = shared.router;
     this.principal = principal;
-    this.workers = workers;
+    this.tenant = tenant;
+    this.workers = shared.workers.of(tenant);
+    this.memory = shared.memory.open(tenant);
   }
 
   @Override
@@ -121,8 +129,41 @@ final class ClusterBackend implements Backend {
     return router
         .scan(table, regions, plan, SqlLimits.DEFAULT.time())
         .whenComplete((_, _) -> slot.release())
-        .thenCompose(
-            results -> results.isPresent() ? completedFuture(results.get()) : rescan(table, plan));
+        .thenCompose(results ->
+            results.isPresent() ? completedFuture(held(results.get())) : rescan(table, plan));
+  }
+
+  private List<ScanResult> held(List<ScanResult> results) {
+    hold(results.stream().mapToLong(ClusterBackend::valuesIn).sum());
+    return results;
+  }
+
+  private static long valuesIn(ScanResult result) {
+    return switch (result) {
+      case ScanResult.Page page -> (long) page.size() * page.columns().size();
+      case ScanResult.Partial partial ->
+          (long) partial.keyCount() * partial.keys().size()
+              + partial.states().stream().mapToLong(state -> state.cells().length).sum();
+    };
+  }
+
+  @Override
+  public void hold(long values) {
+    memory.growTo(values * BYTES_PER_VALUE);
+  }
+
+  @Override
+  public void release() {
+    memory.release();
+    if (!closed) {
+      memory = shared.memory.open(tenant);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    release();
   }
 
   /** After a split the version still stands, and the same plan goes to the new regions. */

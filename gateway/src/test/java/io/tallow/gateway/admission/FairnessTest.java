@@ -1,6 +1,7 @@
 package io.tallow.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FairnessTest {
-  private final FairBudget budget = new FairBudget("tests", 100);
+  private final FairBudget budget = new FairBudget("tests", 100, ErrorCode.TOO_LARGE);
 
   @Test
   void aGreedyTenantLeavesRoomForOthers() {
@@ -18,14 +19,16 @@ class FairnessTest {
   }
 
   @Test
-  void oneRequestMayTakeAllAndGivesItBack() {
+  void oneRequestMayTakeMostAndGivesItBack() {
     FairBudget.Reservation large = budget.open("a");
-    large.add(100);
-    assertThat(takeAllThatIsGiven("b")).isZero();
+    large.add(75);
+    assertThatThrownBy(() -> large.add(1))
+        .matches(error -> TallowException.of(error).code() == ErrorCode.TOO_LARGE);
+    assertThat(takeAllThatIsGiven("b")).isEqualTo(12);
 
     large.release();
     large.release();
-    assertThat(takeAllThatIsGiven("b")).isEqualTo(50);
+    assertThat(takeAllThatIsGiven("c")).isEqualTo(44);
   }
 
   @Test

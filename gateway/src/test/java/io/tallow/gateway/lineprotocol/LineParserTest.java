@@ -96,9 +96,10 @@ class LineParserTest {
             "m,t=x" + tag + " v=1",
             "m s=\"x" + string + "\"",
             "m x" + name + "=1",
-            "m " + "v=1,".repeat(LineParser.MAX_LINE_BYTES) + "v=1")) {
+            "m " + "v=1,".repeat(LineParser.MAX_VALUES_IN_LINE) + "v=1",
+            "m " + ("s=\"" + string + "\",").repeat(16) + "v=1")) {
       Parsed parsed = Parsed.of(line + "\nm v=1");
-      assertThat(parsed.refusals()).singleElement().asString().contains(" bytes");
+      assertThat(parsed.refusals()).singleElement().asString().containsAnyOf(" bytes", "more than");
       assertThat(parsed.points()).hasSize(1);
     }
   }

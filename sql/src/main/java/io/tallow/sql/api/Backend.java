@@ -63,6 +63,18 @@ public interface Backend {
   /** What the client may see of {@code system.NAME}. Fails with UNKNOWN_TABLE for other names. */
   CompletableFuture<SystemTable> systemTable(String name);
 
+  /**
+   * Reserves memory for this many values at once, or throws. The most that was asked for stays
+   * reserved until {@link #release}. Any thread may call it.
+   */
+  void hold(long values);
+
+  /** Says that no result of this client is open any more. */
+  void release();
+
+  /** Says that the client has gone. A statement that is still running fails soon after. */
+  void close();
+
   /** Wall-clock nanoseconds since 1970. */
   long wallNanos();
 

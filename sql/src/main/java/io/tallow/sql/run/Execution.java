@@ -160,6 +160,7 @@ public final class Execution {
               + limits.heldValues()
               + " values in memory: narrow its time range or columns, or add a LIMIT");
     }
+    backend().hold(values);
   }
 
   /** Called with each round of a scan, which is where a query can be stopped. */

@@ -66,8 +66,9 @@ public final class DiskNode {
     Loop loop = environment.loop();
     Volume volume = environment.volume();
     condition.measureFreeSpace();
-    return LogStore.open(loop, volume, condition, settings.journalFileBytes())
-        .thenCombine(ObjectFolders.open(loop, volume, condition), Service::new)
+    return LogStore.open(loop, volume, condition, settings)
+        .thenCombine(
+            ObjectFolders.open(loop, volume, condition, settings.queueBytes()), Service::new)
         .thenApply(Service::start);
   }
 

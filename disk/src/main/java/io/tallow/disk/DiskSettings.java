@@ -6,6 +6,8 @@ import java.time.Duration;
  * A disk node's sizes and rates.
  *
  * @param journalFileBytes the size at which the journal moves to a new file
+ * @param queueBytes how much may wait for the journal, and again for objects, before more is
+ *     refused
  * @param reserveBytes the free space below which the node takes no more log entries
  * @param repairBytesPerSecond the most that the node fetches from its peers, outside a failover
  * @param comparisonPeriod how often the node compares its objects with its peers'
@@ -13,6 +15,7 @@ import java.time.Duration;
  */
 public record DiskSettings(
     int journalFileBytes,
+    long queueBytes,
     long reserveBytes,
     long repairBytesPerSecond,
     long scrubBytesPerSecond,
@@ -21,10 +24,22 @@ public record DiskSettings(
 
   public static final DiskSettings DEFAULTS =
       new DiskSettings(
-          64 << 20, 256 << 20, 64 << 20, 8 << 20, Duration.ofSeconds(20), Duration.ofMinutes(10));
+          64 << 20,
+          Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8),
+          256 << 20,
+          64 << 20,
+          8 << 20,
+          Duration.ofSeconds(20),
+          Duration.ofMinutes(10));
 
   /** Small files and short periods, so that a short simulated run meets every part. */
   public static final DiskSettings SMALL =
       new DiskSettings(
-          64 << 10, 1 << 20, 64 << 20, 8 << 20, Duration.ofSeconds(5), Duration.ofSeconds(20));
+          64 << 10,
+          4 << 20,
+          1 << 20,
+          64 << 20,
+          8 << 20,
+          Duration.ofSeconds(5),
+          Duration.ofSeconds(20));
 }

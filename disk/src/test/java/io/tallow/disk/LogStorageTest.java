@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the journal keeps, finds and deletes. */
 class LogStorageTest {
@@ -67,6 +68,31 @@ class LogStorageTest {
     List<String> replayed = cluster.sealAndReplay();
     assertThat(replayed.size()).isGreaterThanOrEqualTo(acknowledged.size());
     assertThat(replayed).isEqualTo(sent.subList(0, replayed.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void whatAKilledProcessLeftUnsyncedIsSyncedBeforeItCounts(int seed) {
+    DiskCluster cluster = new DiskCluster(seed, 1);
+    LogWriter writer = cluster.openWriter();
+    cluster.write(writer, "a");
+    cluster
+        .disk(0)
+        .volume()
+        .beforeEachSync(() -> {
+          cluster.disk(0).kill();
+          throw new IOException("killed");
+        });
+    DiskCluster.append(writer, "b");
+    cluster.run(50);
+    cluster.writerMachine.kill();
+    cluster.disk(0).volume().beforeEachSync(() -> {});
+    cluster.restart(0);
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+
+    cluster.disk(0).losePower();
+    cluster.restart(0);
+    assertThat(cluster.replay()).containsExactly("a", "b");
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Segment;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -200,6 +202,29 @@ class LogWriterTest {
     cluster.world.await(writer.ended());
     assertThat(earlier).isCompleted();
     assertThat(later).isCompletedExceptionally();
+  }
+
+  @Test
+  void disksThatAreAllBusySlowTheWriterAndCauseNoRoll() {
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).slowDisk(Duration.ofMillis(200));
+    }
+    List<Throwable> refusals = new ArrayList<>();
+    cluster
+        .world
+        .links()
+        .observeWith((_, _, _, failure) -> {
+          if (failure != null) {
+            refusals.add(failure);
+          }
+        });
+    CompletableFuture<Long> last = null;
+    for (int i = 0; i < 24; i++) {
+      last = append(writer, "x".repeat(3 << 20));
+    }
+    assertThat(cluster.world.await(last)).isEqualTo(23);
+    assertThat(refusals).isNotEmpty();
+    assertThat(cluster.log().segments).hasSize(1);
   }
 
   private void loseAnswerToNextRoll() {

@@ -208,6 +208,18 @@ class ObjectStoreTest {
     }
   }
 
+  @Test
+  void anAcknowledgedCopySurvivesAPowerLoss() {
+    cluster.coordinatorMachine.kill();
+    for (int sequence = 0; sequence < 20; sequence++) {
+      ObjectName name = new ObjectName(1, sequence);
+      cluster.ask(0, new DiskRequest.PutObject(REGION, name, bytes("a")));
+      cluster.disk(0).losePower();
+      cluster.restart(0);
+      assertThat(getFrom(0, name)).isEqualTo("a");
+    }
+  }
+
   private void put(ObjectName name, String contents) {
     cluster.world.await(cluster.objects.put(placement, REGION, name, bytes(contents)));
   }

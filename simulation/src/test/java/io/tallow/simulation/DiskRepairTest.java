@@ -138,6 +138,29 @@ class DiskRepairTest {
   }
 
   @Test
+  void queriesGoOnWhileEveryDiskIsFullAlsoAfterARestart() {
+    start(1);
+    cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(1 << 19));
+    world.runFor(Duration.ofSeconds(10));
+    assertOnlyQueriesSucceed();
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::bootIfDown);
+    world.runFor(Duration.ofSeconds(30));
+    assertOnlyQueriesSucceed();
+
+    cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(1L << 40));
+    awaitAllUp();
+    simulation.finish();
+  }
+
+  private void assertOnlyQueriesSucceed() {
+    Simulation.Summary before = simulation.summary();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.summary().acknowledgedWrites()).isEqualTo(before.acknowledgedWrites());
+    assertThat(simulation.summary().checkedAnswers()).isGreaterThan(before.checkedAnswers() + 30);
+  }
+
+  @Test
   void aFailoverWaitsForDisksThatCouldVouchUntilAnOperatorForcesIt() {
     start(1);
     long lease = state().regions().all().iterator().next().lease();

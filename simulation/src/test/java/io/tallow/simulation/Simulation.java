@@ -105,6 +105,10 @@ final class Simulation {
     awaitRecovery();
     operator.checkCatalog();
     violations.throwFirst();
+    return summary();
+  }
+
+  Summary summary() {
     return new Summary(world.eventCount(), acknowledgedWrites, checkedAnswers, catalog.index());
   }
 

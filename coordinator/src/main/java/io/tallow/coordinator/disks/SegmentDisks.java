@@ -29,6 +29,18 @@ public final class SegmentDisks {
     if (disks.size() < config.fewestCopies()) {
       disks = extend(context, disks, candidates);
     }
+    if (disks.size() < config.fewestCopies()
+        && request.keep().isEmpty()
+        && request.avoid().isEmpty()) {
+      // Full disks take no writes, but a log must be open on some before queries can be served.
+      disks =
+          extend(
+              context,
+              disks,
+              context.state().nodes(Role.DISK).stream()
+                  .filter(disk -> !disk.draining() && context.liveness().isUp(disk.name()))
+                  .toList());
+    }
     if (disks.size() < config.fewestCopies()) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE, "disk nodes on " + config.fewestCopies() + " hosts must be up");

@@ -21,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * falls silent, so that a stalled node costs a few milliseconds, and only once.
  */
 public final class HedgedReads {
-  private static final Duration SILENCE = Duration.ofMillis(8);
+  /** A node is silent after a few times its usual delay, within these bounds. */
+  private static final int USUAL_DELAYS = 4;
+
+  private static final long SHORTEST_SILENCE_NANOS = Duration.ofMillis(8).toNanos();
+  private static final long LONGEST_SILENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A node that answers other reads is only busy, and gets this many periods for ours. */
-  private static final int PERIODS_FOR_A_BUSY_NODE = 12;
+  private static final int PERIODS_FOR_A_BUSY_NODE = 4;
 
   private static final Duration DEMOTION = Duration.ofSeconds(5);
 
@@ -36,6 +40,18 @@ public final class HedgedReads {
     long answers;
     boolean demoted;
     long demotedAt;
+    long usualNanos = SHORTEST_SILENCE_NANOS / 2;
+
+    void answeredAfter(long nanos) {
+      answers++;
+      demoted = false;
+      usualNanos += (Math.min(nanos, LONGEST_SILENCE_NANOS) - usualNanos) / 8;
+    }
+
+    Duration silence() {
+      return Duration.ofNanos(
+          Math.clamp(USUAL_DELAYS * usualNanos, SHORTEST_SILENCE_NANOS, LONGEST_SILENCE_NANOS));
+    }
   }
 
   public HedgedReads(Loop loop, Network network) {
@@ -93,9 +109,10 @@ public final class HedgedReads {
           unasked.stream().filter(each -> !isDemoted(each)).findFirst().orElse(unasked.getFirst());
       unasked.remove(source);
       outstanding++;
+      long start = loop.nanoTime();
       network
           .call(source, request, timeout)
-          .whenComplete((reply, failure) -> answered(standing(source), reply, failure));
+          .whenComplete((reply, failure) -> answered(standing(source), start, reply, failure));
       if (!unasked.isEmpty()) {
         watch(standing(source), 1);
       }
@@ -105,7 +122,7 @@ public final class HedgedReads {
       long answersBefore = source.answers;
       hedge =
           loop.schedule(
-              SILENCE,
+              source.silence(),
               () -> {
                 if (source.answers != answersBefore && period < PERIODS_FOR_A_BUSY_NODE) {
                   watch(source, period + 1);
@@ -116,11 +133,10 @@ public final class HedgedReads {
               });
     }
 
-    void answered(Standing source, @Nullable R reply, @Nullable Throwable failure) {
+    void answered(Standing source, long start, @Nullable R reply, @Nullable Throwable failure) {
       outstanding--;
       if (failure == null) {
-        source.answers++;
-        source.demoted = false;
+        source.answeredAfter(loop.nanoTime() - start);
         cancelHedge();
         result.complete(Objects.requireNonNull(reply));
         return;

@@ -4,6 +4,7 @@ import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.LogSpan;
@@ -12,6 +13,7 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,8 +64,13 @@ public final class QuorumLog implements SharedLog {
 
   private CompletableFuture<List<byte[]>> readPages(
       Segment segment, ReadRecords request, List<byte[]> payloads) {
+    List<Address> sources = new ArrayList<>(Replicas.addresses(segment.replicas()));
+    if (sources.size() > 1 && request.regionId() % 2 == 1) {
+      // A seal puts two whole copies first, and a failover's regions share them.
+      Collections.swap(sources, 0, 1);
+    }
     return reads
-        .read(Replicas.addresses(segment.replicas()), request, READ_TIMEOUT)
+        .read(sources, request, READ_TIMEOUT)
         .thenCompose(page -> {
           payloads.addAll(page.items());
           if (page.endEntry() == request.endEntry()) {

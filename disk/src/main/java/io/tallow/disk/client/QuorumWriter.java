@@ -21,7 +21,8 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private static final int ENTRY_BYTES = 512 << 10;
 
   /** A replica that is this far behind the quorum is given up, to bound memory. */
-  private static final long MOST_LAG_BYTES = 64 << 20;
+  private static final long MOST_LAG_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
 

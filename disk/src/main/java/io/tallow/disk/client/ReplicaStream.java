@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.AppendEntries;
@@ -34,6 +35,9 @@ final class ReplicaStream {
   private static final int MOST_TIMEOUT_DOUBLINGS = 3;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+  /** A busy disk gets about two seconds of tries: when all are busy, rolling only adds work. */
+  private static final int MOST_REFUSALS = 20;
+
   private final Loop loop;
   private final Network network;
   private final Owner owner;
@@ -55,6 +59,7 @@ final class ReplicaStream {
   private boolean confirming;
   private int failures;
   private int timeouts;
+  private int refusals;
   private boolean pausing;
   private boolean leaving;
   private boolean abandoned;
@@ -91,7 +96,7 @@ final class ReplicaStream {
 
   /** Whether the replica seems to have failed. It may yet recover. */
   boolean isSuspect() {
-    return !abandoned && (failures > 1 || timeouts > 0);
+    return !abandoned && (failures > 1 || timeouts > 0 || refusals > MOST_REFUSALS);
   }
 
   boolean isWorking() {
@@ -112,7 +117,7 @@ final class ReplicaStream {
   }
 
   void sendEntries() {
-    int window = failures == 0 ? WINDOW : 1;
+    int window = failures == 0 && refusals == 0 ? WINDOW : 1;
     while (!abandoned && !pausing && appendsInFlight < window && sentEnd < backlog.endEntry()) {
       List<byte[]> entries = backlog.from(sentEnd, REQUEST_BYTES);
       AppendEntries request =
@@ -177,6 +182,7 @@ final class ReplicaStream {
         if (endEntry > syncedEnd || syncedEnd == backlog.endEntry()) {
           failures = 0;
           timeouts = 0;
+          refusals = 0;
         }
         leaving = verdict == Verdict.ACCEPTED_LEAVING;
         syncedEnd = Math.max(syncedEnd, endEntry);
@@ -196,12 +202,17 @@ final class ReplicaStream {
   }
 
   private void failed(Throwable cause) {
-    failures++;
+    boolean busy = cause instanceof TallowException error && error.code() == ErrorCode.OVERLOADED;
+    if (busy) {
+      refusals++;
+    } else {
+      failures++;
+    }
     if (cause instanceof CallFailure failure && failure.kind() == CallFailure.Kind.TIMED_OUT) {
       timeouts++;
     }
     rewind();
-    if (failures == 1) {
+    if (failures == 1 && !busy) {
       resume();
       sendConfirmation();
     } else if (!pausing) {
@@ -224,11 +235,10 @@ final class ReplicaStream {
   }
 
   private void resume() {
-    if (!pausing) {
-      sendEntries();
-      if (vouchedRound < owner.round()) {
-        sendRound();
-      }
+    sendEntries();
+
+    if (vouchedRound < owner.round() && !pausing) {
+      sendRound();
     }
   }
 }

@@ -21,6 +21,7 @@ public final class DiskCondition {
   private final long reserveBytes;
   private long freeBytes = Long.MAX_VALUE;
   private boolean measuring;
+  private boolean measuredFull;
   private boolean failing;
   private boolean syncing;
   private long syncStartedAt;
@@ -76,29 +77,32 @@ public final class DiskCondition {
       loop.offload(volume::freeBytes)
           .whenComplete((free, failure) -> {
             measuring = false;
-            boolean wasFull = isFull();
+
             freeBytes = failure == null ? free : 0;
-            if (isFull() && !wasFull) {
+            if (isFull() && !measuredFull) {
               LOG.error("the disk is full: {} bytes are free", freeBytes);
             }
+            measuredFull = isFull();
           });
     }
   }
 
-  public void requireRoomForLog() {
-    requireFree(reserveBytes);
+  public void claimRoomForLog(int bytes) {
+    claim(bytes, reserveBytes);
   }
 
   /** Objects may use most of the reserve, because a flush is what lets the log be trimmed. */
-  public void requireRoomForObjects() {
-    requireFree(reserveBytes / 4);
+  public void claimRoomForObject(int bytes) {
+    claim(bytes, reserveBytes / 4);
   }
 
-  private void requireFree(long bytes) {
-    if (failing || freeBytes < bytes) {
+  /** A fast writer could use up the reserve between two measurements, so each write is counted. */
+  private void claim(int bytes, long floor) {
+    if (failing || freeBytes < floor) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE, failing ? "the disk has failed" : "the disk is full");
     }
+    freeBytes -= bytes;
   }
 
   public boolean isFailing() {

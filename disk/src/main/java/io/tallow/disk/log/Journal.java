@@ -1,5 +1,6 @@
 package io.tallow.disk.log;
 
+import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.FileHeader;
 import io.tallow.disk.log.EntryFormat.Directory;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * shares the next.
  */
 final class Journal {
-  private static final int MOST_QUEUED_BYTES = 128 << 20;
+
   private static final int TICKS_UNTIL_IDLE = 3;
   private static final int STAGING_BYTES = 512 << 10;
 
@@ -35,6 +36,7 @@ final class Journal {
 
   private final DiskCondition condition;
   private final int fileBytes;
+  private final long mostQueuedBytes;
   private final JournalFiles files;
   private final ByteBuffer staging;
   private final byte[] zeros;
@@ -47,10 +49,11 @@ final class Journal {
   private boolean endsWithEntries;
   private int idleTicks;
 
-  Journal(Loop loop, DiskCondition condition, int fileBytes, JournalFiles files) {
+  Journal(Loop loop, DiskCondition condition, DiskSettings settings, JournalFiles files) {
     this.loop = loop;
     this.condition = condition;
-    this.fileBytes = fileBytes;
+    this.fileBytes = settings.journalFileBytes();
+    this.mostQueuedBytes = settings.queueBytes();
     this.files = files;
     this.staging = ByteBuffer.allocateDirect(Math.min(STAGING_BYTES, fileBytes / 16));
     this.zeros = new byte[staging.capacity()];
@@ -58,7 +61,7 @@ final class Journal {
 
   /** Writes complete in order. When one fails, so do all that were queued behind it. */
   CompletableFuture<List<Location>> append(List<Entry> entries) {
-    if (queuedBytes > MOST_QUEUED_BYTES) {
+    if (queuedBytes > mostQueuedBytes) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }
     Write write = new Write(entries, new CompletableFuture<>());

@@ -1,5 +1,6 @@
 package io.tallow.disk.log;
 
+import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.WorkLimit;
@@ -58,7 +59,7 @@ public final class LogStore {
   }
 
   public static CompletableFuture<LogStore> open(
-      Loop loop, Volume volume, DiskCondition condition, int journalFileBytes) {
+      Loop loop, Volume volume, DiskCondition condition, DiskSettings settings) {
     NavigableMap<Long, LogCopy> copies = new TreeMap<>();
     JournalScan.Findings findings =
         new JournalScan.Findings() {
@@ -73,8 +74,9 @@ public final class LogStore {
           }
         };
     return loop.offload(() -> JournalFiles.recover(volume, findings))
-        .thenApply(found -> new JournalFiles(loop, volume, condition, journalFileBytes, found))
-        .thenApply(files -> new Journal(loop, condition, journalFileBytes, files))
+        .thenApply(
+            found -> new JournalFiles(loop, volume, condition, settings.journalFileBytes(), found))
+        .thenApply(files -> new Journal(loop, condition, settings, files))
         .thenApply(journal -> new LogStore(loop, condition, journal, copies));
   }
 
@@ -88,12 +90,13 @@ public final class LogStore {
 
   /** Verifies consecutive entries, and completes once they are synced and can be read. */
   public CompletableFuture<Done> store(long lease, long firstEntry, List<byte[]> entries) {
-    condition.requireRoomForLog();
+
     List<Journal.Entry> verified = new ArrayList<>(entries.size());
     for (byte[] bytes : entries) {
       try {
         Directory directory = EntryFormat.verify(bytes);
         directory.requireIdentity(lease, firstEntry + verified.size());
+        condition.claimRoomForLog(bytes.length);
         verified.add(new Journal.Entry(directory, bytes));
       } catch (DamageException damage) {
         throw new TallowException(ErrorCode.CORRUPT, "an entry arrived damaged: " + damage);

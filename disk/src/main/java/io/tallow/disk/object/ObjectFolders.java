@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** This node's objects. It keeps their names in memory, and serves only verified bytes. */
 public final class ObjectFolders {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectFolders.class);
-  private static final long MOST_QUEUED_BYTES = 128 << 20;
+
   private static final int MOST_READS = 8;
   private static final int MOST_CHANGES = 6;
   private static final int MOST_WAITING = 50_000;
@@ -41,11 +41,14 @@ public final class ObjectFolders {
   private final NavigableMap<Long, Folder> folders = new TreeMap<>();
   private final WorkLimit reads;
   private final WorkLimit changes;
+  private final long mostQueuedBytes;
   private long queuedBytes;
   private long uses;
   private int damagedObjects;
 
-  private ObjectFolders(Loop loop, DiskCondition condition, ObjectFiles files) {
+  private ObjectFolders(
+      Loop loop, DiskCondition condition, ObjectFiles files, long mostQueuedBytes) {
+    this.mostQueuedBytes = mostQueuedBytes;
     this.loop = loop;
     this.condition = condition;
     this.files = files;
@@ -54,9 +57,9 @@ public final class ObjectFolders {
   }
 
   public static CompletableFuture<ObjectFolders> open(
-      Loop loop, Volume volume, DiskCondition condition) {
+      Loop loop, Volume volume, DiskCondition condition, long mostQueuedBytes) {
     ObjectFiles files = new ObjectFiles(volume);
-    ObjectFolders store = new ObjectFolders(loop, condition, files);
+    ObjectFolders store = new ObjectFolders(loop, condition, files, mostQueuedBytes);
     return loop.offload(files::recover)
         .thenApply(regions -> {
           regions.forEach((regionId, names) -> store.use(regionId).intact.addAll(names));
@@ -65,8 +68,8 @@ public final class ObjectFolders {
   }
 
   public CompletableFuture<Done> put(long regionId, ObjectName name, byte[] bytes) {
-    condition.requireRoomForObjects();
-    if (queuedBytes > MOST_QUEUED_BYTES) {
+    condition.claimRoomForObject(bytes.length);
+    if (queuedBytes > mostQueuedBytes) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }
     queuedBytes += bytes.length;

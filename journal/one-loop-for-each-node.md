@@ -26,6 +26,30 @@ and the simulator left that process alive and deaf, where a real one exits and i
 it. The next 6,000 seeds found a real fault four times: an object deleted while it was being written or copied took the
 whole disk out of use.
 
+## Can it fail?
+
+Each rule was removed in turn, by a one-line change that was never committed, and seeds 1 to 300 were run.
+
+| Rule removed | Seeds that failed |
+|---|---|
+| S1: answer before the entry commits | 21 |
+| S2: take late commands | 0, then 39 |
+| S5: serve old versions | 43 |
+| S6: ignore marks | 7 |
+| S7: commit without waiting for marks | 8 |
+| S8: release without draining | 16 |
+| S9: resend to the same epoch | 0, then 14 |
+| S10: acknowledge on one copy | 9 |
+| S11: roll after revocation | 1 |
+| S12: trust a restarted replica | 0, then 26 |
+| S13: no check before reads | 5 |
+| S14: trim the log early | 297 |
+| S14: commit any manifest | 2 |
+
+The guess that random faults would reach everything was wrong for three rules. S9 needed a connection that breaks while
+its request is still on the way, and hotter rows. S12 needed four faults within half a second, which is now one drawn
+fault. S2 needed an invariant of its own. The second figures are from after those additions.
+
 ## What surprised us
 
 - All nodes draw from one random stream, so any change to the code turns a seed into a different run. Three of the five

@@ -36,7 +36,7 @@ final class Faults {
     Machine storage = pick(cluster.machines(Role.STORAGE));
     Machine disk = pick(cluster.machines(Role.DISK));
     Machine leader = consensus.leaderName().map(world::machine).orElse(any);
-    switch (world.random().nextInt(18)) {
+    switch (world.random().nextInt(21)) {
       case 0 -> crash("kill", List.of(any), Machine::kill);
       case 1, 2 -> crash("kill", List.of(storage), Machine::kill);
       case 3 -> crash("kill", List.of(leader), Machine::kill);
@@ -51,7 +51,8 @@ final class Faults {
               cluster.machines(pick(List.of(Role.COORDINATOR, Role.DISK, Role.GATEWAY))));
       case 11 -> cut(List.of(leader), cluster.machines(pick(List.of(Role.STORAGE, Role.DISK))));
       case 12 -> commitsUntilCrash = world.random().nextInt(8);
-      case 13 -> disturb();
+      case 13, 17 -> disturb();
+      case 18, 19 -> hideAcknowledgedEntries(storage);
       case 14 -> forget();
       case 15 -> failSync(disk);
       case 16 -> {
@@ -142,6 +143,26 @@ final class Faults {
       crash(
           "swap the disk of", List.of(forgetful), machine -> machine.replaceVolume(oldDisk.copy()));
     }
+  }
+
+  /** Leaves a writer's last entries on one disk only, and that disk slow to say so (S12). */
+  private void hideAcknowledgedEntries(Machine storage) {
+    List<Machine> others =
+        cluster.machines(Role.DISK).stream().filter(disk -> disk != forgetful).toList();
+    Machine laggard = pick(others);
+    SimulatedVolume before = forgetful.volume().copy();
+    cut(List.of(storage), List.of(laggard));
+    world.schedule(
+        Duration.ofMillis(world.random().nextInt(50, 600)),
+        () -> {
+          if (active) {
+            trace.accept("roll back " + forgetful.address());
+            forgetful.replaceVolume(before);
+            cluster.bootIfDown(forgetful);
+            others.stream().filter(disk -> disk != laggard).forEach(this::pause);
+            crash("kill", List.of(storage), Machine::kill);
+          }
+        });
   }
 
   /** Cuts the power in the middle of the next sync, or only makes that sync fail. */

@@ -22,6 +22,8 @@ enum Invariant {
   REGIONS_TILE_KEYS,
   /** Epochs and versions never go back, and an epoch has one owner. */
   MONOTONIC_CATALOG,
+  /** A node never goes back to an older command for a region (S2). */
+  NEWEST_COMMAND_WINS,
   /** Restoring a snapshot and replaying gives the state that replaying alone gives. */
   REPLICAS_AGREE,
   /** No node throws, logs an error or answers with an internal one. */

@@ -54,9 +54,9 @@ final class RowClient {
     List<Cell> cells =
         Stream.generate(() ->
                 new Cell(
-                    "farm-" + random.nextInt(FARMS),
-                    random.nextInt(3) == 0 ? startTime : newest,
-                    fields.get(random.nextInt(fields.size())).id()))
+                    "farm-" + random.nextInt(1 + random.nextInt(FARMS)),
+                    random.nextBoolean() ? startTime : newest,
+                    fields.get(random.nextBoolean() ? 0 : random.nextInt(fields.size())).id()))
             .limit(random.nextInt(1, 5))
             .distinct()
             .toList();

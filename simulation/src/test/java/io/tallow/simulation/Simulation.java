@@ -8,13 +8,16 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -34,6 +37,7 @@ final class Simulation {
   private final RowClient client;
   final Operator operator;
   private final Faults faults;
+  private final Map<List<Long>, Long> confirmedIndexes = new HashMap<>();
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;
@@ -114,6 +118,18 @@ final class Simulation {
 
   private void observe(Address node, Request<?> request, Object reply, Throwable failure) {
     logger.debug("{} answers {} with {}", node, request, failure == null ? reply : failure);
+    if (request instanceof StorageRequest.ApplyRegions command
+        && reply instanceof StorageRequest.Applied applied) {
+      for (StorageRequest.RegionStatus status : applied.regions()) {
+        long newest =
+            confirmedIndexes.merge(
+                List.of(command.lease(), status.regionId()), status.index(), Math::max);
+        violations.check(
+            Invariant.NEWEST_COMMAND_WINS,
+            status.index() == newest,
+            () -> node + " went back to " + status);
+      }
+    }
     if (failure != null && !(TallowException.unwrap(failure) instanceof IOException)) {
       TallowException error = TallowException.of(failure);
       violations.check(

@@ -64,7 +64,13 @@ public sealed interface StorageRequest<R> extends Request<R> {
   record Written(List<Outcome> outcomes) {}
 
   /** Scans regions of one table and merges their results. */
-  record Scan(List<Target> targets, ScanPlan plan) implements StorageRequest<Scanned> {}
+  record Scan(List<Target> targets, ScanPlan plan) implements StorageRequest<Scanned> {
+    /** A whole table's answer can be large, and must not hold up writes. */
+    @Override
+    public boolean bulk() {
+      return plan.tagFilters().isEmpty();
+    }
+  }
 
   /** {@code result} is there only when every region answered DONE. */
   record Scanned(Outcome outcome, @Nullable ScanResult result) {}

@@ -65,6 +65,16 @@ public final class Links {
     observer.answered(node, request, reply, failure);
   }
 
+  boolean breaksConnection() {
+    return dropRate > 0 && world.random().nextDouble() < dropRate;
+  }
+
+  void sendLate(Address from, Address to, Runnable arrival) {
+    if (!isCut(from, to)) {
+      world.at(world.nanoTime() + world.random().nextLong(longestDelayNanos), arrival);
+    }
+  }
+
   /** Runs {@code arrival} when, and as often as, a message on this link arrives. */
   public void send(Address from, Address to, Runnable arrival) {
     RandomGenerator random = world.random();

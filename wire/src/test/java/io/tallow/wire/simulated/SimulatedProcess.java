@@ -140,7 +140,13 @@ final class SimulatedProcess implements Loop, Network {
             () -> call.reply.completeExceptionally(call.failure(CallFailure.Kind.TIMED_OUT)));
     call.reply.whenComplete((_, _) -> expiry.cancel());
     if (!ended) {
-      world.links().send(machine.address(), to, call::arrive);
+      if (world.links().breaksConnection()) {
+        // The caller hears of the break at once, while its request is still on its way.
+        call.respond(null, call.failure(CallFailure.Kind.LOST));
+        world.links().sendLate(machine.address(), to, call::arrive);
+      } else {
+        world.links().send(machine.address(), to, call::arrive);
+      }
     }
     return call.reply;
   }

@@ -1,5 +1,6 @@
 package io.tallow.acceptance.sql;
 
+import java.util.List;
 import java.util.Collections;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -37,9 +38,12 @@ final class RandomQueries {
   }
 
   private String latest() {
-    return "SELECT DISTINCT ON (farm, turbine) farm, turbine, time, {value} AS v"
-        + from()
-        + " ORDER BY farm, turbine {direction}, time {direction}";
+    return List.of(
+            "SELECT DISTINCT ON (farm, turbine) *, {value} AS v%s ORDER BY farm, turbine {direction}, time {direction}",
+            "SELECT DISTINCT ON (turbine) *%s ORDER BY turbine, time {direction}, {column}, farm",
+            "SELECT DISTINCT ON (1) {key}, time, farm%s ORDER BY 1, 2 {direction}, 3")
+        .get(random.nextInt(3))
+        .formatted(from());
   }
 
   private String groups() {

@@ -11,12 +11,26 @@ final class Comparisons {
       Expression.Call call, Rows rows, boolean ifLess, boolean ifEqual, boolean ifGreater) {
     Operands operands = new Operands(call, rows);
     ValueType type = operands.type(0);
-    Vector left = operands.vector(0);
-    Vector right = operands.vector(1);
-    return operands.toBooleans(row -> {
-      int order = ValueOrder.compare(type, left, row, right, row);
-      return order < 0 ? ifLess : order == 0 ? ifEqual : ifGreater;
-    });
+    long[] outcomes = {ifLess ? 1 : 0, ifEqual ? 1 : 0, ifGreater ? 1 : 0};
+    if (type == ValueType.TEXT) {
+      return operands.toLongs(row -> outcomes[1 + Integer.signum(ValueOrder.compare(operands.text(0, row), operands.text(1, row)))]);
+    }
+    // Comparing cannot fail, so null rows are compared too, and the loops have nothing to skip.
+    long[] truth = new long[rows.size()];
+    if (type == ValueType.DOUBLE) {
+      double[] left = operands.doubles(0);
+      double[] right = operands.doubles(1);
+      for (int row = 0; row < truth.length; row++) {
+        truth[row] = outcomes[1 + Integer.signum(ValueOrder.compare(left[row], right[row]))];
+      }
+    } else {
+      long[] left = operands.longs(0);
+      long[] right = operands.longs(1);
+      for (int row = 0; row < truth.length; row++) {
+        truth[row] = outcomes[1 + Integer.signum(ValueOrder.compare(type, left[row], right[row]))];
+      }
+    }
+    return new Vector.Longs(truth, operands.nulls(), truth.length);
   }
 
   static Vector in(Expression.Call call, Rows rows) {
@@ -33,10 +47,7 @@ final class Comparisons {
 
   /** Equal doubles can differ in their bits: there are two zeros and many NaNs. */
   private static Expression.Constant canonical(Expression.Constant constant) {
-    return constant.type() == ValueType.DOUBLE
-        ? Expression.Constant.of(
-            ValueType.DOUBLE, Double.doubleToLongBits(constant.asDouble() + 0.0))
-        : constant;
+    return constant.type() == ValueType.DOUBLE ? Expression.Constant.of(ValueType.BIGINT, ValueOrder.rank(constant.asDouble())) : constant;
   }
 
   /** The greatest operand when the direction is 1, the least when it is -1. */

@@ -35,7 +35,9 @@ final class Operands {
     return either;
   }
 
-  ValueType resultType() {
+  boolean @Nullable [] nulls() { return nulls; }
+
+ValueType resultType() {
     return call.type();
   }
 
@@ -63,9 +65,9 @@ final class Operands {
     return ((Vector.Texts) vectors[index]).get(row);
   }
 
-  String constantText(int index) {
-    return ((Expression.Constant) call.argument(index)).asText();
-  }
+  Expression.Constant constant(int index) { return (Expression.Constant) call.argument(index); }
+
+String constantText(int index) { return constant(index).asText(); }
 
   Vector toLongs(IntToLongFunction atRow) {
     long[] values = new long[size];

@@ -1,10 +1,15 @@
 package io.tallow.model.expression;
 
+import java.time.Instant;
+import java.util.function.LongUnaryOperator;
+import io.tallow.model.TallowException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
+import java.time.zone.ZoneRules;
+import java.time.zone.ZoneOffsetTransition;
 
 /** Calendar arithmetic. Zones enter only through {@code toLocal} and {@code fromLocal}. */
 final class TimeFunctions {
@@ -24,13 +29,15 @@ final class TimeFunctions {
   static Vector toLocal(Operands operands) {
     long[] times = operands.longs(0);
     ZoneId zone = Timestamps.zone(operands.constantText(1));
-    return operands.toLongs(row -> Timestamps.toLocal(times[row], zone));
+    Offsets offsets = new Offsets(zone.getRules());
+return operands.toLongs(row -> Math.addExact(times[row], offsets.at(times[row])));
   }
 
   static Vector fromLocal(Operands operands) {
     long[] times = operands.longs(0);
     ZoneId zone = Timestamps.zone(operands.constantText(1));
-    return operands.toLongs(row -> Timestamps.of(Timestamps.inUtc(times[row]), zone));
+    LongUnaryOperator instant = rememberingLast(local -> Timestamps.of(Timestamps.inUtc(local), zone));
+return operands.toLongs(row -> instant.applyAsLong(times[row]));
   }
 
   static Vector addMonths(Operands operands) {
@@ -42,12 +49,13 @@ final class TimeFunctions {
 
   static Vector monthBucket(Operands operands) {
     long[] times = operands.longs(0);
-    long[] widths = operands.longs(1);
-    return operands.toLongs(row -> {
-      LocalDate month = Timestamps.inUtc(times[row]).toLocalDate().withDayOfMonth(1);
-      long excess = Math.floorMod(FIRST_MONTH_BUCKET.until(month).toTotalMonths(), widths[row]);
-      return Timestamps.of(month.minusMonths(excess).atStartOfDay(), ZoneOffset.UTC);
-    });
+    long width = operands.constant(1).asLong();
+    LongUnaryOperator startOfDay = rememberingLast(day -> {
+          LocalDate month = LocalDate.ofEpochDay(day).withDayOfMonth(1);
+          long excess = Math.floorMod(FIRST_MONTH_BUCKET.until(month).toTotalMonths(), width);
+          return Timestamps.of(month.minusMonths(excess).atStartOfDay(), ZoneOffset.UTC);
+        });
+    return operands.toLongs(row -> startOfDay.applyAsLong(Math.floorDiv(times[row], Timestamps.DAY)));
   }
 
   static Vector extract(Operands operands) {
@@ -60,11 +68,24 @@ final class TimeFunctions {
         return seconds + (times[row] % Timestamps.SECOND) / 1e9;
       });
     }
-    return operands.toDoubles(row -> field(field, Timestamps.inUtc(times[row])));
+    if (field.endsWith("second")) {
+      double unit = nanosIn(field);
+      return operands.toDoubles(row -> Math.floorMod(times[row], Timestamps.MINUTE) / unit);
+    }
+    LongUnaryOperator ofMinute = rememberingLast(minute -> field(field, LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC)));
+    return operands.toDoubles(row -> (double) ofMinute.applyAsLong(Math.floorDiv(times[row], Timestamps.MINUTE)));
   }
 
-  private static double field(String field, LocalDateTime time) {
-    long nanosOfMinute = time.toLocalTime().toNanoOfDay() % Timestamps.MINUTE;
+  private static double nanosIn(String unit) {
+    return switch (unit) {
+      case "second" -> 1e9;
+      case "millisecond" -> 1e6;
+      case "microsecond" -> 1e3;
+      default -> throw unknownUnit(unit);
+    };
+  }
+
+  private static int field(String field, LocalDateTime time) {
     return switch (field) {
       case "year" -> time.getYear();
       case "isoyear" -> time.get(IsoFields.WEEK_BASED_YEAR);
@@ -77,10 +98,54 @@ final class TimeFunctions {
       case "isodow" -> time.getDayOfWeek().getValue();
       case "hour" -> time.getHour();
       case "minute" -> time.getMinute();
-      case "second" -> nanosOfMinute / 1e9;
-      case "millisecond" -> nanosOfMinute / 1e6;
-      case "microsecond" -> nanosOfMinute / 1e3;
-      default -> throw Failures.invalidArgument("unit \"" + field + "\" is not supported");
+      default -> throw unknownUnit(field);
     };
+  }
+
+  private static TallowException unknownUnit(String unit) {
+    return Failures.invalidArgument("unit \"" + unit + "\" is not supported");
+  }
+
+  /** Times come in order, so neighbours mostly share a calendar's answer, which is slow to get. */
+  private static LongUnaryOperator rememberingLast(LongUnaryOperator function) {
+    return new LongUnaryOperator() {
+      private boolean known;
+      private long input;
+      private long output;
+
+      @Override
+      public long applyAsLong(long next) {
+        if (!known || next != input) {
+          output = function.applyAsLong(next);
+          input = next;
+          known = true;
+        }
+        return output;
+      }
+    };
+  }
+
+  /** A zone's offset, looked up again only for a time outside the stretch where it is known. */
+  private static final class Offsets {
+    private final ZoneRules rules;
+    private long fromSecond = Long.MAX_VALUE;
+    private long untilSecond;
+    private long nanos;
+
+    Offsets(ZoneRules rules) {
+      this.rules = rules;
+    }
+
+    long at(long time) {
+      long second = Math.floorDiv(time, Timestamps.SECOND);
+      if (second < fromSecond || second >= untilSecond) {
+        Instant instant = Instant.ofEpochSecond(second);
+        ZoneOffsetTransition next = rules.nextTransition(instant);
+        fromSecond = second;
+        untilSecond = next == null ? Long.MAX_VALUE : next.toEpochSecond();
+        nanos = rules.getOffset(instant).getTotalSeconds() * Timestamps.SECOND;
+      }
+      return nanos;
+    }
   }
 }

@@ -1,0 +1,150 @@
+package io.tallow.sql.run;
+
+import io.tallow.model.expression.ValueOrder;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.sql.plan.Plan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * A stable sort by one key. Tags and time buckets repeat heavily, so it orders only the distinct
+ * values, and then places the rows by counting.
+ */
+record KeySort(Vector column, Plan.SortKey key) {
+  private static final int ABSENT = -1;
+  private static final int MOST_EXPECTED_VALUES = 4096;
+
+  int compare(int left, int right) {
+    if (column.isNull(left) || column.isNull(right)) {
+      int nullsLast = Boolean.compare(column.isNull(left), column.isNull(right));
+      return key.nullsFirst() ? -nullsLast : nullsLast;
+    }
+    int ascending = ValueOrder.compare(key.type(), column, left, column, right);
+    return key.descending() ? -ascending : ascending;
+  }
+
+  /** Reorders all rows of the column. Equal ones stay as {@code order} has them. */
+  int[] apply(int[] order) {
+    int[] firstEqualRow = firstEqualRows();
+    int[] slots = new int[order.length];
+    IntArrayList values = new IntArrayList();
+    int nullRow = ABSENT;
+    for (int first : firstEqualRow) {
+      if (slots[first]++ > 0) {
+        continue;
+      }
+      if (column.isNull(first)) {
+        nullRow = first;
+      } else {
+        values.add(first);
+      }
+    }
+    IntArrayList distinct = IntArrayList.wrap(sortDistinct(values.toIntArray()));
+    if (nullRow != ABSENT) {
+      distinct.add(key.nullsFirst() ? 0 : distinct.size(), nullRow);
+    }
+    int start = 0;
+    for (int i = 0; i < distinct.size(); i++) {
+      int count = slots[distinct.getInt(i)];
+      slots[distinct.getInt(i)] = start;
+      start += count;
+    }
+    int[] sorted = new int[order.length];
+    for (int row : order) {
+      sorted[slots[firstEqualRow[row]]++] = row;
+    }
+    return sorted;
+  }
+
+  /** For each row, the first row that has the same value. */
+  private int[] firstEqualRows() {
+    IntUnaryOperator earlierEqual = earlierEqualRow();
+    int[] first = new int[column.size()];
+    int firstNull = ABSENT;
+    for (int row = 0; row < first.length; row++) {
+      if (column.isNull(row)) {
+        firstNull = firstNull == ABSENT ? row : firstNull;
+        first[row] = firstNull;
+      } else {
+        int earlier = earlierEqual.applyAsInt(row);
+        first[row] = earlier == ABSENT ? row : earlier;
+      }
+    }
+    return first;
+  }
+
+  private IntUnaryOperator earlierEqualRow() {
+    int expected = Math.min(column.size(), MOST_EXPECTED_VALUES);
+    if (column instanceof Vector.Texts texts) {
+      Object2IntOpenHashMap<String> byText = new Object2IntOpenHashMap<>(expected);
+      byText.defaultReturnValue(ABSENT);
+      return row -> byText.putIfAbsent(texts.get(row), row);
+    }
+    Long2IntOpenHashMap byRank = new Long2IntOpenHashMap(expected);
+    byRank.defaultReturnValue(ABSENT);
+    return row -> byRank.putIfAbsent(rank(row, 0), row);
+  }
+
+  /** A radix sort by rank. Only texts can differ and share one, and those are then compared. */
+  private int[] sortDistinct(int[] rows) {
+    int sharedPrefix = column instanceof Vector.Texts texts ? sharedPrefix(texts, rows) : 0;
+    long[] ranks = new long[rows.length];
+    long[] byRank = new long[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      long rank = rank(rows[i], sharedPrefix);
+      ranks[i] = key.descending() ? ~rank : rank;
+      byRank[i] = rows[i];
+    }
+    LongArrays.radixSort(ranks, byRank);
+    Arrays.setAll(rows, i -> (int) byRank[i]);
+    int from = 0;
+    for (int to = 1; to <= rows.length; to++) {
+      if (to == rows.length || ranks[to] != ranks[from]) {
+        if (to - from > 1) {
+          IntArrays.quickSort(rows, from, to, this::compare);
+        }
+        from = to;
+      }
+    }
+    return rows;
+  }
+
+  /** A long that never orders two values the wrong way round. */
+  private long rank(int row, int sharedPrefix) {
+    return switch (column) {
+      case Vector.Longs longs ->
+          longs.values()[row] ^ (key.type() == ValueType.UNSIGNED ? Long.MIN_VALUE : 0);
+      case Vector.Doubles doubles -> ValueOrder.rank(doubles.values()[row]);
+      case Vector.Texts texts -> leadingCharacters(texts.get(row), sharedPrefix);
+    };
+  }
+
+  /** Nine characters of seven bits. Nothing after the first that is not ASCII can be trusted. */
+  private static long leadingCharacters(String text, int from) {
+    long rank = 0;
+    boolean ascii = true;
+    for (int i = from; i < from + 9; i++) {
+      int character = i < text.length() ? text.charAt(i) : 0;
+      ascii &= character < 0x7f;
+      rank = (rank << 7) | (ascii ? character : 0x7f);
+    }
+    return rank;
+  }
+
+  private static int sharedPrefix(Vector.Texts texts, int[] rows) {
+    String first = rows.length == 0 ? "" : texts.get(rows[0]);
+    int length = first.length();
+    for (int row : rows) {
+      while (!texts.get(row).regionMatches(0, first, 0, length)) {
+        length--;
+      }
+    }
+    return length;
+  }
+}

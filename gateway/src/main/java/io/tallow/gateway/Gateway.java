@@ -96,6 +96,7 @@ public final class Gateway {
   /** Opens the ports and starts to join the cluster. Call it from outside the loop. */
   public void start() throws IOException {
     loop.execute(router::start);
+    loop.workers().execute(engine::warmUp);
     listen(config.http(), http);
     listen(
         config.postgres(),

@@ -42,6 +42,13 @@ public final class SqlEngine {
     this.queries = new Queries(limits);
   }
 
+  /** Loads the parser's classes, which would otherwise hold up the first query. Any thread may. */
+  public void warmUp() {
+    var _ =
+        parser.parse(
+            "SELECT a, max(b) FROM t WHERE c > now() - INTERVAL '1 hour' AND a IN ('x') GROUP BY 1 ORDER BY 2 LIMIT 1");
+  }
+
   /**
    * Runs one statement. The future completes once the first page is in hand.
    *

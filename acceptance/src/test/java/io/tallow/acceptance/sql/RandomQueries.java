@@ -1,7 +1,7 @@
 package io.tallow.acceptance.sql;
 
-import java.util.List;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

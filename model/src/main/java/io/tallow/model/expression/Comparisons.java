@@ -13,7 +13,11 @@ final class Comparisons {
     ValueType type = operands.type(0);
     long[] outcomes = {ifLess ? 1 : 0, ifEqual ? 1 : 0, ifGreater ? 1 : 0};
     if (type == ValueType.TEXT) {
-      return operands.toLongs(row -> outcomes[1 + Integer.signum(ValueOrder.compare(operands.text(0, row), operands.text(1, row)))]);
+      return operands.toLongs(row ->
+          outcomes[
+              1
+                  + Integer.signum(
+                      ValueOrder.compare(operands.text(0, row), operands.text(1, row)))]);
     }
     // Comparing cannot fail, so null rows are compared too, and the loops have nothing to skip.
     long[] truth = new long[rows.size()];
@@ -47,7 +51,9 @@ final class Comparisons {
 
   /** Equal doubles can differ in their bits: there are two zeros and many NaNs. */
   private static Expression.Constant canonical(Expression.Constant constant) {
-    return constant.type() == ValueType.DOUBLE ? Expression.Constant.of(ValueType.BIGINT, ValueOrder.rank(constant.asDouble())) : constant;
+    return constant.type() == ValueType.DOUBLE
+        ? Expression.Constant.of(ValueType.BIGINT, ValueOrder.rank(constant.asDouble()))
+        : constant;
   }
 
   /** The greatest operand when the direction is 1, the least when it is -1. */

@@ -35,9 +35,11 @@ final class Operands {
     return either;
   }
 
-  boolean @Nullable [] nulls() { return nulls; }
+  boolean @Nullable [] nulls() {
+    return nulls;
+  }
 
-ValueType resultType() {
+  ValueType resultType() {
     return call.type();
   }
 
@@ -65,9 +67,13 @@ ValueType resultType() {
     return ((Vector.Texts) vectors[index]).get(row);
   }
 
-  Expression.Constant constant(int index) { return (Expression.Constant) call.argument(index); }
+  Expression.Constant constant(int index) {
+    return (Expression.Constant) call.argument(index);
+  }
 
-String constantText(int index) { return constant(index).asText(); }
+  String constantText(int index) {
+    return constant(index).asText();
+  }
 
   Vector toLongs(IntToLongFunction atRow) {
     long[] values = new long[size];

@@ -81,7 +81,7 @@ public enum Operation {
   FROM_LOCAL,
   /** A time and a number of months. */
   ADD_MONTHS,
-  /** A time and a width in months, counted from January 2000. */
+  /** A time and a constant width in months, counted from January 2000. */
   MONTH_BUCKET,
   /** A time and a constant field name. The field "epoch" also takes an interval. */
   EXTRACT,

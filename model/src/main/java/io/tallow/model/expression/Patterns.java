@@ -4,12 +4,20 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import java.util.function.UnaryOperator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** LIKE and regular expressions. RE2 runs in linear time, so no pattern can stall a node. */
+/**
+ * LIKE and regular expressions. Both take time linear in the text, so no pattern can stall a node.
+ */
 final class Patterns {
   private static final int LONGEST_PATTERN = 4096;
+  private static final int ANY_RUN = -1;
+  private static final int ANY_ONE = -2;
 
   /** RE2/J expands counted repeats when it compiles, and nested ones multiply. */
   private static final long LARGEST_EXPANSION = 100_000;
@@ -20,36 +28,45 @@ final class Patterns {
 
   static Vector like(Operands operands) {
     String escape = operands.constantText(2);
-    return match(operands, pattern -> likeToRegularExpression(pattern, escape));
+    return match(
+        operands,
+        pattern -> {
+          int[] elements = likeElements(pattern, escape);
+          return text -> matchesLike(elements, text);
+        });
   }
 
   static Vector matches(Operands operands) {
-    return match(operands, Patterns::checkExpansion);
+    return match(operands, Patterns::regularExpression);
   }
 
-  private static Vector match(Operands operands, UnaryOperator<String> toRegularExpression) {
+  private static Vector match(Operands operands, Function<String, Predicate<String>> compile) {
     var last =
         new Object() {
           @Nullable String source;
-          @Nullable Pattern compiled;
+          Predicate<String> compiled = _ -> false;
         };
     return operands.toBooleans(row -> {
       String source = operands.text(1, row);
-      if (last.compiled == null || !source.equals(last.source)) {
+      if (!source.equals(last.source)) {
+        if (source.length() > LONGEST_PATTERN) {
+          throw new TallowException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "a pattern is longer than " + LONGEST_PATTERN + " characters");
+        }
         last.source = source;
-        last.compiled = compile(source, toRegularExpression);
+        last.compiled = compile.apply(source);
       }
-      return last.compiled.matcher(operands.text(0, row)).find();
+      return last.compiled.test(operands.text(0, row));
     });
   }
 
-  private static Pattern compile(String source, UnaryOperator<String> toRegularExpression) {
-    if (source.length() > LONGEST_PATTERN) {
-      throw new TallowException(
-          ErrorCode.LIMIT_EXCEEDED, "a pattern is longer than " + LONGEST_PATTERN + " characters");
-    }
+  /** Text in telemetry takes few values, so each is matched only once. */
+  private static Predicate<String> regularExpression(String source) {
     try {
-      return Pattern.compile(toRegularExpression.apply(source), Pattern.DOTALL);
+      Pattern pattern = Pattern.compile(checkExpansion(source), Pattern.DOTALL);
+      Map<String, Boolean> known = new HashMap<>();
+      return text -> known.computeIfAbsent(text, _ -> pattern.matcher(text).find());
     } catch (PatternSyntaxException invalid) {
       throw Failures.invalidArgument("invalid regular expression: " + invalid.getDescription());
     }
@@ -68,25 +85,52 @@ final class Patterns {
     return source;
   }
 
-  private static String likeToRegularExpression(String pattern, String escape) {
-    StringBuilder result = new StringBuilder("^");
+  /** The pattern's code points, with its two wildcards as negative numbers. */
+  private static int[] likeElements(String pattern, String escape) {
+    IntStream.Builder elements = IntStream.builder();
     boolean escaped = false;
     for (int codePoint : pattern.codePoints().toArray()) {
-      String character = Character.toString(codePoint);
-      if (!escaped && character.equals(escape)) {
+      if (!escaped && escape.indexOf(codePoint) >= 0) {
         escaped = true;
         continue;
       }
-      if (!escaped && (codePoint == '%' || codePoint == '_')) {
-        result.append(codePoint == '%' ? ".*" : ".");
-      } else {
-        result.append(Pattern.quote(character));
-      }
+      elements.add(
+          escaped
+              ? codePoint
+              : codePoint == '%' ? ANY_RUN : codePoint == '_' ? ANY_ONE : codePoint);
       escaped = false;
     }
     if (escaped) {
       throw Failures.invalidArgument("LIKE pattern must not end with escape character");
     }
-    return result.append('$').toString();
+    return elements.build().toArray();
+  }
+
+  /** After a mismatch only the latest % needs to take more, so there is no deeper backtracking. */
+  private static boolean matchesLike(int[] pattern, String text) {
+    int element = 0;
+    int afterRun = -1;
+    int runEnd = 0;
+    for (int at = 0; at < text.length(); ) {
+      int codePoint = text.codePointAt(at);
+      if (element < pattern.length && pattern[element] == ANY_RUN) {
+        afterRun = ++element;
+        runEnd = at;
+      } else if (element < pattern.length
+          && (pattern[element] == ANY_ONE || pattern[element] == codePoint)) {
+        element++;
+        at += Character.charCount(codePoint);
+      } else if (afterRun >= 0) {
+        element = afterRun;
+        runEnd += Character.charCount(text.codePointAt(runEnd));
+        at = runEnd;
+      } else {
+        return false;
+      }
+    }
+    while (element < pattern.length && pattern[element] == ANY_RUN) {
+      element++;
+    }
+    return element == pattern.length;
   }
 }

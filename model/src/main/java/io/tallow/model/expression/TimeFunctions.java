@@ -1,15 +1,15 @@
 package io.tallow.model.expression;
 
-import java.time.Instant;
-import java.util.function.LongUnaryOperator;
 import io.tallow.model.TallowException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
-import java.time.zone.ZoneRules;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.function.LongUnaryOperator;
 
 /** Calendar arithmetic. Zones enter only through {@code toLocal} and {@code fromLocal}. */
 final class TimeFunctions {
@@ -30,14 +30,15 @@ final class TimeFunctions {
     long[] times = operands.longs(0);
     ZoneId zone = Timestamps.zone(operands.constantText(1));
     Offsets offsets = new Offsets(zone.getRules());
-return operands.toLongs(row -> Math.addExact(times[row], offsets.at(times[row])));
+    return operands.toLongs(row -> Math.addExact(times[row], offsets.at(times[row])));
   }
 
   static Vector fromLocal(Operands operands) {
     long[] times = operands.longs(0);
     ZoneId zone = Timestamps.zone(operands.constantText(1));
-    LongUnaryOperator instant = rememberingLast(local -> Timestamps.of(Timestamps.inUtc(local), zone));
-return operands.toLongs(row -> instant.applyAsLong(times[row]));
+    LongUnaryOperator instant =
+        rememberingLast(local -> Timestamps.of(Timestamps.inUtc(local), zone));
+    return operands.toLongs(row -> instant.applyAsLong(times[row]));
   }
 
   static Vector addMonths(Operands operands) {
@@ -50,12 +51,14 @@ return operands.toLongs(row -> instant.applyAsLong(times[row]));
   static Vector monthBucket(Operands operands) {
     long[] times = operands.longs(0);
     long width = operands.constant(1).asLong();
-    LongUnaryOperator startOfDay = rememberingLast(day -> {
+    LongUnaryOperator startOfDay =
+        rememberingLast(day -> {
           LocalDate month = LocalDate.ofEpochDay(day).withDayOfMonth(1);
           long excess = Math.floorMod(FIRST_MONTH_BUCKET.until(month).toTotalMonths(), width);
           return Timestamps.of(month.minusMonths(excess).atStartOfDay(), ZoneOffset.UTC);
         });
-    return operands.toLongs(row -> startOfDay.applyAsLong(Math.floorDiv(times[row], Timestamps.DAY)));
+    return operands.toLongs(
+        row -> startOfDay.applyAsLong(Math.floorDiv(times[row], Timestamps.DAY)));
   }
 
   static Vector extract(Operands operands) {
@@ -72,8 +75,11 @@ return operands.toLongs(row -> instant.applyAsLong(times[row]));
       double unit = nanosIn(field);
       return operands.toDoubles(row -> Math.floorMod(times[row], Timestamps.MINUTE) / unit);
     }
-    LongUnaryOperator ofMinute = rememberingLast(minute -> field(field, LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC)));
-    return operands.toDoubles(row -> (double) ofMinute.applyAsLong(Math.floorDiv(times[row], Timestamps.MINUTE)));
+    LongUnaryOperator ofMinute =
+        rememberingLast(
+            minute -> field(field, LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC)));
+    return operands.toDoubles(
+        row -> (double) ofMinute.applyAsLong(Math.floorDiv(times[row], Timestamps.MINUTE)));
   }
 
   private static double nanosIn(String unit) {

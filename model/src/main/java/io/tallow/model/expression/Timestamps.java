@@ -7,9 +7,6 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -29,13 +26,6 @@ public final class Timestamps {
           "(\\d{4})-(\\d\\d?)-(\\d\\d?)"
               + "(?:[Tt ] *(\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9})\\d*)?)?)?"
               + " *([+-][\\d:]+|[A-Za-z][\\w/+-]*)?");
-
-  private static final DateTimeFormatter POSTGRES =
-      new DateTimeFormatterBuilder()
-          .appendPattern("uuuu-MM-dd HH:mm:ss")
-          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-          .appendOffset("+HH:mm:ss", "+00")
-          .toFormatter(Locale.ROOT);
 
   private static final Map<String, String> ZONE_BY_LOWER_CASE_NAME =
       ZoneId.getAvailableZoneIds().stream()
@@ -67,8 +57,33 @@ public final class Timestamps {
     }
   }
 
+  /** As in 2024-07-01 14:00:00.5+02. Large results are mostly times, so this is spelled out. */
   public static String format(long time, ZoneId zone) {
-    return POSTGRES.format(Instant.EPOCH.plusNanos(time).atZone(zone));
+    Instant instant = Instant.EPOCH.plusNanos(time);
+    ZoneOffset offset =
+        zone instanceof ZoneOffset fixed ? fixed : zone.getRules().getOffset(instant);
+    LocalDateTime local = LocalDateTime.ofInstant(instant, offset);
+    StringBuilder text = new StringBuilder(40).append(local.getYear());
+    appendTwoDigits(text.append('-'), local.getMonthValue());
+    appendTwoDigits(text.append('-'), local.getDayOfMonth());
+    appendTwoDigits(text.append(' '), local.getHour());
+    appendTwoDigits(text.append(':'), local.getMinute());
+    appendTwoDigits(text.append(':'), local.getSecond());
+    long fraction = Math.floorMod(time, SECOND);
+    if (fraction != 0) {
+      // A leading one keeps the fraction's zeros, and then makes way for the point.
+      int point = text.length();
+      text.append(SECOND + fraction).setCharAt(point, '.');
+      while (text.charAt(text.length() - 1) == '0') {
+        text.setLength(text.length() - 1);
+      }
+    }
+    String id = offset.getTotalSeconds() == 0 ? "+00" : offset.getId();
+    return text.append(id, 0, id.endsWith(":00") ? "+00".length() : id.length()).toString();
+  }
+
+  private static void appendTwoDigits(StringBuilder text, int value) {
+    text.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
   }
 
   /** A zone by its name in any case, or by an ISO offset such as +01:00 (east is positive). */
@@ -82,11 +97,6 @@ public final class Timestamps {
     } catch (DateTimeException unknown) {
       throw Failures.invalidArgument("time zone \"" + name + "\" not recognized");
     }
-  }
-
-  static long toLocal(long time, ZoneId zone) {
-    ZoneOffset offset = zone.getRules().getOffset(Instant.EPOCH.plusNanos(time));
-    return Math.addExact(time, offset.getTotalSeconds() * SECOND);
   }
 
   static LocalDateTime inUtc(long time) {

@@ -25,12 +25,12 @@ public final class ValueOrder {
 
   public static int compare(double left, double right) {
     return Long.compare(rank(left), rank(right));
-}
+  }
 
-/** A long that orders as the double does. Adding zero turns -0 into 0. */
-public static long rank(double value) {
-long bits = Double.doubleToLongBits(value + 0.0);
-return bits ^ ((bits >> 63) >>> 1);
+  /** A long that orders as the double does. Adding zero turns -0 into 0. */
+  public static long rank(double value) {
+    long bits = Double.doubleToLongBits(value + 0.0);
+    return bits ^ ((bits >> 63) >>> 1);
   }
 
   public static int compare(String left, String right) {

@@ -5,6 +5,7 @@ import static io.tallow.model.scan.ScanPlan.RawRows.NO_LIMIT;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.FirstRows;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Source;
@@ -91,10 +92,15 @@ public final class QueryBinder {
     Plan plan;
     if (distinctOn.isEmpty()) {
       plan = planner.project(source, outputs, order, needed);
-      plan = order.isEmpty() ? plan : new Plan.Sort(plan, order, needed);
+      plan = order.isEmpty() ? plan : new Plan.Sort(plan, order, List.of(), needed);
     } else {
-      plan = new Plan.Sort(planner.project(source, outputs), ledBy(distinctOn, order), NO_LIMIT);
-      plan = new Plan.FirstOfEach(plan, distinctOn);
+      List<Plan.SortKey> keys = ledBy(distinctOn, order);
+      plan =
+          new Plan.Sort(
+              FirstRows.candidates(planner, source, outputs, distinctOn, keys),
+              keys,
+              distinctOn,
+              NO_LIMIT);
     }
     return offset == 0 && limit == NO_LIMIT ? plan : new Plan.Limit(plan, offset, limit);
   }

@@ -48,8 +48,7 @@ public final class Keywords {
     String word = tokens.peek(-1).text();
     return switch (word) {
       case "all" -> !after.is("(") || before.is("select");
-      case "insert" -> after.is("into");
-      case "into" -> before.is("insert");
+
       case "by" -> before.is("group") || before.is("order");
       case "nulls" -> after.is("first") || after.is("last");
       case "first", "last", "next" -> before.is("nulls") || before.is("fetch");
@@ -73,9 +72,9 @@ public final class Keywords {
     Token after = tokens.peek(0);
     return switch (word.text()) {
       case "over" -> before.is(")") ? "a window function (OVER)" : null;
-      case "into" -> before.is("insert") ? null : "SELECT INTO";
+      case "into" -> before.is("insert") ? "WITH before INSERT" : "SELECT INTO";
       case "for" -> after.is("update") || after.is("share") ? "FOR " + after.inCapitals() : null;
-      case "conflict" -> before.is("on") ? "ON CONFLICT (INSERT always merges fields)" : null;
+
       case "recursive" -> before.is("with") ? "WITH RECURSIVE" : null;
       case "ties" -> before.is("with") ? "WITH TIES" : null;
       case "exists", "rollup", "cube" -> after.is("(") ? word.inCapitals() : null;

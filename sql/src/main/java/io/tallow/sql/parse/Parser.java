@@ -7,12 +7,14 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import net.sf.jsqlparser.parser.CCJSqlParserUtil;
 import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.statement.select.Select;
 
 /** Parses statements, remembering the trees of recent outlines. Safe for many threads. */
 public final class Parser {
@@ -20,7 +22,7 @@ public final class Parser {
   private static final int CACHED_CHARACTERS = 200_000;
 
   private final SqlLimits limits;
-  private final Cache<String, net.sf.jsqlparser.statement.Statement> trees =
+  private final Cache<String, Select> trees =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHED_CHARACTERS)
@@ -55,7 +57,8 @@ public final class Parser {
     Token first = tokens.peek(0);
     Statement statement =
         switch (first.isName() || first.is("(") ? first.text() : "") {
-          case "select", "with", "insert", "(" -> queryOrInsert(tokens);
+          case "select", "with", "(" -> query(tokens);
+          case "insert" -> new InsertParser(tokens, this::expression).parse();
           case "explain" -> explain(tokens);
           case "create", "alter", "drop", "truncate" -> new DefinitionParser(tokens).parse();
           default -> new CommandParser(tokens).parse();
@@ -71,13 +74,22 @@ public final class Parser {
     if (!tokens.peek(0).is("select") && !tokens.peek(0).is("with")) {
       throw Errors.unsupported("EXPLAIN of anything but SELECT, or with options but ANALYZE,");
     }
-    if (!(queryOrInsert(tokens) instanceof Query query)) {
-      throw Errors.unsupported("EXPLAIN of INSERT");
-    }
-    return new Statement.Explain(query, analyze);
+    return new Statement.Explain(query(tokens), analyze);
   }
 
-  private Statement queryOrInsert(Tokens tokens) {
+  /** Parses a lone expression as {@code SELECT (expression)}. */
+  private Syntax expression(List<Token> written) {
+    List<Token> select = new ArrayList<>(written);
+    int start = written.getFirst().start();
+    select.addAll(
+        0,
+        List.of(
+            new Token(Token.Kind.WORD, "select", start), new Token(Token.Kind.SYMBOL, "(", start)));
+    select.add(new Token(Token.Kind.SYMBOL, ")", written.getLast().start()));
+    return query(new Tokens(select)).items().getFirst().value();
+  }
+
+  private Query query(Tokens tokens) {
     Template template = new Template(tokens, limits.nesting());
     String outline = template.outline();
     var tree = trees.getIfPresent(outline);
@@ -90,11 +102,13 @@ public final class Parser {
     return new QueryReader(template).read(tree);
   }
 
-  private static net.sf.jsqlparser.statement.Statement parseOutline(
-      Template template, String outline) {
+  private static Select parseOutline(Template template, String outline) {
     CCJSqlParser parser = CCJSqlParserUtil.newParser(outline);
     try {
-      return parser.Statement();
+      if (parser.Statement() instanceof Select select) {
+        return select;
+      }
+      throw Errors.syntax("syntax error: expected SELECT");
     } catch (ParseException | IllegalArgumentException | ClassCastException failure) {
       var found = parser.getToken(1);
       throw found.kind == CCJSqlParserConstants.EOF

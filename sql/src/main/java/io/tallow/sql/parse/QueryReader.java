@@ -3,7 +3,6 @@ package io.tallow.sql.parse;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
-import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
@@ -13,21 +12,17 @@ import java.util.Map;
 import java.util.Objects;
 import net.sf.jsqlparser.expression.Alias;
 import net.sf.jsqlparser.expression.AllValue;
-import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
-import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.schema.Table;
-import net.sf.jsqlparser.statement.insert.Insert;
 import net.sf.jsqlparser.statement.select.FromItem;
 import net.sf.jsqlparser.statement.select.ParenthesedSelect;
 import net.sf.jsqlparser.statement.select.PlainSelect;
 import net.sf.jsqlparser.statement.select.Select;
 import net.sf.jsqlparser.statement.select.SelectItem;
 import net.sf.jsqlparser.statement.select.TableFunction;
-import net.sf.jsqlparser.statement.select.Values;
 import net.sf.jsqlparser.statement.select.WithItem;
 import org.jspecify.annotations.Nullable;
 
-/** Reads JSqlParser's tree of a SELECT or INSERT. The tree is shared, and is never changed. */
+/** Reads JSqlParser's tree of a SELECT. The tree is shared, and is never changed. */
 final class QueryReader {
   private final Template template;
   private final ExpressionReader expressions;
@@ -37,34 +32,8 @@ final class QueryReader {
     this.expressions = new ExpressionReader(template);
   }
 
-  Statement read(net.sf.jsqlparser.statement.Statement parsed) {
-    return switch (parsed) {
-      case Select select -> query(select, Map.of());
-      case Insert insert -> insert(insert);
-      default -> throw Errors.syntax("syntax error: expected SELECT or INSERT");
-    };
-  }
-
-  private Statement insert(Insert insert) {
-    if (!(insert.getSelect() instanceof Values values)) {
-      throw Errors.unsupported("INSERT without VALUES");
-    }
-    if (values.getLimit() != null || values.getOffset() != null || values.getFetch() != null) {
-      throw Errors.unsupported("LIMIT or OFFSET in INSERT");
-    }
-    List<Name> columns = new ArrayList<>();
-    if (insert.getColumns() != null) {
-      insert.getColumns().forEach(column -> columns.add(template.name(column.getColumnName())));
-    }
-    ExpressionList<?> written = values.getExpressions();
-    List<List<Syntax>> rows = new ArrayList<>();
-    for (Object row : written instanceof ParenthesedExpressionList ? List.of(written) : written) {
-      if (!(row instanceof ParenthesedExpressionList<?> cells)) {
-        throw Errors.syntax("each row of VALUES needs parentheses");
-      }
-      rows.add(expressions.readAll(cells));
-    }
-    return new Statement.Insert(tableName(insert.getTable()), columns, rows);
+  Query read(Select select) {
+    return query(select, Map.of());
   }
 
   private Query query(Select select, Map<String, Query.Subquery> outerNames) {

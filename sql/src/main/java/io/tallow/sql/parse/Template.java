@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -23,12 +24,10 @@ final class Template {
       Keywords.words(", . * + - / % ^ = <> != < <= > >= || ~ ~* !~ !~* [ ]");
   private static final Set<String> INTERVAL_UNITS =
       Keywords.words("year month day hour minute second");
-  private static final TypeName BOOLEAN = new TypeName("bool", ValueType.BOOLEAN, null);
-  private static final int MOST_PARAMETERS = 65_535;
 
   private final Tokens tokens;
   private final int nestingLimit;
-  private final boolean isInsert;
+
   private final StringBuilder outline = new StringBuilder(256);
   private final IntArrayList outlineOffsets = new IntArrayList();
   private final List<Token> outlineTokens = new ArrayList<>();
@@ -44,7 +43,7 @@ final class Template {
   Template(Tokens tokens, int nestingLimit) {
     this.tokens = tokens;
     this.nestingLimit = nestingLimit;
-    this.isInsert = tokens.peek(0).is("insert");
+
     while (!tokens.atEnd()) {
       outlineOffsets.add(outline.length());
       outlineTokens.add(tokens.peek(0));
@@ -95,9 +94,7 @@ final class Template {
     switch (token.kind()) {
       case WORD -> addWord(token);
       case QUOTED_NAME -> addName(token.toName());
-      case STRING -> addLiteral(new Syntax.Untyped(token.text()));
-      case NUMBER -> addLiteral(new Syntax.Numeral(token.text()));
-      case PARAMETER -> addLiteral(parameter(token.text()));
+      case STRING, NUMBER, PARAMETER -> addLiteral(Objects.requireNonNull(token.toLiteral()));
       case SYMBOL -> addSymbol(token);
       case END -> throw token.unexpected();
     }
@@ -156,6 +153,7 @@ final class Template {
   private boolean addSpecialForm(String word) {
     boolean afterIs =
         tokens.peek(-2).is("is") || (tokens.peek(-2).is("not") && tokens.peek(-3).is("is"));
+    Syntax literal = tokens.peek(-1).toLiteral();
     if (word.equals("cast") && tokens.accept("(")) {
       enter("cast", "((");
     } else if (word.equals("as") && "cast".equals(open.peek())) {
@@ -172,10 +170,8 @@ final class Template {
       outline.append(',');
     } else if (Keywords.isBareFunction(word) && !tokens.peek(0).is("(")) {
       addLiteral(Syntax.Call.of(word, List.of()));
-    } else if ((word.equals("true") || word.equals("false")) && !afterIs) {
-      addLiteral(new Syntax.Cast(new Syntax.Untyped(word), BOOLEAN));
-    } else if ((word.equals("null") && !afterIs) || (word.equals("default") && isInsert)) {
-      addLiteral(Syntax.Untyped.NULL);
+    } else if (literal != null && !afterIs) {
+      addLiteral(literal);
     } else {
       return false;
     }
@@ -229,13 +225,5 @@ final class Template {
     if (depth > nestingLimit) {
       throw Errors.pastLimit("the statement is nested more than " + nestingLimit + " levels deep");
     }
-  }
-
-  private static Syntax parameter(String digits) {
-    int number = digits.length() > 5 ? 0 : Integer.parseInt(digits);
-    if (number < 1 || number > MOST_PARAMETERS) {
-      throw Errors.syntax("parameters run from $1 to $" + MOST_PARAMETERS);
-    }
-    return new Syntax.Parameter(number - 1);
   }
 }

@@ -1,9 +1,13 @@
 package io.tallow.sql.parse;
 
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TypeName;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lexical unit.
@@ -12,6 +16,9 @@ import java.util.Locale;
  * @param start its offset in the statement
  */
 record Token(Kind kind, String text, int start) {
+  private static final TypeName BOOLEAN = new TypeName("bool", ValueType.BOOLEAN, null);
+  private static final int MOST_PARAMETERS = 65_535;
+
   enum Kind {
     WORD,
     QUOTED_NAME,
@@ -33,6 +40,30 @@ record Token(Kind kind, String text, int start) {
 
   Name toName() {
     return new Name(text, kind == Kind.QUOTED_NAME);
+  }
+
+  /** The value that this token stands for by itself, if it does. */
+  @Nullable Syntax toLiteral() {
+    return switch (kind) {
+      case STRING -> new Syntax.Untyped(text);
+      case NUMBER -> new Syntax.Numeral(text);
+      case PARAMETER -> parameter();
+      case WORD ->
+          switch (text) {
+            case "null" -> Syntax.Untyped.NULL;
+            case "true", "false" -> new Syntax.Cast(new Syntax.Untyped(text), BOOLEAN);
+            default -> null;
+          };
+      case QUOTED_NAME, SYMBOL, END -> null;
+    };
+  }
+
+  private Syntax parameter() {
+    int number = text.length() > 5 ? 0 : Integer.parseInt(text);
+    if (number < 1 || number > MOST_PARAMETERS) {
+      throw Errors.syntax("parameters run from $1 to $" + MOST_PARAMETERS);
+    }
+    return new Syntax.Parameter(number - 1);
   }
 
   String inCapitals() {

@@ -24,11 +24,14 @@ public sealed interface Plan {
   /** Gives the keys, then the reductions. */
   record Group(Plan input, List<Expression> keys, List<Reduction> reductions) implements Plan {}
 
-  /** Only the first {@code keep} rows are needed. */
-  record Sort(Plan input, List<SortKey> keys, long keep) implements Plan {}
-
-  /** The first row of each run of equal keys, for DISTINCT ON. */
-  record FirstOfEach(Plan input, List<SortKey> keys) implements Plan {}
+  /**
+   * Sorts, and keeps only the first {@code keep} rows.
+   *
+   * @param distinctOn leading keys; if there are any, only the first row with each value of them
+   *     counts
+   */
+  record Sort(Plan input, List<SortKey> keys, List<SortKey> distinctOn, long keep)
+      implements Plan {}
 
   record Limit(Plan input, long offset, long count) implements Plan {}
 
@@ -75,7 +78,7 @@ public sealed interface Plan {
       case Values values -> values.types();
       case Filter filter -> filter.input().types();
       case Sort sort -> sort.input().types();
-      case FirstOfEach first -> first.input().types();
+
       case Limit limit -> limit.input().types();
       case FillGaps fill -> fill.input().types();
     };

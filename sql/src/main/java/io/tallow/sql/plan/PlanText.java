@@ -42,9 +42,11 @@ public final class PlanText {
               "Aggregate on the gateway by (" + texts(group.keys(), names) + ")",
               group.input(),
               indent);
-      case Plan.Sort sort -> add("Sort: " + order(sort.keys()), sort.input(), indent);
-      case Plan.FirstOfEach first ->
-          add("First of each: " + order(first.keys()), first.input(), indent);
+      case Plan.Sort sort -> {
+        String distinct =
+            sort.distinctOn().isEmpty() ? "" : "; first of each " + order(sort.distinctOn());
+        add("Sort: " + order(sort.keys()) + distinct, sort.input(), indent);
+      }
       case Plan.Limit limit -> {
         String count = limit.count() == Long.MAX_VALUE ? "all" : Long.toString(limit.count());
         add("Limit: " + count + " offset " + limit.offset(), limit.input(), indent);

@@ -77,8 +77,7 @@ public final class Execution {
           map(pages(project.input()), project.outputs().size(), page -> project(project, page));
       case Plan.Limit limit -> new LimitPages(pages(limit.input()), limit);
       case Plan.Sort sort -> new SortPages(this, pages(sort.input()), sort);
-      case Plan.FirstOfEach first ->
-          whole(first.input(), page -> page.take(Sorter.runStarts(page, first.keys())));
+
       case Plan.FillGaps fill -> {
         Pages groups = whole(fill.input(), page -> page);
         yield () ->

@@ -107,7 +107,7 @@ final class ColumnarRegion implements RegionStore {
   public Rewrite flush(TableSchema schema, long nowNanos) {
     if (!active.isEmpty()) {
       frozen.add(active);
-      active = newMemtable();
+      active = active.successor();
     }
     List<Run> runs = versions.current().runs;
     long flushTime = Math.max(nowNanos, runs.isEmpty() ? 0 : runs.getLast().lastFlush());

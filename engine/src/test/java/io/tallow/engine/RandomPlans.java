@@ -81,11 +81,15 @@ final class RandomPlans {
   }
 
   private ScanPlan.RawRows rawRows(List<Expression.Column> columns) {
-    List<Expression.Column> wanted = new ArrayList<>(List.of(TIME));
+    Expression.Column key = random.nextBoolean() ? TIME : one(columns);
+    var order =
+        random.nextInt(3) == 0
+            ? null
+            : new ScanPlan.RowOrder(key, random.nextBoolean(), random.nextBoolean());
+    List<Expression.Column> wanted = new ArrayList<>(List.of(key));
     wanted.addAll(some(columns));
     long limit = random.nextBoolean() ? ScanPlan.RawRows.NO_LIMIT : random.nextInt(40);
-    return new ScanPlan.RawRows(
-        wanted, one(List.of(ScanPlan.RowOrder.values())), limit, one(List.of(30, 700, 100_000)));
+    return new ScanPlan.RawRows(wanted, order, limit, one(List.of(30, 700, 100_000)));
   }
 
   private ScanPlan.Groups lastValues(List<Expression.Column> columns) {

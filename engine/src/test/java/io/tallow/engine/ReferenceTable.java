@@ -96,7 +96,7 @@ final class ReferenceTable {
     };
   }
 
-  private static int compare(Object one, Object other) {
+  static int compare(Object one, Object other) {
     return one instanceof String text
         ? text.compareTo((String) other)
         : Double.compare(((Number) one).doubleValue(), ((Number) other).doubleValue());

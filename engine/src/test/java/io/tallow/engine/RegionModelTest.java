@@ -7,6 +7,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -173,24 +174,22 @@ class RegionModelTest {
           .forEach((row, count) ->
               assertThat(count).isLessThanOrEqualTo(available.getOrDefault(row, 0L)));
       assertThat(actual).as("%s", plan).hasSizeGreaterThanOrEqualTo((int) raw.limit());
-      assertThat(topTimes(raw, actual)).as("%s", plan).isEqualTo(topTimes(raw, expected));
+      assertThat(topKeys(raw, actual)).as("%s", plan).isEqualTo(topKeys(raw, expected));
     } else {
       assertThat(counted(actual)).as("%s", plan).isEqualTo(counted(expected));
     }
   }
 
-  private static List<Long> topTimes(ScanPlan.RawRows plan, List<List<Object>> rows) {
-    int direction =
-        switch (plan.order()) {
-          case ANY -> 0;
-          case OLDEST_FIRST -> 1;
-          case NEWEST_FIRST -> -1;
-        };
-    return rows.stream()
-        .map(row -> direction * (Long) row.getFirst())
-        .sorted()
-        .limit(plan.limit())
-        .toList();
+  /** The first column is the one to order by. */
+  private static List<Object> topKeys(ScanPlan.RawRows plan, List<List<Object>> rows) {
+    ScanPlan.RowOrder order = plan.order();
+    if (order == null) {
+      return List.of();
+    }
+    Comparator<Object> values = ReferenceTable::compare;
+    values = order.descending() ? values.reversed() : values;
+    values = order.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values);
+    return rows.stream().map(List::getFirst).sorted(values).limit(plan.limit()).toList();
   }
 
   private static Map<List<Object>, Long> counted(List<List<Object>> rows) {

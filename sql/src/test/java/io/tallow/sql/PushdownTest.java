@@ -66,11 +66,14 @@ class PushdownTest {
   }
 
   @Test
-  void onlyAnOrderByTimeLetsTheScanStopEarly() {
+  void onlyAnOrderByOneKeyLetsTheScanCutRows() {
     assertThat(scanOf("SELECT power FROM fleet ORDER BY time DESC LIMIT 5 OFFSET 2").output())
-        .hasFieldOrPropertyWithValue("order", ScanPlan.RowOrder.NEWEST_FIRST)
+        .hasFieldOrPropertyWithValue("order.descending", true)
         .hasFieldOrPropertyWithValue("limit", 7L);
     assertThat(scanOf("SELECT power FROM fleet ORDER BY power LIMIT 5").output())
+        .hasFieldOrPropertyWithValue("order.nullsFirst", false)
+        .hasFieldOrPropertyWithValue("limit", 5L);
+    assertThat(scanOf("SELECT power FROM fleet ORDER BY power, time LIMIT 5").output())
         .hasFieldOrPropertyWithValue("limit", ScanPlan.RawRows.NO_LIMIT);
   }
 

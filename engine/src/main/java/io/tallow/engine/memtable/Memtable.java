@@ -2,7 +2,6 @@ package io.tallow.engine.memtable;
 
 import io.tallow.engine.series.Extent;
 import io.tallow.model.batch.RowBatchReader;
-import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.bytes.ByteInterner;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
@@ -17,23 +16,35 @@ public final class Memtable {
   static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
 
   private final RowArena arena = new RowArena();
-  private final SeriesOrder.Cache order = new SeriesOrder.Cache();
-  private final SeriesKey seriesKey = new SeriesKey();
-  private final ByteInterner tagSets;
+  private final long seed;
+  private final SeriesDictionary dictionary;
+  private final long inheritedBytes;
   private final ByteInterner shapes;
-  private long[] keys = new long[4];
-  private long[] latestTimes = new long[4];
-  private int[] heads = new int[4];
+  private long[] latestTimes = {};
+  private int[] heads = {};
   private int[] shapeOfBatchShape = new int[4];
   private int lastAddress;
+  private int seriesCount;
   private long rowCount;
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
   public Memtable(long seed) {
-    tagSets = new ByteInterner(seed);
+    this(seed, new SeriesDictionary(seed));
+  }
+
+  private Memtable(long seed, SeriesDictionary dictionary) {
+    this.seed = seed;
+    this.dictionary = dictionary;
+    inheritedBytes = dictionary.heapBytes();
     shapes = new ByteInterner(seed);
+  }
+
+  /** Returns an empty memtable to take this one's place. This one must take no more rows. */
+  public Memtable successor() {
+    boolean seriesRecur = seriesCount * 2L > dictionary.size();
+    return seriesRecur ? new Memtable(seed, dictionary) : new Memtable(seed);
   }
 
   public void apply(byte[] batch) {
@@ -45,63 +56,50 @@ public final class Memtable {
         shapeOfBatchShape[batchShapes++] =
             shapes.intern(batch, rows.shapeOffset(), rows.shapeLength());
       }
-      int known = tagSets.size();
-      int series = tagSets.intern(batch, rows.tagsOffset(), rows.tagsLength());
-      if (series == known) {
-        addSeries(series, batch, rows);
-      }
-      append(series, batch, rows);
+      append(dictionary.numberOf(batch, rows), batch, rows);
     }
-  }
-
-  private void addSeries(int series, byte[] batch, RowBatchReader row) {
-    if (series == keys.length) {
-      keys = Arrays.copyOf(keys, series * 2);
-      latestTimes = Arrays.copyOf(latestTimes, series * 2);
-      heads = Arrays.copyOf(heads, series * 2);
-    }
-    keys[series] = seriesKey.of(batch, row.tagsOffset(), row.tagsLength(), row.firstTagId());
-    latestTimes[series] = Long.MIN_VALUE;
   }
 
   private void append(int series, byte[] batch, RowBatchReader row) {
+    if (series >= heads.length) {
+      heads = Arrays.copyOf(heads, Math.max(dictionary.size(), heads.length * 2));
+      latestTimes = Arrays.copyOf(latestTimes, heads.length);
+    }
     long time = row.time();
-    boolean isLatest = time > latestTimes[series];
+    int previous = heads[series];
+    boolean isLatest = previous == RowArena.NONE || time > latestTimes[series];
     if (isLatest) {
       latestTimes[series] = time;
     }
     int shape = shapeOfBatchShape[row.shape()];
     lastAddress =
-        arena.append(
-            heads[series], shape, isLatest, time, batch, row.cellsOffset(), row.cellsLength());
+        arena.append(previous, shape, isLatest, time, batch, row.cellsOffset(), row.cellsLength());
     HEADS.setRelease(heads, series, lastAddress);
     minTime = Math.min(minTime, time);
     maxTime = Math.max(maxTime, time);
+    seriesCount += previous == RowArena.NONE ? 1 : 0;
     rowCount++;
   }
 
   /** Returns the keys of up to {@code count} series, at even steps in order of arrival. */
   public long[] sampleKeys(int count) {
-    long[] sample = new long[Math.min(count, tagSets.size())];
-    Arrays.setAll(sample, i -> keys[(int) ((long) i * tagSets.size() / sample.length)]);
-    return sample;
+    return dictionary.sampleKeys(count);
   }
 
   public boolean isEmpty() {
     return rowCount == 0;
   }
 
+  /** Returns the memory that these rows have added. */
   public long heapBytes() {
-    return isEmpty()
-        ? 0
-        : arena.heapBytes() + tagSets.heapBytes() + shapes.heapBytes() + 20L * keys.length;
+    long seriesBytes = dictionary.heapBytes() - inheritedBytes + 12L * heads.length;
+    return isEmpty() ? 0 : arena.heapBytes() + shapes.heapBytes() + seriesBytes;
   }
 
   /** Returns exactly the rows applied so far, for any thread. */
   public MemtableView view() {
     Extent extent =
-        new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, tagSets.size(), rowCount);
-    return new MemtableView(
-        arena, lastAddress, heads, keys, tagSets.strings(), shapes.strings(), order, extent);
+        new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, seriesCount, rowCount);
+    return new MemtableView(arena, lastAddress, heads, dictionary.view(), shapes.strings(), extent);
   }
 }

@@ -20,6 +20,7 @@ final class MemtableCursor extends SeriesSource {
   private int warmedUntil;
   private int series;
   private boolean loaded;
+  private long loadedFrom;
 
   MemtableCursor(MemtableView view, SeriesOrder order, Selection selection) {
     this.view = view;
@@ -50,7 +51,9 @@ final class MemtableCursor extends SeriesSource {
     int next = from;
     for (; isInRange(next); next++) {
       int each = order.series()[next];
-      if (each < tagSets.size() && selection.tags().matches(tagSets, each)) {
+      if (each < tagSets.size()
+          && selection.tags().matches(tagSets, each)
+          && view.head(each) != RowArena.NONE) {
         break;
       }
     }
@@ -61,7 +64,7 @@ final class MemtableCursor extends SeriesSource {
     return at < order.keys().length && order.keys()[at] <= selection.keys().last();
   }
 
-  private void warm(int depth) {
+  private void warm(int depth, long minTime) {
     if (position < warmedUntil) {
       return;
     }
@@ -71,19 +74,19 @@ final class MemtableCursor extends SeriesSource {
       next = nextSelected(next + 1);
     }
     warmedUntil = next;
-    warmer.warm(depth, selection.minTime(), selection.fields().length > 4);
+    warmer.warm(depth, minTime, selection.fields().length > 4);
   }
 
   @Override
   public long windowEnd(long minTime) {
-    Samples times = load();
+    Samples times = load(minTime);
     int end = times.firstAtOrAfter(minTime) + WINDOW_ROWS;
     return end < times.size ? times.times[end - 1] : Long.MAX_VALUE;
   }
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
-    Samples times = load();
+    Samples times = load(minTime);
     Samples all = field == ROW_TIMES || rows.isUniform() ? times : columns[field];
     int from = all.firstAtOrAfter(minTime);
     int to = all.firstAfter(maxTime);
@@ -94,12 +97,13 @@ final class MemtableCursor extends SeriesSource {
     }
   }
 
-  /** Finds the series' rows, and returns their distinct times. */
-  private Samples load() {
-    if (!loaded) {
+  /** Finds the series' rows from a time on, and returns their distinct times. */
+  private Samples load(long minTime) {
+    if (!loaded || (minTime < loadedFrom && rows.leftOutOlder())) {
       loaded = true;
-      warm(ChainWarmer.DEEPEST);
-      rows.collect(series, selection.minTime(), selection.maxTime());
+      loadedFrom = minTime;
+      warm(ChainWarmer.DEEPEST, minTime);
+      rows.collect(series, minTime, selection.maxTime());
       if (!rows.isUniform()) {
         transpose();
       }
@@ -125,7 +129,7 @@ final class MemtableCursor extends SeriesSource {
 
   @Override
   public void readLast(int field, long minTime, long maxTime, Samples into) {
-    warm(1);
+    warm(1, minTime);
     int best = RowArena.NONE;
     long bestTime = minTime;
     for (int address = view.head(series); address != RowArena.NONE; ) {

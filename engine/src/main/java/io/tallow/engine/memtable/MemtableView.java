@@ -17,27 +17,23 @@ public final class MemtableView {
   private final byte[][] pages;
   private final int lastAddress;
   private final int[] heads;
-  private final long[] keys;
-  private final SeriesOrder.Cache order;
+  private final SeriesDictionary.View series;
   private final Extent extent;
 
   MemtableView(
       RowArena arena,
       int lastAddress,
       int[] heads,
-      long[] keys,
-      ByteInterner.Strings tagSets,
+      SeriesDictionary.View series,
       ByteInterner.Strings shapes,
-      SeriesOrder.Cache order,
       Extent extent) {
     this.arena = arena;
     this.pages = arena.pages();
     this.lastAddress = lastAddress;
     this.heads = heads;
-    this.keys = keys;
-    this.tagSets = tagSets;
+    this.series = series;
+    this.tagSets = series.tagSets();
     this.shapes = shapes;
-    this.order = order;
     this.extent = extent;
   }
 
@@ -46,7 +42,7 @@ public final class MemtableView {
   }
 
   public SeriesSource open(Selection selection) {
-    return new MemtableCursor(this, order.covering(keys, tagSets), selection);
+    return new MemtableCursor(this, series.order(), selection);
   }
 
   /** Adds the code of every field that some row has. */
@@ -66,9 +62,12 @@ public final class MemtableView {
     return RowBatchReader.fieldsOfShape(shapes.text(), shapes.offset(shape));
   }
 
-  /** Returns a series' last row in this view, stepping back over any that came later. */
-  int head(int series) {
-    int address = (int) Memtable.HEADS.getAcquire(heads, series);
+  /**
+   * Returns a series' last row in this view, if it has one, stepping back over any that came later.
+   */
+  int head(int number) {
+    int address =
+        number < heads.length ? (int) Memtable.HEADS.getAcquire(heads, number) : RowArena.NONE;
     while (address > lastAddress) {
       address = RowArena.previous(RowArena.page(arena.pages(), address), RowArena.offset(address));
     }

@@ -14,6 +14,7 @@ final class SeriesRows {
 
   private final MemtableView view;
   private boolean uniform;
+  private boolean leftOutOlder;
 
   SeriesRows(MemtableView view) {
     this.view = view;
@@ -24,11 +25,17 @@ final class SeriesRows {
     return uniform;
   }
 
+  /** Tells whether collecting from an earlier time could find more. */
+  boolean leftOutOlder() {
+    return leftOutOlder;
+  }
+
   void collect(int series, long minTime, long maxTime) {
     int count = 0;
     int firstShape = 0;
     boolean inOrder = true;
     uniform = true;
+    leftOutOlder = false;
     for (int address = view.head(series); address != RowArena.NONE; ) {
       byte[] page = view.page(address);
       int row = RowArena.offset(address);
@@ -44,6 +51,7 @@ final class SeriesRows {
         times.times[count] = time;
         addresses[count++] = address;
       }
+      leftOutOlder |= time <= minTime;
       boolean restIsOlder = time <= minTime && RowArena.isLatest(page, row);
       address = restIsOlder ? RowArena.NONE : RowArena.previous(page, row);
     }

@@ -26,7 +26,7 @@ final class PageCollector extends Collector {
   PageCollector(ScanColumns columns, ScanPlan.RawRows plan, int pageRows, long pageBytes) {
     super(columns);
     page = new RowBuffer(plan.columns());
-    limit = plan.order() == ScanPlan.RowOrder.ANY ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
+    limit = plan.order() == null ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
     long fitting = pageBytes / Long.BYTES / Math.max(1, plan.columns().size());
     this.pageRows = Math.min(limit, Math.max(1, Math.min(pageRows, fitting)));
     this.pageBytes = pageBytes;

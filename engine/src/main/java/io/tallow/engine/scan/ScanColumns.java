@@ -30,7 +30,11 @@ final class ScanColumns {
     NavigableMap<Integer, ValueType> types = new TreeMap<>();
     collectFields(plan.rowFilter(), types);
     switch (plan.output()) {
-      case ScanPlan.RawRows rows -> rows.columns().forEach(column -> collectFields(column, types));
+      case ScanPlan.RawRows rows -> {
+        rows.columns().forEach(column -> collectFields(column, types));
+        ScanPlan.RowOrder order = rows.orderToCutBy();
+        collectFields(order == null ? null : order.key(), types);
+      }
       case ScanPlan.Groups groups -> {
         groups.keys().forEach(key -> collectFields(key, types));
         for (Aggregate aggregate : groups.aggregates()) {

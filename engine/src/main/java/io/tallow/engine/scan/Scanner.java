@@ -8,6 +8,7 @@ import io.tallow.engine.series.TagMatcher;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
@@ -43,6 +44,17 @@ public final class Scanner {
   }
 
   public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views) {
+    long deadline = nanoClock.getAsLong() + TIME_LIMIT.toNanos();
+    if (plan.output() instanceof ScanPlan.RawRows rows
+        && rows.orderToCutBy()
+            instanceof ScanPlan.RowOrder(Expression.Column key, boolean newest, _)
+        && key.id() == plan.table().timeColumnId()) {
+      return new WideningScan(plan, newest, views, narrow -> scan(narrow, views, deadline)).start();
+    }
+    return scan(plan, views, deadline);
+  }
+
+  private CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views, long deadline) {
     ScanColumns columns = new ScanColumns(plan);
     TagMatcher tags = new TagMatcher(plan.tagFilters());
 
@@ -55,7 +67,7 @@ public final class Scanner {
           view.indexes(all)
               .thenApply(objects -> cut(view, objects, all, ranges, share(columns, objects, all))));
     }
-    long deadline = nanoClock.getAsLong() + TIME_LIMIT.toNanos();
+
     return Futures.all(regions)
         .thenCompose(slices -> run(columns, slices, deadline))
         .thenApply(parts -> ScanResults.merge(plan, parts));
@@ -142,14 +154,13 @@ public final class Scanner {
       collector =
           switch (columns.plan.output()) {
             case ScanPlan.Groups groups -> new GroupCollector(columns, groups, summaries);
-            case ScanPlan.RawRows rows
-                when rows.order() != ScanPlan.RowOrder.ANY
-                    && rows.limit() > 0
-                    && rows.limit() <= rows.pageRows() ->
-                new TopRowsCollector(columns, rows);
-            case ScanPlan.RawRows rows ->
-                new PageCollector(
-                    columns, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
+            case ScanPlan.RawRows rows -> {
+              ScanPlan.RowOrder order = rows.orderToCutBy();
+              yield order != null
+                  ? new TopRowsCollector(columns, rows, order)
+                  : new PageCollector(
+                      columns, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
+            }
           };
     }
 

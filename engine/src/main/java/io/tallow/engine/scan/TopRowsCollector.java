@@ -3,96 +3,115 @@ package io.tallow.engine.scan;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the newest or the oldest rows, up to a limit, in no particular order. */
+/** Keeps the first rows in an order, up to a limit, without sorting them. */
 final class TopRowsCollector extends Collector {
   private static final long MOST_BYTES = 256 << 20;
 
   private final ScanPlan.RawRows plan;
-  private final List<Expression.Column> kept;
-  private final boolean newest;
+  private final ScanPlan.RowOrder order;
+  private final boolean byTime;
   private final int limit;
   private RowBuffer candidates;
+  private VectorBuilder candidateKeys;
 
-  /** Once there are enough rows, only those of a better rank than this can matter. */
-  private long rankToBeat;
+  /** Once there are enough rows, the key of the last of them. Only rows before it can matter. */
+  private @Nullable Vector keyToBeat;
 
-  private boolean hasEnough;
-
-  TopRowsCollector(ScanColumns columns, ScanPlan.RawRows plan) {
+  TopRowsCollector(ScanColumns columns, ScanPlan.RawRows plan, ScanPlan.RowOrder order) {
     super(columns);
     this.plan = plan;
-    newest = plan.order() == ScanPlan.RowOrder.NEWEST_FIRST;
+    this.order = order;
+    byTime = columns.isTime(order.key());
     limit = (int) plan.limit();
-    kept = new ArrayList<>(plan.columns());
-    kept.add(new Expression.Column(columns.timeId(), ValueType.TIMESTAMP));
-    candidates = new RowBuffer(kept);
-  }
-
-  private long rank(long time) {
-    return newest ? time : ~time;
+    candidates = new RowBuffer(plan.columns());
+    candidateKeys = new VectorBuilder(order.key().type(), 0);
   }
 
   @Override
   boolean addSeries(SeriesMerger series) {
-    if (newest && hasEnough) {
-      series.skipBefore(rankToBeat);
+    if (byTime && keyToBeat instanceof Vector.Longs times) {
+      long time = times.values()[0];
+      series.restrictTo(
+          order.descending() ? time : Long.MIN_VALUE,
+          order.descending() ? series.selection().maxTime() : time,
+          SeriesMerger.Sources.ALL);
     }
     while (series.nextWindow()) {
-      if (!newest && hasEnough && rank(series.rowTimes().times[0]) <= rankToBeat) {
-        break;
-      }
-      candidates.add(best(window(series).filtered()));
-      if (candidates.size() >= 2 * limit || (!hasEnough && candidates.size() >= limit)) {
-        cutToLimit();
-      }
-      if (candidates.bytes() > MOST_BYTES) {
-        throw new TallowException(
-            ErrorCode.LIMIT_EXCEEDED, "the rows to sort take more than 256 MB: lower the LIMIT");
-      }
+      add(window(series).filtered());
     }
     return true;
   }
 
-  /** A window is in order of time, so its best rows are at one end. */
-  private Rows best(Rows rows) {
-    long[] times = timesOf(rows);
-    int count = Math.min(limit, rows.size());
-    int from = newest ? rows.size() - count : 0;
-    return rows.subset(
-        IntStream.range(from, from + count)
-            .filter(row -> !hasEnough || rank(times[row]) > rankToBeat)
-            .toArray());
+  private void add(Rows rows) {
+    Vector keys = Evaluator.evaluate(order.key(), rows);
+    // A window is in order of time, so by time its best rows are at one end.
+    int count = byTime ? Math.min(limit, rows.size()) : rows.size();
+    int from = order.descending() ? rows.size() - count : 0;
+    IntArrayList better = new IntArrayList();
+    for (int row = from; row < from + count; row++) {
+      if (keyToBeat == null || compare(keys, row, keyToBeat, 0) < 0) {
+        better.add(row);
+      }
+    }
+    if (!better.isEmpty()) {
+      keep(rows, keys, better.toIntArray());
+    }
+    if (candidates.size() >= (keyToBeat == null ? limit : 2 * limit)) {
+      cutToLimit();
+    }
+    if (candidates.bytes() > MOST_BYTES) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED, "the rows to sort take more than 256 MB: lower the LIMIT");
+    }
+  }
+
+  private void keep(Rows rows, Vector keys, int[] chosen) {
+    candidates.add(rows.subset(chosen));
+    candidateKeys.addAll(keys.take(chosen));
+  }
+
+  private int compare(Vector left, int leftRow, Vector right, int rightRow) {
+    if (left.isNull(leftRow) || right.isNull(rightRow)) {
+      int nullsLast = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
+      return order.nullsFirst() ? -nullsLast : nullsLast;
+    }
+    ValueType type = order.key().type();
+    return order.descending()
+        ? ValueOrder.compare(type, right, rightRow, left, leftRow)
+        : ValueOrder.compare(type, left, leftRow, right, rightRow);
   }
 
   private void cutToLimit() {
     Rows rows = candidates.rows();
-    long[] times = timesOf(rows);
-    int[] order = IntStream.range(0, rows.size()).toArray();
-    IntArrays.stableSort(order, (one, other) -> Long.compare(rank(times[other]), rank(times[one])));
-    rankToBeat = rank(times[order[limit - 1]]);
-    hasEnough = true;
-    int[] winners = Arrays.copyOf(order, limit);
+    Vector keys = candidateKeys.build();
+    int[] sorted = IntStream.range(0, rows.size()).toArray();
+    IntArrays.stableSort(sorted, (one, other) -> compare(keys, one, keys, other));
+    keyToBeat = keys.take(new int[] {sorted[limit - 1]});
+    int[] winners = Arrays.copyOf(sorted, limit);
     Arrays.sort(winners);
-    candidates = new RowBuffer(kept);
-    candidates.add(rows.subset(winners));
+    candidates = new RowBuffer(plan.columns());
+    candidateKeys = new VectorBuilder(order.key().type(), limit);
+    keep(rows, keys, winners);
   }
 
   @Override
   ScanResult finish(List<Slice> unvisited, ScanStatistics statistics) {
-    RowBuffer page = new RowBuffer(plan.columns());
-    page.add(candidates.rows());
-    return page.toPage(List.of(), statistics);
+    return candidates.toPage(List.of(), statistics);
   }
 }

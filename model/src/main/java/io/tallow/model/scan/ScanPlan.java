@@ -53,17 +53,21 @@ public record ScanPlan(
    * @param limit how many rows the caller needs, or {@link #NO_LIMIT}
    * @param pageRows about the most rows that one node returns at once
    */
-  public record RawRows(List<Expression.Column> columns, RowOrder order, long limit, int pageRows)
+  public record RawRows(
+      List<Expression.Column> columns, @Nullable RowOrder order, long limit, int pageRows)
       implements Output {
     public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    /**
+     * Returns the order if regions can cut the rows by it, and null if they must return all or any.
+     */
+    public @Nullable RowOrder orderToCutBy() {
+      return limit > 0 && limit <= pageRows ? order : null;
+    }
   }
 
-  /** Which rows a limit keeps. */
-  public enum RowOrder {
-    ANY,
-    OLDEST_FIRST,
-    NEWEST_FIRST
-  }
+  /** Which rows a limit keeps. Among equal keys it keeps any. */
+  public record RowOrder(Expression key, boolean descending, boolean nullsFirst) {}
 
   /** One row for each distinct value of the keys. More than {@code maxGroups} is an error. */
   public record Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups)
@@ -92,9 +96,13 @@ public record ScanPlan(
 
   /** Returns this plan without the rows that have expired. */
   public ScanPlan notBefore(long oldestLiveTime) {
-    long earliest = Math.max(minTime, oldestLiveTime);
+    return within(Math.max(minTime, oldestLiveTime), maxTime);
+  }
+
+  /** Returns this plan over other times. */
+  public ScanPlan within(long earliest, long latest) {
     return new ScanPlan(
-        table, earliest, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
+        table, earliest, latest, tagFilters, seriesFilter, rowFilter, output, resume);
   }
 
   /** Returns the plan for one of a page's unfinished ranges. */

@@ -87,7 +87,12 @@ public final class PlanText {
       case ScanPlan.RawRows rows -> {
         detail.accept("Columns: " + texts(rows.columns(), names));
         if (rows.limit() != ScanPlan.RawRows.NO_LIMIT) {
-          detail.accept("Keep: " + rows.limit() + " rows, " + lower(rows.order()));
+          ScanPlan.RowOrder order = rows.order();
+          String which =
+              order != null
+                  ? "by " + text(order.key(), names) + (order.descending() ? " DESC" : "")
+                  : "any";
+          detail.accept("Keep: " + rows.limit() + " rows, " + which);
         }
       }
       case ScanPlan.Groups groups -> {

@@ -29,7 +29,7 @@ public final class Planner {
 
   /** A scan that reads nothing, by which one region confirms the table's version (S5). */
   public static ScanPlan probe(TableSchema table) {
-    var nothing = new ScanPlan.RawRows(List.of(), ScanPlan.RowOrder.ANY, NO_LIMIT, 1);
+    var nothing = new ScanPlan.RawRows(List.of(), null, NO_LIMIT, 1);
     return ScanPlan.of(
         table, TimeRange.NONE.first(), TimeRange.NONE.last(), List.of(), null, null, nothing);
   }
@@ -47,14 +47,13 @@ public final class Planner {
     }
     Source.Stored stored = (Source.Stored) source.origin();
     Pushdown pushdown = new Pushdown(stored.table(), source.conditions());
-    boolean byTime =
-        order.size() == 1 && outputs.get(order.getFirst().column()).equals(pushdown.time());
-    ScanPlan.RowOrder rowOrder = ScanPlan.RowOrder.ANY;
-    if (byTime && needed != NO_LIMIT) {
-      boolean descending = order.getFirst().descending();
-      rowOrder = descending ? ScanPlan.RowOrder.NEWEST_FIRST : ScanPlan.RowOrder.OLDEST_FIRST;
+    ScanPlan.RowOrder rowOrder = null;
+    if (order.size() == 1 && needed != NO_LIMIT) {
+      Plan.SortKey key = order.getFirst();
+      rowOrder =
+          new ScanPlan.RowOrder(outputs.get(key.column()), key.descending(), key.nullsFirst());
     }
-    long limit = order.isEmpty() || byTime ? Math.max(1, needed) : NO_LIMIT;
+    long limit = order.size() <= 1 ? Math.max(1, needed) : NO_LIMIT;
 
     List<Expression.Column> read = new ArrayList<>();
     List<Expression> overRead = outputs.stream().map(output -> renumber(output, read)).toList();

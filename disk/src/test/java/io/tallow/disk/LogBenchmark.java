@@ -69,6 +69,8 @@ final class LogBenchmark {
     benchmark.startServers(Path.of(arguments[0]), numbers[0], numbers[1]);
     benchmark.startWriters(numbers[1], numbers[3]);
     benchmark.measure(Duration.ofSeconds(numbers[4]));
+    // The first recovery also loads classes and builds codecs.
+    benchmark.recover();
     benchmark.recover();
   }
 

@@ -20,32 +20,36 @@ import picocli.CommandLine.ParameterException;
  */
 public final class ConfigFile implements IDefaultValueProvider {
   public static final String OPTION = "--config";
-  public static final String VARIABLE = "TALLOW_CONFIG";
+
   public static final String DESCRIPTION =
       "A file of `option = value` lines. Variables such as TALLOW_PORT override it, and flags override both.";
 
   private @Nullable Properties settings;
+
+  public static String variable(String flag) {
+    return "TALLOW_" + flag.substring(2).toUpperCase(Locale.ROOT).replace('-', '_');
+  }
 
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
     if (!(argument instanceof OptionSpec option) || option.usageHelp()) {
       return null;
     }
-    String key = option.longestName().substring(2);
-    String variable = System.getenv("TALLOW_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+
+    String variable = System.getenv(variable(option.longestName()));
     if (variable != null) {
       return variable;
     }
     if (settings == null) {
       settings = load(option.command());
     }
-    String value = settings.getProperty(key);
+    String value = settings.getProperty(option.longestName().substring(2));
     return value == null ? null : value.strip();
   }
 
   private static Properties load(CommandSpec command) {
     Path flag = command.findOption(OPTION).getValue();
-    String file = flag != null ? flag.toString() : System.getenv(VARIABLE);
+    String file = flag != null ? flag.toString() : System.getenv(variable(OPTION));
     var settings = new Properties();
     if (file == null) {
       return settings;

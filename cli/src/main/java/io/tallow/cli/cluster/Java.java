@@ -1,5 +1,6 @@
 package io.tallow.cli.cluster;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,10 @@ final class Java {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + Path.of(launcher).resolveSibling("jvm.options"));
+    if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+      // A node that wakes for one request at a time misses the address cache far less.
+      command.add("-XX:+UseTransparentHugePages");
+    }
     command.addAll(flags);
     command.addAll(List.of("-jar", System.getProperty("java.class.path")));
     return command;

@@ -3,6 +3,7 @@ package io.tallow.cli.cluster;
 import io.tallow.check.client.Pause;
 import io.tallow.cli.ConfigFile;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.SharedOptions;
 import io.tallow.wire.Address;
 import java.io.File;
 import java.io.IOException;
@@ -24,6 +25,11 @@ final class NodeLauncher {
   /** In its own session, a node is not hit by signals meant for the command that started it. */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+  private static final List<String> OPTION_VARIABLES =
+      Stream.concat(Stream.of(ConfigFile.OPTION), SharedOptions.names().stream())
+          .map(ConfigFile::variable)
+          .toList();
+
   private NodeLauncher() {}
 
   static Member launch(Layout layout, Member node, Path folder, Path log) throws IOException {
@@ -41,7 +47,8 @@ final class NodeLauncher {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
-    builder.environment().remove(ConfigFile.VARIABLE);
+    // The layout alone decides, whichever shell a node is restarted from.
+    builder.environment().keySet().removeAll(OPTION_VARIABLES);
     // Otherwise glibc keeps a pool of memory for nearly every thread.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();

@@ -1,5 +1,6 @@
 package io.tallow.cli.cluster;
 
+import io.tallow.cli.ConfigFile;
 import io.tallow.cli.Units;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
@@ -9,11 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /** Starts a whole cluster on this machine. */
@@ -23,6 +28,7 @@ import picocli.CommandLine.Option;
       "Start one process per node, return once they serve, and leave them running.",
       "On an existing folder it starts that cluster with its data, and adds nodes if asked for more."
     },
+    defaultValueProvider = UpCommand.SharedVariables.class,
     sortOptions = false,
     abbreviateSynopsis = true,
     footerHeading = "%nExample:%n",
@@ -69,6 +75,18 @@ final class UpCommand implements Callable<Integer> {
   @Nullable Long memoryMegabytes;
 
   @Mixin SharedOptions shared = new SharedOptions();
+
+  /** Only the shared options have variables here: TALLOW_COORDINATORS is a list, not a number. */
+  static final class SharedVariables implements IDefaultValueProvider {
+    private final Set<String> shared = SharedOptions.names();
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+      return argument instanceof OptionSpec option && shared.contains(option.longestName())
+          ? System.getenv(ConfigFile.variable(option.longestName()))
+          : null;
+    }
+  }
 
   @Override
   public Integer call() throws IOException {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -93,6 +94,10 @@ public final class SharedOptions {
       converter = Units.ToDuration.class,
       description = "About how long rows stay in the log before they are compressed. Default: 3m.")
   @Nullable Duration flushAge;
+
+  public static Set<String> names() {
+    return CommandSpec.forAnnotatedObject(new SharedOptions()).optionsMap().keySet();
+  }
 
   /** Returns the options that were given, as flags for another process. */
   public List<String> arguments() {

@@ -1,0 +1,98 @@
+package io.tallow.acceptance.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Ports;
+import io.tallow.check.client.Programs;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the release archive, unpacked outside the checkout, as its README says to. */
+@Timeout(300)
+class ArchiveTest {
+  private static final Pattern QUICK_START =
+      Pattern.compile("## Quick start\\s+```sh\n(.*?)```", Pattern.DOTALL);
+
+  @TempDir static Path folder;
+  private static Path installed;
+
+  @BeforeAll
+  static void unpack() throws IOException {
+    Path packager = Path.of(System.getProperty("tallow.launcher")).resolveSibling("package");
+    String archive =
+        Programs.run(List.of(packager.toString(), folder.toString())).lines().toList().getLast();
+    installed = Files.createDirectories(folder.resolve("a folder with spaces"));
+    Programs.run(
+        List.of("tar", "-xzf", archive, "-C", installed.toString(), "--strip-components=1"));
+  }
+
+  @Test
+  void theQuickStartWorksAsWritten() throws IOException {
+    Matcher commands = QUICK_START.matcher(Files.readString(installed.resolve("README.md")));
+    assertThat(commands.find()).isTrue();
+    // Only the port and the folder differ, so that the test can run beside anything else.
+    String port = String.valueOf(Ports.freeRange(20));
+    Path cluster = folder.resolve("cluster");
+    String script =
+        commands.group(1).replace("4000", port).replace("/tmp/tallow", cluster.toString());
+    var shell = new ProcessBuilder("bash", "-ec", script).directory(installed.toFile());
+    shell.environment().put("TALLOW_URL", "http://127.0.0.1:" + port);
+
+    try {
+      assertThat(Programs.run(shell)).containsPattern("t01 +817.6").contains("Stopped");
+    } finally {
+      Tallow.run("cluster", "down", "--dir", cluster);
+    }
+  }
+
+  @Test
+  void oneProcessKeepsItsWritesThroughAKill() throws Exception {
+    int port = Ports.freeRange(3);
+    var client = new TallowClient(URI.create("http://127.0.0.1:" + port));
+
+    whileServing(
+        client,
+        () -> {
+          client.execute(null, "CREATE DATABASE north");
+          client.store("north", "turbines,farm=marge power=817.6 1\n");
+          return null;
+        });
+
+    assertThat(
+            whileServing(
+                client, () -> client.execute("north", "SELECT power FROM turbines").real(0, 0)))
+        .isEqualTo(817.6);
+  }
+
+  private static <T> T whileServing(TallowClient client, Callable<T> work) throws Exception {
+    Process server =
+        new ProcessBuilder(
+                installed + "/bin/tallow",
+                "server",
+                "--role=all",
+                "--dir=" + folder.resolve("all"),
+                "--port=" + client.url().getPort())
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("all.log").toFile())
+            .start();
+    try {
+      Pause.until("the server", Duration.ofMinutes(1), () -> client.get("/health").succeeded());
+      return work.call();
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+}

@@ -1,5 +1,4 @@
 package io.tallow.gateway;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -7,7 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
-import io.tallow.gateway.admission.FairBudget;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
@@ -24,7 +23,6 @@ import io.tallow.gateway.postgres.PostgresServer;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
-import io.tallow.model.ErrorCode;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.Address;
@@ -85,12 +83,10 @@ public final class Gateway {
     new ConsoleEndpoints(router.mirror()).addTo(endpoints);
     boolean localOnly =
         !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
-    var bodies =
-        new FairBudget(
-            "request bodies", config.memoryBytes() / HEAP_PER_BODY_BYTE, ErrorCode.TOO_LARGE);
+    long bodyBytes = config.memoryBytes() / HEAP_PER_BODY_BYTE;
     http =
         new HttpServer(
-            endpoints, new BrowserGuard(localOnly), authenticator, bodies, config.clientTls());
+            endpoints, new BrowserGuard(localOnly), authenticator, bodyBytes, config.clientTls());
   }
 
   /** Opens the ports and starts to join the cluster. Call it from outside the loop. */
@@ -127,8 +123,10 @@ public final class Gateway {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             // Netty would accept 16 a turn, and on a busy loop leave the rest waiting for seconds.
-.option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG))
-.childOption(ChannelOption.TCP_NODELAY, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG))
+            .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,

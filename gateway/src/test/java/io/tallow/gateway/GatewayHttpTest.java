@@ -34,6 +34,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,26 @@ class GatewayHttpTest {
     assertThat(traced.statusCode()).isEqualTo(204);
     assertThat(traced.headers().firstValue("Tallow-Regions").orElseThrow()).matches("\\d+:1");
     assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 1.0, 2L, 2.0, 3L, 3.0, 4000L, 4.0));
+  }
+
+  @Test
+  void aReusedBufferLeavesNothingOfEarlierRequests() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    for (int lines = 3000; lines > 2900; lines -= 7) {
+      storage.stored.clear();
+      String value = lines + ".5";
+      String body =
+          IntStream.range(0, lines)
+              .mapToObj(time -> "m v=" + value + " " + time)
+              .collect(Collectors.joining("\n"));
+      var reply =
+          lines % 2 == 0
+              ? post("/write?db=north", text(body))
+              : post("/write?db=north", chunked(gzip(body)), "Content-Encoding", "gzip");
+
+      assertThat(reply.statusCode()).isEqualTo(204);
+      assertThat(storage.firstValues().values()).hasSize(lines).containsOnly(Double.valueOf(value));
+    }
   }
 
   @Test

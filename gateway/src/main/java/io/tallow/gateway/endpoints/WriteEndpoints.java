@@ -129,6 +129,8 @@ public final class WriteEndpoints {
   }
 
   private static Response reply(HttpCall call, WriteOutcome outcome) {
+    // Not after a failure, when a worker may still be parsing the body.
+    call.body().recycle();
     if (outcome.refusals().count() > 0) {
       throw new TallowException(ErrorCode.INVALID_VALUE, outcome.refusals().describe());
     }

@@ -7,18 +7,21 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A request's body. It grows only within the endpoint's limit and the tenant's share of memory. */
 public final class BodyBuffer {
-  private static final byte[] EMPTY = new byte[Body.PADDING];
 
   private final Reservation reservation;
   private final int limit;
-  private byte[] bytes = EMPTY.clone();
+  private final SpareArrays spare;
+  private byte[] bytes = new byte[Body.PADDING];
+  private @Nullable BodyBuffer decompressed;
+  private int capacity;
   private int length;
 
-  public BodyBuffer(Reservation reservation, int limit) {
+  BodyBuffer(Reservation reservation, SpareArrays spare, int limit) {
+    this.spare = spare;
     this.reservation = reservation;
     this.limit = limit;
   }
@@ -38,7 +41,8 @@ public final class BodyBuffer {
 
   /** Returns an empty buffer under the same limit and share, for the body once decompressed. */
   public BodyBuffer sibling() {
-    return new BodyBuffer(reservation, limit);
+    decompressed = new BodyBuffer(reservation, spare, limit);
+    return decompressed;
   }
 
   /** Makes room for this many more bytes, or throws TOO_LARGE or OVERLOADED. */
@@ -49,11 +53,15 @@ public final class BodyBuffer {
           ErrorCode.TOO_LARGE,
           "the body is over the limit of " + limit + " bytes, as sent or decompressed");
     }
-    int capacity = capacity();
+
     if (needed > capacity) {
       int grown = Math.clamp(2L * capacity, (int) needed, limit);
       reservation.add(grown - capacity);
-      bytes = Arrays.copyOf(bytes, grown + Body.PADDING);
+      byte[] larger = spare.take(grown + Body.PADDING);
+      System.arraycopy(bytes, 0, larger, 0, capacity + Body.PADDING);
+      spare.giveBack(bytes);
+      bytes = larger;
+      capacity = grown;
     }
   }
 
@@ -71,14 +79,21 @@ public final class BodyBuffer {
 
   /** Reads a stream to its end. The padding takes the bytes that show that more room is needed. */
   public void append(InputStream stream) throws IOException {
-    for (int count; (count = stream.read(bytes, length, bytes.length - length)) >= 0; ) {
+    for (int count; (count = stream.read(bytes, length, capacity + Body.PADDING - length)) >= 0; ) {
       reserve(count);
       length += count;
     }
   }
 
-  private int capacity() {
-    return bytes.length - Body.PADDING;
+  /** Lets other requests reuse the memory. No thread may be reading it, now or later. */
+  public void recycle() {
+    spare.giveBack(bytes);
+    bytes = new byte[Body.PADDING];
+    capacity = 0;
+    length = 0;
+    if (decompressed != null) {
+      decompressed.recycle();
+    }
   }
 
   void release() {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Sets up clients' connections, and decides from a request's head whether to read its body. */
 public final class HttpServer extends ChannelInitializer<Channel> {
   private static final int MAX_CONNECTIONS = 20_000;
+  private static final int MAX_SPARE_BYTES = 32 << 20;
   private static final int MAX_HEAD_BYTES = 16 << 10;
 
   /** Closing an idle connection can cross a request, so a regular client gets to send one more. */
@@ -41,6 +42,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final BrowserGuard guard;
   private final Authenticator authenticator;
   private final FairBudget bodies;
+  private final SpareArrays spare;
   private final @Nullable SslContext tls;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
@@ -50,12 +52,13 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       Endpoints endpoints,
       BrowserGuard guard,
       Authenticator authenticator,
-      FairBudget bodies,
+      long bodyBytes,
       @Nullable SslContext tls) {
     this.endpoints = endpoints;
     this.guard = guard;
     this.authenticator = authenticator;
-    this.bodies = bodies;
+    this.bodies = new FairBudget("request bodies", bodyBytes, ErrorCode.TOO_LARGE);
+    this.spare = new SpareArrays(Math.min(bodyBytes / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
 
@@ -124,7 +127,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private Admitted admit(Endpoint endpoint, HttpCall call, long declaredLength) {
     endpoint.permission().accept(call);
     String tenant = endpoint.needsCredentials() ? call.principal().tenant(call.database()) : "";
-    var body = new BodyBuffer(bodies.open(tenant), endpoint.maxBodyBytes());
+    var body = new BodyBuffer(bodies.open(tenant), spare, endpoint.maxBodyBytes());
     body.reserve(declaredLength);
     call.receiveInto(body);
     return new Admitted(endpoint, call);

@@ -74,9 +74,9 @@ public final class LineEncoder implements LineParser.Sink {
   }
 
   private void addFloat(Line line, int slot, int columnId) {
-    // The parser's mantissas have at most seven digits, so only raw bits are declined.
-    if (!row.decimalField(columnId, line.bits(slot), line.decimals(slot))) {
-      row.doubleField(columnId, Double.longBitsToDouble(line.bits(slot)));
+    if (!line.isDecimal(slot)
+        || !row.decimalField(columnId, line.mantissa(slot), line.decimals(slot))) {
+      row.doubleField(columnId, line.real(slot));
     }
   }
 

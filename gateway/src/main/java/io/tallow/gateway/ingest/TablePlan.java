@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** One table's part of a write: its batches, or else the columns that it still lacks. */
 public final class TablePlan {
   private static final String TIME_COLUMN = "time";
-  private static final int FIRST_BATCH_BYTES = 512;
 
   private final WritePlan plan;
   private final String name;
@@ -108,7 +107,7 @@ public final class TablePlan {
     int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));
     RowBatchWriter writer = writers[region];
     if (writer == null) {
-      writer = new RowBatchWriter(firstTagId, FIRST_BATCH_BYTES);
+      writer = new RowBatchWriter(firstTagId, plan.newSink());
       writers[region] = writer;
     }
     writer.append(row, time);

@@ -6,6 +6,7 @@ import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange.EnsureTable;
+import io.tallow.model.bytes.ByteSink;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class WritePlan {
   private final Refusals refusals = new Refusals();
   private final List<RegionBatch> batches = new ArrayList<>();
   private @Nullable ActiveSeries activeSeries;
+  private final List<ByteSink> sinks = new ArrayList<>();
   private long samples;
   private int wantedColumns;
 
@@ -45,6 +47,11 @@ public final class WritePlan {
     }
     return tables.computeIfAbsent(
         name, _ -> new TablePlan(this, name, database.tables().get(name)));
+  }
+
+  ByteSink newSink() {
+    sinks.add(SpareSinks.ofThisThread().take());
+    return sinks.getLast();
   }
 
   boolean canWantMore() {
@@ -83,6 +90,8 @@ public final class WritePlan {
   public WritePlan fill(RowSource source) {
     source.encode(this);
     tables.values().forEach(table -> samples += table.drainTo(batches));
+    sinks.forEach(SpareSinks.ofThisThread()::giveBack);
+    sinks.clear();
     return this;
   }
 

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * and expects the same names in the same order: its tags, then its fields.
  */
 public final class Line {
-  /** What {@link #decimals} gives for a float that is held as raw bits. */
-  public static final int RAW_BITS = -1;
+  private static final int DECIMALS_BITS = 4;
 
   private static final int INITIAL_SLOTS = 4;
 
@@ -24,7 +23,7 @@ public final class Line {
   Name[] names = new Name[0];
   ColumnType[] types = new ColumnType[0];
   long[] values = new long[0];
-  int[] decimals = new int[0];
+  boolean[] rawFloats = new boolean[0];
 
   /** The table whose line followed this table's last time. */
   @Nullable Line successor;
@@ -78,12 +77,27 @@ public final class Line {
     return types[slot];
   }
 
-  /** The power of ten by which to divide a float's mantissa, or {@link #RAW_BITS}. */
-  public int decimals(int slot) {
-    return decimals[slot];
+  /** Whether a float is a {@link #mantissa} and its {@link #decimals}, as batches store it. */
+  public boolean isDecimal(int slot) {
+    return !rawFloats[slot];
   }
 
-  /** An integer, a boolean as 0 or 1, or a float's mantissa or raw bits. */
+  public long mantissa(int slot) {
+    return values[slot] >> DECIMALS_BITS;
+  }
+
+  public int decimals(int slot) {
+    return (int) values[slot] & ((1 << DECIMALS_BITS) - 1);
+  }
+
+  /** Mantissa and power are both exact doubles, so their quotient is rounded correctly. */
+  public double real(int slot) {
+    return isDecimal(slot)
+        ? (double) mantissa(slot) / Math.powExact(10L, decimals(slot))
+        : Double.longBitsToDouble(values[slot]);
+  }
+
+  /** An integer, or a boolean as 0 or 1. */
   public long bits(int slot) {
     return values[slot];
   }
@@ -100,6 +114,11 @@ public final class Line {
     return (int) values[slot];
   }
 
+  /** Packs a float of at most fifteen digits. */
+  static long decimal(long mantissa, int decimals) {
+    return mantissa << DECIMALS_BITS | decimals;
+  }
+
   /** Packs the place of a text, which is in the body unless it had escapes. */
   static long text(boolean isUnescaped, int offset, int length) {
     return (isUnescaped ? Long.MIN_VALUE : 0) | ((long) offset << Integer.SIZE) | length;
@@ -111,7 +130,7 @@ public final class Line {
     names = Arrays.copyOf(names, slots);
     types = Arrays.copyOf(types, slots);
     values = Arrays.copyOf(values, slots);
-    decimals = Arrays.copyOf(decimals, slots);
+    rawFloats = Arrays.copyOf(rawFloats, slots);
     Arrays.fill(names, old, slots, Name.UNSEEN);
     Arrays.fill(types, old, slots, ColumnType.DOUBLE);
   }

@@ -168,16 +168,22 @@ public final class LineParser {
     }
     for (int slot = firstSlot; ; next++) {
       int start = readKey(line, slot, next, "field");
-      next = numbers.readShortFloat(start);
-      if (next >= 0) {
-        line.values[slot] = numbers.bits();
-        line.decimals[slot] = numbers.decimals();
+      long word = Body.word(bytes, start);
+      int length = NumberScanner.shortLength(word);
+      next = start + length;
+      byte delimiter = bytes[next];
+      boolean isShort = length > 0 && length < Long.BYTES && (delimiter == ',' || delimiter == ' ');
+      long value = isShort ? NumberScanner.shortFloat(word, length) : NumberScanner.NOT_SHORT;
+      if (value != NumberScanner.NOT_SHORT) {
+        line.values[slot] = value;
+        line.rawFloats[slot] = false;
         line.setType(slot, ColumnType.DOUBLE);
       } else {
         next = readOtherValue(line, slot, start);
+        delimiter = bytes[next];
       }
       slot++;
-      if (bytes[next] != ',') {
+      if (delimiter != ',') {
         position = next;
         return slot;
       }
@@ -216,7 +222,7 @@ public final class LineParser {
       }
       int end = numbers.readValue(start);
       line.values[slot] = numbers.bits();
-      line.decimals[slot] = Line.RAW_BITS;
+      line.rawFloats[slot] = !numbers.isDecimal();
       line.setType(slot, numbers.type());
       return end;
     } catch (BadLine bad) {

@@ -6,16 +6,26 @@ import java.nio.charset.StandardCharsets;
 
 /** Reads numbers, booleans and timestamps. Each read leaves its result in {@link #bits()}. */
 final class NumberScanner {
+  static final long NOT_SHORT = Long.MIN_VALUE;
+
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final long ZEROS = 0x3030_3030_3030_3030L;
   private static final int SAFE_DIGITS = 18;
+
+  /** A double holds this many digits exactly. */
+  private static final int EXACT_DIGITS = 15;
+
   private static final long[] WHOLE_POWERS = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
 
   private final byte[] bytes;
   private final TextScanner text;
+  private long lastTimestamp;
+  private int lastTimestampStart;
+  private int lastTimestampLength;
   private long bits;
-  private int decimals;
+  private boolean decimal;
   private ColumnType type = ColumnType.DOUBLE;
 
   NumberScanner(Body body, TextScanner text) {
@@ -27,9 +37,9 @@ final class NumberScanner {
     return bits;
   }
 
-  /** The number of decimals that {@link #readShortFloat} found. */
-  int decimals() {
-    return decimals;
+  /** Whether the float that {@link #readValue} found is packed by {@link Line#decimal}. */
+  boolean isDecimal() {
+    return decimal;
   }
 
   /** The type that {@link #readValue} found. */
@@ -38,31 +48,33 @@ final class NumberScanner {
   }
 
   /**
-   * Reads a float of at most seven characters, which most sensor values are, without branching on
-   * its shape. It stays a mantissa and a number of decimals, as batches store it. Gives the
-   * position after it, or -1 if something else is there.
+   * Counts the bytes before the first delimiter in a word, or gives 8. The parser's next position
+   * waits for this alone, so the processor can check and convert several values at once.
    */
-  int readShortFloat(int start) {
-    int minus = bytes[start] == '-' ? 1 : 0;
-    long word = Body.word(bytes, start + minus);
-    long nonDigits = nonDigits(word);
-    int wholeBits = Long.numberOfTrailingZeros(nonDigits) & 0x78;
-    int point = ((((int) (word >>> wholeBits) & 0xff) ^ '.') - 1) >>> 31;
-    int endBits = Long.numberOfTrailingZeros(nonDigits & (nonDigits - point)) & 0x78;
-    int digitBits = endBits - point * Byte.SIZE;
-    int next = (int) (word >>> endBits) & 0xff;
-    if (endBits == Long.SIZE || digitBits == 0 || (next != ',' && next != ' ')) {
-      return -1;
+  static int shortLength(long word) {
+    return Long.numberOfTrailingZeros((word - 0x2d2d_2d2d_2d2d_2d2dL) & HIGH_BITS) >>> 3;
+  }
+
+  /**
+   * Converts a float of one to seven characters, which most sensor values are, without branching on
+   * its shape. Gives it as {@link Line#decimal} packs it, or {@link #NOT_SHORT}.
+   */
+  static long shortFloat(long word, int length) {
+    long minus = (((word & 0xff) ^ '-') - 1) >>> 63;
+    long digits = (word ^ ZEROS ^ (minus * ('-' ^ '0'))) << (Long.SIZE - Byte.SIZE * length);
+    long nonDigits = nonDigits(digits ^ ZEROS);
+    long point = nonDigits >>> 7;
+    digits ^= point * ('.' ^ '0');
+    long hasPoint = -point >>> 63;
+    long flaws = (nonDigits & (nonDigits - 1)) | (digits & (point * 0xff));
+    // Moves the digits before the point one byte up, into its place.
+    long magnitude = valueOf(digits + (digits & (point - hasPoint)) * 0xff);
+    // A mantissa cannot hold the sign of -0.0.
+    if (flaws != 0 || length <= minus + hasPoint || magnitude < minus) {
+      return NOT_SHORT;
     }
-    long whole = (1L << wholeBits) - 1;
-    long withoutPoint = (word & whole) | ((word >>> Byte.SIZE) & ~whole);
-    long magnitude = valueOf(withoutPoint, digitBits);
-    if (magnitude < minus) {
-      return -1; // A mantissa cannot hold the sign of -0.0.
-    }
-    bits = (magnitude ^ -minus) + minus;
-    decimals = (digitBits - wholeBits) >>> 3;
-    return start + minus + (endBits >>> 3);
+    int decimals = (Long.numberOfLeadingZeros(nonDigits) >>> 3) & 7;
+    return Line.decimal((magnitude ^ -minus) + minus, decimals);
   }
 
   /** Reads any value but a string, and gives the position after it. */
@@ -83,17 +95,44 @@ final class NumberScanner {
 
   /** Reads a timestamp, and gives the position after it. */
   int readTimestamp(int start) {
+    if (isLastTimestampAt(start)) {
+      bits = lastTimestamp;
+      return start + lastTimestampLength;
+    }
     int digitsStart = bytes[start] == '-' ? start + 1 : start;
     int end = readDigits(digitsStart);
     if (end == digitsStart || bytes[end] == ',' || !TextScanner.endsValue(bytes[end])) {
       throw new BadLine("the timestamp " + token(start) + " is not a whole number");
     }
     finishInteger(start, digitsStart, end, false);
+    lastTimestamp = bits;
+    lastTimestampStart = start;
+    lastTimestampLength = end - start;
     return end;
   }
 
+  /** A collector gives many lines in a row one time. The byte after it is compared as well. */
+  private boolean isLastTimestampAt(int start) {
+    int last = lastTimestampStart;
+    int tail = lastTimestampLength + 1 - Long.BYTES;
+    return tail >= 0
+        && tail <= 2 * Long.BYTES
+        && ((Body.word(bytes, start + tail) ^ Body.word(bytes, last + tail))
+                | (Body.word(bytes, start + tail / 2) ^ Body.word(bytes, last + tail / 2))
+                | (Body.word(bytes, start) ^ Body.word(bytes, last)))
+            == 0;
+  }
+
   private int readFloat(int start, int wholeDigits, int wholeEnd) {
-    int end = bytes[wholeEnd] == '.' ? readDigits(wholeEnd + 1) : wholeEnd;
+    int end = bytes[wholeEnd] == '.' ? readMoreDigits(wholeEnd + 1) : wholeEnd;
+    int decimals = Math.max(0, end - wholeEnd - 1);
+    type = ColumnType.DOUBLE;
+    decimal =
+        bits != 0 && wholeDigits + decimals <= EXACT_DIGITS && TextScanner.endsValue(bytes[end]);
+    if (decimal) {
+      bits = Line.decimal(bytes[start] == '-' ? -bits : bits, decimals);
+      return end;
+    }
     if (wholeDigits == 0 && end == wholeEnd + 1) {
       throw notAValue(start);
     }
@@ -109,7 +148,6 @@ final class NumberScanner {
     if (Double.isInfinite(value)) {
       throw new BadLine(token(start) + " is too large for a float");
     }
-    type = ColumnType.DOUBLE;
     bits = Double.doubleToRawLongBits(value);
     return end;
   }
@@ -129,14 +167,21 @@ final class NumberScanner {
 
   /** Reads a run of digits, eight at a time. The result wraps around if they are too many. */
   private int readDigits(int start) {
-    long value = 0;
+    bits = 0;
+    return readMoreDigits(start);
+  }
+
+  private int readMoreDigits(int start) {
+    long value = bits;
     int position = start;
     int count;
     do {
       long word = Body.word(bytes, position);
       count = Long.numberOfTrailingZeros(nonDigits(word)) >>> 3;
       if (count > 0) {
-        value = value * WHOLE_POWERS[count] + valueOf(word, count * Byte.SIZE);
+        value =
+            value * WHOLE_POWERS[count]
+                + valueOf((word ^ ZEROS) << (Long.SIZE - count * Byte.SIZE));
       }
       position += count;
     } while (count == Long.BYTES);
@@ -163,12 +208,11 @@ final class NumberScanner {
   /** Sets the high bit of the bytes that are not digits. It is exact up to the first non-ASCII. */
   private static long nonDigits(long word) {
     long distance = word ^ ZEROS;
-    return (distance | (distance + 0x7676_7676_7676_7676L)) & 0x8080_8080_8080_8080L;
+    return (distance | (distance + 0x7676_7676_7676_7676L)) & HIGH_BITS;
   }
 
-  /** The value of the ASCII digits in a word's lowest bits. */
-  private static long valueOf(long word, int digitBits) {
-    long digits = (word << (Long.SIZE - digitBits)) & 0x0f0f_0f0f_0f0f_0f0fL;
+  /** The value of eight digits, one a byte, the most significant in the lowest bits. */
+  private static long valueOf(long digits) {
     long pairs = ((digits * (10 * (1L << 8) + 1)) >>> 8) & 0x00ff_00ff_00ff_00ffL;
     long fours = ((pairs * (100 * (1L << 16) + 1)) >>> 16) & 0x0000_ffff_0000_ffffL;
     return (fours * (10_000 * (1L << 32) + 1)) >>> 32;

@@ -42,10 +42,7 @@ record Parsed(List<Point> points, List<String> refusals) implements LineParser.S
       case BOOLEAN -> bits != 0;
       case BIGINT, TIMESTAMP -> bits;
       case UNSIGNED -> new BigInteger(Long.toUnsignedString(bits));
-      case DOUBLE ->
-          line.decimals(slot) == Line.RAW_BITS
-              ? Double.longBitsToDouble(bits)
-              : bits / Math.pow(10, line.decimals(slot));
+      case DOUBLE -> line.real(slot);
     };
   }
 

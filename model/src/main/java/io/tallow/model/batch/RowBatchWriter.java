@@ -27,7 +27,12 @@ public final class RowBatchWriter {
 
   /** Starts a batch, with room for the expected bytes. */
   public RowBatchWriter(int firstTagId, int expectedBytes) {
-    batch = new ByteSink(expectedBytes);
+    this(firstTagId, new ByteSink(expectedBytes));
+  }
+
+  /** Starts a batch in an empty sink, which is free again after {@link #toBytes}. */
+  public RowBatchWriter(int firstTagId, ByteSink sink) {
+    batch = sink;
     batch.putByte(VERSION);
     batch.putSigned(firstTagId);
   }
@@ -38,8 +43,7 @@ public final class RowBatchWriter {
     batch.putSigned(time - previousTime);
     previousTime = time;
     int count = row.fieldCount;
-    if (count == previousFieldCount
-        && Arrays.equals(row.fields, 0, count, previousFields, 0, count)) {
+    if (count == previousFieldCount && hasPreviousFields(row.fields, count)) {
       batch.putUnsigned(previousShape);
     } else {
       appendOtherShape(row.fields, count);
@@ -56,6 +60,12 @@ public final class RowBatchWriter {
     }
     rowCount++;
     sampleCount += count;
+  }
+
+  private boolean hasPreviousFields(int[] fields, int count) {
+    return count == 1
+        ? fields[0] == previousFields[0]
+        : Arrays.equals(fields, 0, count, previousFields, 0, count);
   }
 
   private void appendOtherShape(int[] fields, int count) {

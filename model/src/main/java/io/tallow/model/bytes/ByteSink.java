@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** A growing byte array. Growth copies, so an array handed out earlier keeps what it held. */
 public final class ByteSink {
   private static final int LONGEST_VARIABLE = 10;
+  private static final int SHORT = 2 * Long.BYTES;
 
   private byte[] bytes;
   private int size;
@@ -34,9 +35,13 @@ public final class ByteSink {
   /** Makes room for this many more bytes, and returns the array. */
   public byte[] reserve(int count) {
     if (count > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+      grow(count);
     }
     return bytes;
+  }
+
+  private void grow(int count) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
   }
 
   public void putByte(int value) {
@@ -55,6 +60,14 @@ public final class ByteSink {
 
   /** Writes seven bits a byte, lowest first. */
   public void putUnsigned(long value) {
+    if ((value & ~0x7FL) == 0) {
+      putByte((int) value);
+    } else {
+      putLongerUnsigned(value);
+    }
+  }
+
+  private void putLongerUnsigned(long value) {
     byte[] target = reserve(LONGEST_VARIABLE);
     int position = size;
     long rest = value;
@@ -71,7 +84,14 @@ public final class ByteSink {
   }
 
   public void put(byte[] source, int offset, int length) {
-    System.arraycopy(source, offset, reserve(length), size, length);
+    byte[] target = reserve(length);
+    if (length <= SHORT && offset <= source.length - SHORT && size <= target.length - SHORT) {
+      // Two words cost less than a call, and tag values are mostly this short.
+      Bytes.putLong(target, size, Bytes.getLong(source, offset));
+      Bytes.putLong(target, size + Long.BYTES, Bytes.getLong(source, offset + Long.BYTES));
+    } else {
+      System.arraycopy(source, offset, target, size, length);
+    }
     size += length;
   }
 

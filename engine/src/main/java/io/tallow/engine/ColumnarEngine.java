@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnarEngine implements Engine {
   private static final int OBJECT_BYTES = 8 << 20;
 
-  /** Minute summaries may take one part in this many of the cache, on top of it. */
-  private static final int SUMMARY_SHARE = 8;
-
   private final Resources resources;
   private final Scanner scanner;
   private final AtomicLong regionsOpened = new AtomicLong();
@@ -50,8 +47,9 @@ public final class ColumnarEngine implements Engine {
 
   ColumnarEngine(Resources resources, int parallelism) {
     this.resources = resources;
-    long summaryBytes = resources.cache().capacity() / SUMMARY_SHARE;
-    scanner = new Scanner(resources.workers(), parallelism, resources.nanoClock(), summaryBytes);
+    scanner =
+        new Scanner(
+            resources.workers(), parallelism, resources.nanoClock(), resources.cache().capacity());
   }
 
   @Override
@@ -72,7 +70,7 @@ public final class ColumnarEngine implements Engine {
   public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionStore.Snapshot> snapshots) {
     List<RegionView> views = new ArrayList<>(snapshots.size());
     snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).view()));
-    return completedFuture(views).thenCompose(all -> scanner.scan(plan, all));
+    return scanner.scan(plan, views);
   }
 
   /** Returns the memory that cached pages and indexes hold. */

@@ -18,7 +18,10 @@ final class CompactionPolicy {
 
   private static final int FAN_IN = 4;
   private static final int LEAST_GROWTH = 3;
-  private static final long MOST_WEIGHT = 1L << 30;
+  private static final long MOST_WEIGHT = 512 << 20;
+
+  /** A rewrite holds all stored rows of one series in memory. */
+  private static final long MOST_WEIGHT_PER_SERIES = 32 << 20;
 
   /** Keeps the run that holds the start of the last hour from dragging much else into the cache. */
   private static final long HOT_SPAN_NANOS = TimeUnit.MINUTES.toNanos(50);
@@ -43,7 +46,7 @@ final class CompactionPolicy {
       return null;
     }
     if (full) {
-      return merging(runs, 0, runs.size());
+      return merging(runs, startOfFullMerge(runs), runs.size());
     }
     long oldestLive = schema.oldestLiveTime(nowNanos);
     if (Run.objectsOf(runs).stream().anyMatch(object -> object.extent().maxTime() < oldestLive)) {
@@ -59,16 +62,29 @@ final class CompactionPolicy {
     return null;
   }
 
+  private static int startOfFullMerge(List<Run> runs) {
+    int start = runs.size() - 1;
+    long perSeries = runs.getLast().weightPerSeries();
+    while (start > 0
+        && perSeries + runs.get(start - 1).weightPerSeries() <= MOST_WEIGHT_PER_SERIES) {
+      perSeries += runs.get(--start).weightPerSeries();
+    }
+    return start;
+  }
+
   /** Returns the start of the longest stretch up to {@code end} that is worth rewriting, or end. */
   private int startOfMerge(List<Run> runs, int end) {
     Run last = runs.get(end - 1);
     int best = isStale(last) ? end - 1 : end;
     long total = 0;
+    long perSeries = 0;
     long largest = 0;
     for (int start = end - 1; start >= 0; start--) {
       total += runs.get(start).weight();
       largest = Math.max(largest, runs.get(start).weight());
+      perSeries += runs.get(start).weightPerSeries();
       if (total > MOST_WEIGHT
+          || perSeries > MOST_WEIGHT_PER_SERIES
           || last.lastFlush() - runs.get(start).firstFlush() > longestSpan(last)) {
         break;
       }

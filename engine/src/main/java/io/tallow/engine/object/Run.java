@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The output of one flush or compaction: objects with disjoint series.
+ * The output of one flush or compaction: objects that have no row in common.
  *
  * @param firstFlush the wall-clock time of the oldest flush merged into it
  * @param lastFlush that of the newest
@@ -14,6 +14,12 @@ import java.util.function.Predicate;
 public record Run(List<StoredObject> objects, long firstFlush, long lastFlush) {
   public long weight() {
     return objects.stream().mapToLong(object -> object.summary().weight()).sum();
+  }
+
+  /** Returns about the mean weight of a series. One may go on from each object into the next. */
+  public long weightPerSeries() {
+    long series = objects.stream().mapToLong(object -> object.extent().seriesCount() - 1).sum();
+    return weight() / (series + 1);
   }
 
   public long minTime() {

@@ -58,7 +58,10 @@ public final class RunWriter {
 
   public void addAll(SeriesMerger merger) {
     while (merger.nextSeries()) {
-      addSeries(merger);
+      // A very long series goes on in further objects, each of which holds other times.
+      do {
+        addSeries(merger);
+      } while (merger.hasWindowsLeft());
     }
   }
 
@@ -68,7 +71,7 @@ public final class RunWriter {
     long maxTime = Long.MIN_VALUE;
     long rowCount = 0;
     chunks.clear();
-    while (merger.nextWindow()) {
+    while (fieldBytes + chunks.size() < objectBytes && merger.nextWindow()) {
       Samples rows = merger.rowTimes();
       minTime = Math.min(minTime, rows.times[0]);
       maxTime = rows.times[rows.size - 1];

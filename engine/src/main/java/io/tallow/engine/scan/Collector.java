@@ -13,11 +13,18 @@ import java.util.List;
 
 /** Builds one part of a scan's answer from the series of consecutive slices. */
 abstract sealed class Collector permits GroupCollector, PageCollector, TopRowsCollector {
+  /** An answer is copied as it grows, as it is merged and as it is sent. */
+  private static final int COPIES = 3;
+
   final ScanColumns columns;
   final SeriesTags tags;
   final Samples[] buffers;
+  final ScanLimits.Account account;
 
-  Collector(ScanColumns columns) {
+  private long accounted = ScanLimits.STEP_BYTES;
+
+  Collector(ScanColumns columns, ScanLimits.Account account) {
+    this.account = account;
     this.columns = columns;
     tags = new SeriesTags(columns.plan.table().tagIds());
     buffers = new Samples[columns.fields.length];
@@ -26,6 +33,18 @@ abstract sealed class Collector permits GroupCollector, PageCollector, TopRowsCo
 
   /** Takes the merger's current series. Returns false when it has no room for more. */
   abstract boolean addSeries(SeriesMerger series);
+
+  /** Returns about how much memory the answer so far takes. */
+  abstract long heapBytes();
+
+  /** Asks for the memory that the answer has grown by. */
+  final void account() {
+    long bytes = heapBytes() * COPIES;
+    if (bytes > accounted) {
+      account.grow(bytes + ScanLimits.STEP_BYTES - accounted);
+      accounted = bytes + ScanLimits.STEP_BYTES;
+    }
+  }
 
   /** Returns the answer, given the slices that were not visited. */
   abstract ScanResult finish(List<Slice> unvisited, ScanStatistics statistics);

@@ -26,8 +26,12 @@ final class GroupCollector extends Collector {
   private @Nullable RegionView view;
   private MinuteSummaries.@Nullable Span summarized;
 
-  GroupCollector(ScanColumns columns, ScanPlan.Groups plan, MinuteSummaries summaries) {
-    super(columns);
+  GroupCollector(
+      ScanColumns columns,
+      ScanLimits.Account account,
+      ScanPlan.Groups plan,
+      MinuteSummaries summaries) {
+    super(columns, account);
     this.summaries = summaries;
     aggregates = plan.aggregates();
     aggregator = new Aggregator(plan, columns.timeId());
@@ -69,6 +73,7 @@ final class GroupCollector extends Collector {
     } else {
       while (series.nextWindow()) {
         aggregator.add(window(series).filtered());
+        account();
       }
     }
     return true;
@@ -89,6 +94,7 @@ final class GroupCollector extends Collector {
     int to = positionOf(minutes, end);
     if (from < to) {
       aggregator.mergeSeries(feeder.keyIn(aggregator), minutes, from, to);
+      account();
     }
     addRows(series, span.start(), end - 1, SeriesMerger.Sources.UNFLUSHED);
     addRows(series, end, series.selection().maxTime(), SeriesMerger.Sources.ALL);
@@ -114,6 +120,11 @@ final class GroupCollector extends Collector {
     series.restrictTo(span.start(), span.end() - 1, SeriesMerger.Sources.STORED);
     feeder.feedWindows(series, byMinute);
     return byMinute.toPartial(ScanStatistics.NONE);
+  }
+
+  @Override
+  long heapBytes() {
+    return aggregator.heapBytes();
   }
 
   @Override

@@ -23,8 +23,13 @@ final class PageCollector extends Collector {
   private final long pageBytes;
   private @Nullable Resume stop;
 
-  PageCollector(ScanColumns columns, ScanPlan.RawRows plan, int pageRows, long pageBytes) {
-    super(columns);
+  PageCollector(
+      ScanColumns columns,
+      ScanLimits.Account account,
+      ScanPlan.RawRows plan,
+      int pageRows,
+      long pageBytes) {
+    super(columns, account);
     page = new RowBuffer(plan.columns());
     limit = plan.order() == null ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
     long fitting = pageBytes / Long.BYTES / Math.max(1, plan.columns().size());
@@ -46,6 +51,7 @@ final class PageCollector extends Collector {
         return false;
       }
       page.add(rows);
+      account();
     }
     return page.size() < limit;
   }
@@ -69,6 +75,11 @@ final class PageCollector extends Collector {
 
     return new Resume(
         new KeyRange(series.key(), merger.selection().keys().last()), series.copyOfTags(), time);
+  }
+
+  @Override
+  long heapBytes() {
+    return page.bytes();
   }
 
   @Override

@@ -3,17 +3,12 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.series.Selection;
-import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.TagMatcher;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
-import io.tallow.model.scan.ScanStatistics;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,32 +24,41 @@ public final class Scanner {
   private static final long PAGE_BYTES = 16 << 20;
   private static final double SHARE_PER_TAG_FILTER = 1.0 / 16;
   private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
-  private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
+  private static final long LEAST_SCAN_BYTES = 64 << 20;
 
   private final Executor workers;
   private final int parallelism;
-  private final LongSupplier nanoClock;
+  private final ScanLimits limits;
   private final MinuteSummaries summaries;
 
-  public Scanner(Executor workers, int parallelism, LongSupplier nanoClock, long summaryBytes) {
-    summaries = new MinuteSummaries(summaryBytes);
+  /** Besides the cache, summaries may take an eighth of its size and running scans half. */
+  public Scanner(Executor workers, int parallelism, LongSupplier nanoClock, long cacheBytes) {
+    summaries = new MinuteSummaries(cacheBytes / 8);
     this.workers = workers;
     this.parallelism = parallelism;
-    this.nanoClock = nanoClock;
+    limits = new ScanLimits(Math.max(LEAST_SCAN_BYTES, cacheBytes / 2), nanoClock);
   }
 
   public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views) {
-    long deadline = nanoClock.getAsLong() + TIME_LIMIT.toNanos();
+    ScanLimits.Account account = limits.open();
+    return completedFuture(views)
+        .thenCompose(all -> widen(plan, all, account))
+        .whenComplete((_, _) -> account.close());
+  }
+
+  private CompletableFuture<ScanResult> widen(
+      ScanPlan plan, List<RegionView> views, ScanLimits.Account account) {
     if (plan.output() instanceof ScanPlan.RawRows rows
         && rows.orderToCutBy()
             instanceof ScanPlan.RowOrder(Expression.Column key, boolean newest, _)
         && key.id() == plan.table().timeColumnId()) {
-      return new WideningScan(plan, newest, views, narrow -> scan(narrow, views, deadline)).start();
+      return new WideningScan(plan, newest, views, narrow -> scan(narrow, views, account)).start();
     }
-    return scan(plan, views, deadline);
+    return scan(plan, views, account);
   }
 
-  private CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views, long deadline) {
+  private CompletableFuture<ScanResult> scan(
+      ScanPlan plan, List<RegionView> views, ScanLimits.Account account) {
     ScanColumns columns = new ScanColumns(plan);
     TagMatcher tags = new TagMatcher(plan.tagFilters());
 
@@ -69,7 +73,7 @@ public final class Scanner {
     }
 
     return Futures.all(regions)
-        .thenCompose(slices -> run(columns, slices, deadline))
+        .thenCompose(slices -> run(columns, slices, account))
         .thenApply(parts -> ScanResults.merge(plan, parts));
   }
 
@@ -102,7 +106,7 @@ public final class Scanner {
   }
 
   private CompletableFuture<List<ScanResult>> run(
-      ScanColumns columns, List<List<Slice>> regions, long deadline) {
+      ScanColumns columns, List<List<Slice>> regions, ScanLimits.Account account) {
     List<Slice> slices = new ArrayList<>();
     regions.forEach(slices::addAll);
     long work = slices.stream().mapToLong(Slice::work).sum();
@@ -114,7 +118,7 @@ public final class Scanner {
             && columns.plan.seriesFilter() == null;
     List<CompletableFuture<ScanResult>> parts = new ArrayList<>();
     for (List<Slice> share : shares) {
-      Part part = new Part(columns, share, shares.size(), deadline);
+      ScanPart part = new ScanPart(collector(columns, shares.size(), account), share, workers);
       int regionCount = parts.isEmpty() ? regions.size() : 0;
       parts.add(
           completedFuture(regionCount)
@@ -141,47 +145,16 @@ public final class Scanner {
     return shares;
   }
 
-  /** One worker's share of a scan. */
-  private final class Part implements SliceWalk.Visitor {
-    private final Collector collector;
-    private final List<Slice> slices;
-    private final long deadline;
-    private ScanStatistics statistics = ScanStatistics.NONE;
-
-    Part(ScanColumns columns, List<Slice> slices, int partCount, long deadline) {
-      this.slices = slices;
-      this.deadline = deadline;
-      collector =
-          switch (columns.plan.output()) {
-            case ScanPlan.Groups groups -> new GroupCollector(columns, groups, summaries);
-            case ScanPlan.RawRows rows -> {
-              ScanPlan.RowOrder order = rows.orderToCutBy();
-              yield order != null
-                  ? new TopRowsCollector(columns, rows, order)
-                  : new PageCollector(
-                      columns, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
-            }
-          };
-    }
-
-    CompletableFuture<ScanResult> run(int regionCount) {
-      statistics = new ScanStatistics(regionCount, 0, 0, 0);
-      return new SliceWalk(slices, workers, true, this)
-          .start()
-          .thenApply(
-              visited -> collector.finish(slices.subList(visited, slices.size()), statistics));
-    }
-
-    @Override
-    public CompletableFuture<Boolean> visit(Slice slice, SeriesMerger series) {
-      if (nanoClock.getAsLong() - deadline > 0) {
-        throw new TallowException(
-            ErrorCode.CANCELLED,
-            "the scan ran for more than " + TIME_LIMIT.toSeconds() + " s: narrow its time range");
+  private Collector collector(ScanColumns columns, int partCount, ScanLimits.Account account) {
+    return switch (columns.plan.output()) {
+      case ScanPlan.Groups groups -> new GroupCollector(columns, account, groups, summaries);
+      case ScanPlan.RawRows rows -> {
+        ScanPlan.RowOrder order = rows.orderToCutBy();
+        yield order != null
+            ? new TopRowsCollector(columns, account, rows, order)
+            : new PageCollector(
+                columns, account, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
       }
-      boolean hasRoom = collector.addAll(slice, series);
-      statistics = statistics.plus(series.statistics());
-      return completedFuture(hasRoom);
-    }
+    };
   }
 }

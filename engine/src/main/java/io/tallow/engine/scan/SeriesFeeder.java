@@ -81,6 +81,7 @@ final class SeriesFeeder {
   private void feed(
       SeriesMerger series, Aggregator aggregator, Samples rowTimes, @Nullable Rows filtered) {
     aggregator.startSeries(keyIn(aggregator), rowTimes);
+    collector.account();
     Rows general = filtered;
     for (int i = 0; i < bareFields.length; i++) {
       Expression input = aggregates.get(i).input();

@@ -7,9 +7,7 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
-import io.tallow.model.TallowException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,13 +17,13 @@ import java.util.concurrent.CompletableFuture;
  * A range of keys whose stored pages fit in memory together: the unit of loading, of spreading a
  * scan over workers and of giving way to other work.
  *
+ * @param bytes roughly how many stored bytes it needs
  * @param work roughly how many values reading it decodes
  */
 public record Slice(
-    RegionView view, List<RegionView.Indexed> objects, Selection selection, long work) {
+    RegionView view, List<RegionView.Indexed> objects, Selection selection, long work, long bytes) {
   private static final long BYTES = 8 << 20;
   private static final long WORK = 128 << 10;
-  private static final long MOST_BYTES = 512 << 20;
   private static final int WORK_PER_SERIES = 24;
   private static final int WORK_PER_MEMTABLE_ROW = 6;
 
@@ -55,14 +53,15 @@ public record Slice(
               && stripes.get(i + 1).extent().lastKey() > last;
       // Each slice visits every object, so with many objects slices must be larger to pay.
       if (canCut && (bytes >= BYTES || work >= WORK * Math.ceilDiv(objects.size(), 4))) {
-        slices.add(new Slice(view, objects, selection.withKeys(new KeyRange(first, last)), work));
+        slices.add(
+            new Slice(view, objects, selection.withKeys(new KeyRange(first, last)), work, bytes));
         first = last + 1;
         bytes = 0;
         work = 0;
       }
     }
     KeyRange rest = new KeyRange(first, selection.keys().last());
-    slices.add(new Slice(view, objects, selection.withKeys(rest), work));
+    slices.add(new Slice(view, objects, selection.withKeys(rest), work, bytes));
     return slices;
   }
 
@@ -88,18 +87,8 @@ public record Slice(
   /** Loads the slice's pages. Without {@code keep}, they pass the cache by. */
   CompletableFuture<List<SeriesSource>> openObjects(Decoders decoders, boolean keep) {
     List<CompletableFuture<SeriesSource>> sources = new ArrayList<>();
-    long bytes = 0;
     for (RegionView.Indexed object : objects) {
       List<Stripe> stripes = object.index().stripesOf(selection);
-      for (Stripe stripe : stripes) {
-        bytes += stripe.bytesOf(selection.fields());
-      }
-      if (bytes > MOST_BYTES) {
-        throw new TallowException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the query needs more than 512 MB of one series at once: "
-                + "narrow its time range or select fewer columns");
-      }
       if (!stripes.isEmpty()) {
         sources.add(object.object().open(object.index(), stripes, selection, decoders, keep));
       }

@@ -1,8 +1,6 @@
 package io.tallow.engine.scan;
 
 import io.tallow.engine.series.SeriesMerger;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueOrder;
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the first rows in an order, up to a limit, without sorting them. */
 final class TopRowsCollector extends Collector {
-  private static final long MOST_BYTES = 256 << 20;
 
   private final ScanPlan.RawRows plan;
   private final ScanPlan.RowOrder order;
@@ -33,8 +30,12 @@ final class TopRowsCollector extends Collector {
   /** Once there are enough rows, the key of the last of them. Only rows before it can matter. */
   private @Nullable Vector keyToBeat;
 
-  TopRowsCollector(ScanColumns columns, ScanPlan.RawRows plan, ScanPlan.RowOrder order) {
-    super(columns);
+  TopRowsCollector(
+      ScanColumns columns,
+      ScanLimits.Account account,
+      ScanPlan.RawRows plan,
+      ScanPlan.RowOrder order) {
+    super(columns, account);
     this.plan = plan;
     this.order = order;
     byTime = columns.isTime(order.key());
@@ -75,10 +76,7 @@ final class TopRowsCollector extends Collector {
     if (candidates.size() >= (keyToBeat == null ? limit : 2 * limit)) {
       cutToLimit();
     }
-    if (candidates.bytes() > MOST_BYTES) {
-      throw new TallowException(
-          ErrorCode.LIMIT_EXCEEDED, "the rows to sort take more than 256 MB: lower the LIMIT");
-    }
+    account();
   }
 
   private void keep(Rows rows, Vector keys, int[] chosen) {
@@ -108,6 +106,11 @@ final class TopRowsCollector extends Collector {
     candidates = new RowBuffer(plan.columns());
     candidateKeys = new VectorBuilder(order.key().type(), limit);
     keep(rows, keys, winners);
+  }
+
+  @Override
+  long heapBytes() {
+    return candidates.bytes();
   }
 
   @Override

@@ -153,6 +153,10 @@ public final class SeriesMerger {
     return false;
   }
 
+  public boolean hasWindowsLeft() {
+    return windowsLeft;
+  }
+
   public Samples rowTimes() {
     return rowTimes;
   }

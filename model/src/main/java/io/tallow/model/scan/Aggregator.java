@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * partial result of another aggregator for the same plan.
  */
 public final class Aggregator {
+  private static final int BYTES_PER_GROUP_PART = 24;
+
   private final int bucketIndex;
   private final Expression.@Nullable Bucket bucket;
   private final List<Expression> plainKeys;
@@ -21,6 +23,7 @@ public final class Aggregator {
   private final GroupTable groups;
   private final Accumulator[] accumulators;
   private final BucketRuns runs;
+  private final long bytesPerGroup;
 
   /** Takes the id of a time column that is never null, or -1 if the rows have none. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
@@ -30,7 +33,9 @@ public final class Aggregator {
     keys = new KeyTable(plainKeys);
     groups = new GroupTable(plan.maxGroups());
     runs = new BucketRuns(bucket);
-    accumulators = plan.aggregates().stream().map(Accumulator::of).toArray(Accumulator[]::new);
+    accumulators = new Accumulator[plan.aggregates().size()];
+    Arrays.setAll(accumulators, i -> Accumulator.of(plan.aggregates().get(i)));
+    bytesPerGroup = BYTES_PER_GROUP_PART * (1L + accumulators.length);
     if (plan.keys().isEmpty()) {
       // Without GROUP BY there is one group, even over no rows.
       groups.numberOf(keyOf(new Vector[0], 0), 0);
@@ -56,6 +61,11 @@ public final class Aggregator {
 
   public Expression.@Nullable Bucket bucket() {
     return bucket;
+  }
+
+  /** Returns about how much memory the groups take. */
+  public long heapBytes() {
+    return keys.heapBytes() + groups.size() * bytesPerGroup;
   }
 
   /** Numbers one row of values of the plain keys. A group must be started with it next. */

@@ -11,11 +11,14 @@ import java.util.List;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
 final class KeyTable {
+  private static final int BYTES_PER_VALUE = 32;
+
   private final ValueType[] types;
   private final VectorBuilder[] columns;
   private long[] slots = new long[16];
 
   private int size;
+  private long heapBytes;
 
   KeyTable(List<Expression> keys) {
     types = new ValueType[keys.size()];
@@ -28,6 +31,10 @@ final class KeyTable {
 
   int size() {
     return size;
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   List<Vector> columns() {
@@ -50,6 +57,10 @@ final class KeyTable {
     }
     for (int i = 0; i < columns.length; i++) {
       columns[i].add(values[i], row);
+      heapBytes +=
+          values[i] instanceof Vector.Texts texts && !texts.isNull(row)
+              ? BYTES_PER_VALUE + texts.get(row).length()
+              : BYTES_PER_VALUE;
     }
     slots[index] = (long) hash << 32 | ++size;
     if (size * 2 > slots.length) {

@@ -1,0 +1,252 @@
+package io.tallow.engine;
+
+import static io.tallow.engine.Turbines.FARM;
+import static io.tallow.engine.Turbines.PITCH;
+import static io.tallow.engine.Turbines.POWER;
+import static io.tallow.engine.Turbines.SCHEMA;
+import static io.tallow.engine.Turbines.TIME;
+import static io.tallow.engine.Turbines.TURBINE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RegionTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final long HOUR = 3600 * SECOND;
+
+  private final TestRegion region = new TestRegion();
+
+  @Test
+  void seriesWhoseKeysCollideStayApart() {
+    Map<Long, String> seen = new HashMap<>();
+    Random random = new Random(1);
+    String second;
+    String first;
+    do {
+      second = Long.toString(random.nextLong(), 36);
+      first = seen.put(Turbines.encode(row(0, second, 0)).key(FARM.id()), second);
+    } while (first == null);
+    write(row(1, first, 1), row(1, second, 2));
+
+    assertInEveryState(
+        Turbines.rows(TURBINE, POWER), List.of(List.of(first, 1.0), List.of(second, 2.0)));
+  }
+
+  @Test
+  void theFirstAndLastPossibleTimesComeBack() {
+    write(row(Long.MAX_VALUE, "t", 3), row(Long.MIN_VALUE, "t", 1), row(Long.MIN_VALUE, "u", 2));
+
+    assertInEveryState(
+        Turbines.rows(TIME, POWER),
+        List.of(
+            List.of(Long.MIN_VALUE, 1.0),
+            List.of(Long.MIN_VALUE, 2.0),
+            List.of(Long.MAX_VALUE, 3.0)));
+  }
+
+  @Test
+  void aRowLargerThanAMemtablePageComesBack() {
+    Object[] large = row(2, "t", 2);
+    large[Turbines.ALARM.id()] = "x".repeat(200_000);
+    write(row(1, "t", 1), large, row(3, "t", 3));
+
+    assertInEveryState(
+        Turbines.rows(POWER, Turbines.ALARM),
+        List.of(
+            Arrays.asList(1.0, null), List.of(2.0, "x".repeat(200_000)), Arrays.asList(3.0, null)));
+  }
+
+  @Test
+  void aShuffledBackfillComesBackInOrderWithItsLastWrites() {
+    List<Object[]> rows = new ArrayList<>();
+    for (int version = 0; version < 2; version++) {
+      List<Long> times = new ArrayList<>(LongStream.range(0, 5000).boxed().toList());
+      Collections.shuffle(times, new Random(version));
+      for (long time : times) {
+        rows.add(row(time, "t", version));
+      }
+    }
+    region.apply(Turbines.batch(rows));
+
+    assertThat(region.query(Turbines.rows(TIME, POWER)))
+        .isEqualTo(LongStream.range(0, 5000).mapToObj(time -> List.<Object>of(time, 1.0)).toList());
+  }
+
+  @Test
+  void droppingEveryFieldFreesItsBytesAndKeepsTheRows() {
+    Random random = new Random(1);
+    write(
+        LongStream.range(0, 1000)
+            .mapToObj(time -> row(time, "t", random.nextDouble()))
+            .toArray(Object[][]::new));
+    region.flush(SCHEMA, 0);
+    long before = region.folder.storedBytes();
+    region.compact(Turbines.schema(List.of(TIME, FARM, TURBINE, PITCH), 0), 0, true);
+
+    assertThat(region.folder.storedBytes()).isLessThan(before / 10);
+    assertThat(region.query(Turbines.rows(TIME))).hasSize(1000);
+  }
+
+  @Test
+  void aFlushKeepsAColumnThatIsNewerThanItsSchema() {
+    RowBuilder row = Turbines.encode(row(1, "t", 1));
+    row.integerField(SCHEMA.nextColumnId(), 42);
+    RowBatchWriter batch = new RowBatchWriter(FARM.id(), 0);
+    batch.append(row, 1);
+    region.apply(batch.toBytes());
+
+    assertInEveryState(
+        Turbines.rows(new Expression.Column(SCHEMA.nextColumnId(), ValueType.BIGINT)),
+        List.of(List.of(42L)));
+  }
+
+  @Test
+  void everyDamagedByteIsNoticed() {
+    write(row(1, "t", 1.5), row(2, "t", 2.5));
+    region.flush(SCHEMA, 0);
+    for (byte[] object : region.folder.objects.values()) {
+      for (int i = 0; i < object.length; i++) {
+        object[i] ^= 4;
+        assertFails(
+            ErrorCode.CORRUPT,
+            () -> {
+              region.reopen(KeyRange.ALL);
+              region.query(Turbines.rows(POWER));
+            });
+        object[i] ^= 4;
+      }
+    }
+  }
+
+  @Test
+  void reopeningReadsOnlyWhatQueriesNeedAndWarmingReadsTheLastHour() {
+    for (int hour = 0; hour < 10; hour++) {
+      writeEverySecond(hour * HOUR, 3600, 2);
+      region.flush(SCHEMA, (hour + 1) * HOUR);
+    }
+    long stored = region.folder.storedBytes();
+    region.reopen(KeyRange.ALL);
+    assertThat(region.folder.bytesRead.get()).isLessThan(1000);
+
+    var newest =
+        new ScanPlan.RawRows(List.of(TIME), new ScanPlan.RowOrder(TIME, true, true), 1, 10);
+    assertThat(region.query(Turbines.plan(newest))).containsOnly(List.of(10 * HOUR - SECOND));
+    assertThat(region.folder.bytesRead.get()).isLessThan(stored / 8);
+
+    region.store.warm(10 * HOUR).join();
+    long warmed = region.folder.bytesRead.get();
+    assertThat(warmed).isLessThan(stored / 4);
+    assertThat(region.query(Turbines.rows(POWER).notBefore(9 * HOUR - 60 * SECOND))).hasSize(7320);
+    assertThat(region.folder.bytesRead.get()).isEqualTo(warmed);
+  }
+
+  @Test
+  void threeDaysOfFlushesMakeFewRunsAndAreWrittenAFewTimes() {
+    int mostObjects = runFor(72, SCHEMA);
+    double amplification = (double) region.folder.bytesWritten.get() / region.folder.storedBytes();
+    System.out.printf("at most %d objects, written %.1f times%n", mostObjects, amplification);
+
+    assertThat(mostObjects).isLessThan(30);
+    assertThat(amplification).isLessThan(8);
+  }
+
+  @Test
+  void underATtlTheStoredBytesLevelOffAndEndAtNothing() {
+    TableSchema schema = Turbines.schema(Turbines.ALL, 2 * HOUR);
+    runFor(12, schema);
+    assertThat(region.query(Turbines.rows(TIME)).size()).isBetween(2 * 7200, 3 * 7200);
+
+    region.compact(schema, 15 * HOUR, false);
+    assertThat(region.folder.objects).as("only the manifest").hasSize(1);
+    assertThat(region.engine.cachedBytes()).isZero();
+    assertThat(region.compact(schema, 15 * HOUR, false)).isFalse();
+  }
+
+  @Test
+  void aScanPastTheNodesMemoryIsRefusedAndGivesItBack() {
+    TestRegion small = new TestRegion(Runnable::run, 0, 1 << 20);
+    small.apply(
+        Turbines.batch(LongStream.range(0, 100_000).mapToObj(time -> row(time, "t", 1)).toList()));
+    Aggregate sum = Turbines.aggregate(Aggregate.Function.SUM, POWER);
+    List<Expression> everyRow = List.of(new Expression.Bucket(TIME, 1, 0));
+
+    for (int i = 0; i < 3; i++) {
+      assertFails(
+          ErrorCode.LIMIT_EXCEEDED,
+          () ->
+              small.query(
+                  Turbines.plan(
+                      new ScanPlan.Groups(everyRow, Collections.nCopies(100, sum), 1 << 20))));
+      assertThat(small.query(Turbines.plan(new ScanPlan.Groups(everyRow, List.of(sum), 1 << 20))))
+          .hasSize(100_000);
+    }
+    assertFails(
+        ErrorCode.LIMIT_EXCEEDED,
+        () -> small.query(Turbines.plan(new ScanPlan.Groups(everyRow, List.of(), 99_999))));
+  }
+
+  /** Flushes every three minutes, and returns the most objects that there were. */
+  private int runFor(int hours, TableSchema schema) {
+    int most = 0;
+    for (long now = 0; now < hours * HOUR; now += 180 * SECOND) {
+      writeEverySecond(now, 180, 2);
+      region.flush(schema, now + 180 * SECOND);
+      region.compact(schema, now + 180 * SECOND, false);
+      most = Math.max(most, region.folder.objects.size());
+    }
+    return most;
+  }
+
+  private void writeEverySecond(long start, int seconds, int turbines) {
+    Random random = new Random(start);
+    List<Object[]> rows = new ArrayList<>();
+    for (int i = 0; i < seconds * turbines; i++) {
+      rows.add(row(start + i / turbines * SECOND, "t" + i % turbines, random.nextDouble()));
+    }
+    region.apply(Turbines.batch(rows));
+  }
+
+  private void assertInEveryState(ScanPlan plan, List<List<Object>> expected) {
+    for (Runnable change :
+        List.<Runnable>of(
+            () -> {},
+            () -> region.flush(SCHEMA, 0),
+            () -> region.compact(SCHEMA, 0, true),
+            () -> region.reopen(KeyRange.ALL))) {
+      change.run();
+      assertThat(region.query(plan)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  private static void assertFails(ErrorCode code, Runnable action) {
+    assertThatThrownBy(action::run)
+        .satisfies(failure -> assertThat(TallowException.of(failure).code()).isEqualTo(code));
+  }
+
+  private void write(Object[]... rows) {
+    region.apply(Turbines.batch(List.of(rows)));
+  }
+
+  private static Object[] row(long time, String turbine, double power) {
+    return new Object[] {time, "farm", turbine, power, null, null, null, null};
+  }
+}

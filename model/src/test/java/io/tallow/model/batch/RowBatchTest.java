@@ -1,0 +1,103 @@
+package io.tallow.model.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.model.KeyRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RowBatchTest {
+  private final RowBuilder row = new RowBuilder();
+
+  @Test
+  void keysNeverChange() {
+    row.tag(1, "marge");
+    row.tag(2, "t01");
+
+    assertThat(row.key(1)).isEqualTo(-245246147916288835L);
+    assertThat(SeriesKey.rangeOf("marge").contains(row.key(1))).isTrue();
+  }
+
+  @Test
+  void tagsMayComeInAnyOrderButOnlyOnce() {
+    List<Integer> ids = new ArrayList<>(IntStream.range(120, 140).boxed().toList());
+    Set<Long> keys = new HashSet<>();
+    for (int seed = 0; seed < 20; seed++) {
+      Collections.shuffle(ids, new Random(seed));
+      row.clear();
+      ids.forEach(id -> assertThat(row.tag(id, "v".repeat(id))).isTrue());
+      assertThat(row.tag(ids.getFirst(), "again")).isFalse();
+      keys.add(row.key(125));
+    }
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void farmsWithSimilarNamesSpreadEvenly() {
+    for (KeyRange region : KeyRange.evenly(8)) {
+      long farms =
+          IntStream.range(0, 8000)
+              .filter(farm -> region.overlaps(SeriesKey.rangeOf("farm" + farm)))
+              .count();
+      assertThat(farms).isBetween(880L, 1120L);
+    }
+  }
+
+  @Test
+  void numbersComeBackBitForBit() {
+    double[] doubles = {
+      0,
+      -0.0,
+      817.6,
+      0.1f,
+      268435.455,
+      268435.456,
+      -268435.457,
+      1e300,
+      Double.longBitsToDouble(0x7FF0_0000_0000_0002L)
+    };
+    long[] longs = {
+      0,
+      -1,
+      (1 << 28) - 1,
+      1 << 28,
+      -(1 << 28),
+      -(1 << 28) - 1,
+      1L << 32,
+      Long.MIN_VALUE,
+      Long.MAX_VALUE
+    };
+    RowBatchWriter writer = new RowBatchWriter(-1, 0);
+    for (int i = 0; i < doubles.length; i++) {
+      row.clear();
+      row.doubleField(1, doubles[i]);
+      row.integerField(2, longs[i]);
+      writer.append(row, longs[i]);
+    }
+    byte[] batch = writer.toBytes();
+    RowBatchReader reader = new RowBatchReader(batch);
+    for (int i = 0; i < doubles.length; i++) {
+      assertThat(reader.next()).isTrue();
+      int cells = reader.cellsOffset();
+      int tail = cells + 2 * Cells.BYTES;
+      assertThat(reader.time()).isEqualTo(longs[i]);
+      assertThat(Cells.doubleBits(batch, cells, tail))
+          .isEqualTo(Double.doubleToRawLongBits(doubles[i]));
+      assertThat(Cells.integer(batch, cells + Cells.BYTES, tail)).isEqualTo(longs[i]);
+    }
+    assertThat(reader.next()).isFalse();
+  }
+
+  @Test
+  void anUnknownVersionIsRefused() {
+    assertThatThrownBy(() -> new RowBatchReader(new byte[] {99, 0}))
+        .hasMessageContaining("version 99");
+  }
+}

@@ -1,0 +1,78 @@
+package io.tallow.model.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Aggregate.Function;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each value goes through an aggregator of its own, so that every answer is also a merge. */
+class AggregatorTest {
+  @Test
+  void anIntegerSumFailsOnlyIfItsTotalDoesNotFit() {
+    assertThat(ofLongs(Function.SUM, ValueType.BIGINT, Long.MAX_VALUE, 5, -6).asLong())
+        .isEqualTo(Long.MAX_VALUE - 1);
+    assertThatThrownBy(() -> ofLongs(Function.SUM, ValueType.BIGINT, Long.MAX_VALUE, 1))
+        .hasMessage("bigint out of range");
+    assertThat(ofLongs(Function.AVG, ValueType.BIGINT, Long.MIN_VALUE, Long.MIN_VALUE).asDouble())
+        .isEqualTo(-0x1p63);
+  }
+
+  @Test
+  void unsignedValuesUseAll64Bits() {
+    assertThat(ofLongs(Function.MAX, ValueType.UNSIGNED, 1, -1).asLong()).isEqualTo(-1);
+    assertThat(ofLongs(Function.SUM, ValueType.UNSIGNED, Long.MAX_VALUE, 1).asLong())
+        .isEqualTo(Long.MIN_VALUE);
+    assertThat(ofLongs(Function.AVG, ValueType.UNSIGNED, -1, -1).asDouble()).isEqualTo(0x1p64);
+    assertThatThrownBy(() -> ofLongs(Function.SUM, ValueType.UNSIGNED, -1, 1))
+        .hasMessageContaining("out of range");
+  }
+
+  @Test
+  void nanIsAboveEveryNumber() {
+    double negativeNan = Double.longBitsToDouble(0xFFF8_0000_0000_0000L);
+    assertThat(ofDoubles(Function.MAX, 1, negativeNan, Double.POSITIVE_INFINITY).asDouble())
+        .isNaN();
+    assertThat(ofDoubles(Function.MIN, -1, negativeNan, -2).asDouble()).isEqualTo(-2);
+  }
+
+  @Test
+  void varianceStaysAccurateAroundALargeMean() {
+    assertThat(ofDoubles(Function.VAR_SAMP, 1e9 + 4, 1e9 + 7, 1e9 + 13, 1e9 + 16).asDouble())
+        .isCloseTo(30, within(1e-6));
+    assertThat(ofDoubles(Function.VAR_POP, 0.1, 0.1, 0.1).asDouble()).isZero();
+    assertThat(ofDoubles(Function.VAR_SAMP, 1).hasValue()).isFalse();
+  }
+
+  @Test
+  void noRowsCountAsZeroAndSumToNull() {
+    assertThat(ofDoubles(Function.COUNT).asLong()).isZero();
+    assertThat(ofDoubles(Function.SUM).hasValue()).isFalse();
+  }
+
+  private static Expression.Constant ofLongs(Function function, ValueType type, long... values) {
+    return merged(function, type, new Vector.Longs(values, null, values.length));
+  }
+
+  private static Expression.Constant ofDoubles(Function function, double... values) {
+    return merged(function, ValueType.DOUBLE, new Vector.Doubles(values, null, values.length));
+  }
+
+  private static Expression.Constant merged(Function function, ValueType type, Vector values) {
+    Aggregate aggregate = new Aggregate(function, new Expression.Column(0, type), null);
+    ScanPlan.Groups plan = new ScanPlan.Groups(List.of(), List.of(aggregate), 1);
+    Aggregator all = new Aggregator(plan, -1);
+    for (int row = 0; row < values.size(); row++) {
+      Aggregator one = new Aggregator(plan, -1);
+      one.add(Rows.of(1, List.of(values.take(new int[] {row}))));
+      all.merge(one.toPartial(ScanStatistics.NONE));
+    }
+    return Expression.Constant.at(aggregate.resultType(), all.finish().columns().getFirst(), 0);
+  }
+}

@@ -93,7 +93,9 @@ public final class Tallow {
                 arguments.length > 0
                     && arguments[0].equals(type.getAnnotation(Command.class).name()))
             .toList();
-    (named.isEmpty() ? subcommands() : named).forEach(commandLine::addSubcommand);
+    if (!List.of(arguments).equals(List.of("--version"))) {
+      (named.isEmpty() ? subcommands() : named).forEach(commandLine::addSubcommand);
+    }
     CommandLine bench = commandLine.getSubcommands().get("bench");
     if (bench != null) {
       // The other benchmarks use public interfaces only, so they live in another module.

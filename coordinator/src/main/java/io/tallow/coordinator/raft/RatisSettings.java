@@ -69,12 +69,12 @@ final class RatisSettings {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("16MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("17MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setPurgeGap(properties, 1);
     Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgePreservationLogNum(properties, config.snapshotEntries() / 8);
+    Log.setPurgePreservationLogNum(properties, Math.min(config.snapshotEntries(), 32));
     if (!config.isAlone()) {
       // A log cut short at a torn write is an old disk, which S15 covers when there are peers.
       Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);

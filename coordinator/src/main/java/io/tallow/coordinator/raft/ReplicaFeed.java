@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine that Ratis sees. It passes entries and snapshots to the replica's loop. */
 final class ReplicaFeed extends BaseStateMachine {
-  private static final long SNAPSHOT_BYTES = 32 << 20;
+  private static final long MIN_BYTES_BETWEEN_SNAPSHOTS = 2 << 20;
   private static final int MAX_QUEUED = 256;
 
   private final RaftConfig config;
@@ -129,7 +129,7 @@ final class ReplicaFeed extends BaseStateMachine {
     CompletableFuture<Snapshots.Draft> written = draft;
     if (written == null) {
       if (entriesSinceSnapshot >= config.snapshotEntries()
-          || bytesSinceSnapshot >= SNAPSHOT_BYTES) {
+          || bytesSinceSnapshot >= bytesWorthASnapshot()) {
         beginSnapshot();
       }
     } else if (written.isDone()) {
@@ -174,6 +174,11 @@ final class ReplicaFeed extends BaseStateMachine {
       setLastAppliedTermIndex(latest.getTermIndex());
     }
     getLifeCycle().transition(State.RUNNING);
+  }
+
+  /** A cold start then replays little beyond its snapshot, however long the history is. */
+  private long bytesWorthASnapshot() {
+    return Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, snapshots.latestBytes() / 2);
   }
 
   private void beginSnapshot() {

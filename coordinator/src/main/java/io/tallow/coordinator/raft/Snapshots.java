@@ -33,6 +33,8 @@ final class Snapshots extends SimpleStateMachineStorage {
   @SuppressWarnings("NullAway.Init") // Ratis calls init first.
   private RaftStorageDirectory folders;
 
+  private volatile long latestBytes;
+
   /** A snapshot that is synced, and that Ratis does not know of yet. */
   record Draft(TermIndex last, Path file, MD5Hash digest) {}
 
@@ -47,7 +49,12 @@ final class Snapshots extends SimpleStateMachineStorage {
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy unused) {}
 
+  long latestBytes() {
+    return latestBytes;
+  }
+
   Draft write(TermIndex last, byte[] state) throws IOException {
+    latestBytes = state.length;
     Path file = Files.write(folders.getRoot().toPath().resolve("snapshot.draft"), state);
     FileVolume.sync(file);
     return new Draft(last, file, digest(state));

@@ -3,6 +3,7 @@ package io.tallow.coordinator;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.Lookout;
+import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
@@ -33,6 +34,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Presence presence;
   private Committed committed = new Committed();
   private @Nullable Leader leader;
+  private @Nullable Predecessor predecessor;
   private long term;
   private boolean leaderIsKnown;
 
@@ -96,7 +98,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         committed.ledger().unfinished().size());
     Leader elected = new Leader(environment, config, consensus, term, committed, this::restart);
     leader = elected;
-    elected.start();
+    elected.start(predecessor);
+    predecessor = null;
   }
 
   @Override
@@ -139,6 +142,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
+      if (leader == null) {
+        predecessor = new Predecessor(probe.leader(), environment.loop().nanoTime());
+      }
       return presence.answer(probe);
     }
     if (request instanceof CoordinatorRequest.Survey survey) {

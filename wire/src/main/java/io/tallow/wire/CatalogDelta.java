@@ -19,4 +19,5 @@ public record CatalogDelta(
     List<TableSchema> tables,
     List<Route> routes,
     List<Token> tokens,
-    List<Long> removed) {}
+    List<Long> removed)
+    implements SharedReply {}

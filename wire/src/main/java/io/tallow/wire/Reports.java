@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reports {
   private Reports() {}
 
-  public record Nodes(List<Node> nodes) {}
+  public record Nodes(List<Node> nodes) implements SharedReply {}
 
   /**
    * A node.
@@ -28,7 +28,7 @@ public final class Reports {
       long lease,
       long silentMillis) {}
 
-  public record Regions(List<Region> regions) {}
+  public record Regions(List<Region> regions) implements SharedReply {}
 
   /**
    * A region.
@@ -48,7 +48,8 @@ public final class Reports {
       boolean changePending,
       List<String> disks) {}
 
-  public record Procedures(List<Procedure> procedures, List<Lock> locks, List<Hold> holds) {}
+  public record Procedures(List<Procedure> procedures, List<Lock> locks, List<Hold> holds)
+      implements SharedReply {}
 
   /**
    * A procedure.

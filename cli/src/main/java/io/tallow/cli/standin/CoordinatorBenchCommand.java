@@ -40,8 +40,8 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = {
       "Drives three real coordinators with stand-in nodes that hold no data.",
-      "Each host has storage nodes, a disk node and a gateway. It needs Linux, and may open"
-          + " 16 files for each host."
+      "Each host has storage nodes and a disk node, and one in five a gateway. It needs Linux, and"
+          + " may open 20 files for each host."
     })
 public final class CoordinatorBenchCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofSeconds(60);
@@ -97,6 +97,8 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       long start = System.nanoTime();
       traffic.createTables();
       figures.add("creating all tables, s", secondsSince(start));
+      say("starting %,d gateways", gatewayCount());
+      fleet.startGateways(gatewayCount());
       traffic.start(changesAMinute);
       measureSteadyState(coordinators, traffic);
       measureFailures(fleet);
@@ -106,6 +108,10 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     }
     say("%s", figures);
     return 0;
+  }
+
+  private int gatewayCount() {
+    return hosts / 5;
   }
 
   private void measureSteadyState(Coordinators coordinators, SchemaTraffic traffic)
@@ -131,7 +137,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     last.disk().losePower();
     figures.add("one host silent until reassigned, s", secondsToReassign(fleet, List.of(last)));
     Pause.sleep(Duration.ofSeconds(2));
-    List<StandInFleet.Host> many = fleet.hosts().subList(1, 1 + hosts / 10);
+    List<StandInFleet.Host> many = fleet.hosts().subList(hosts / 2, hosts / 2 + hosts / 10);
     figures.add(
         "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",
         secondsToReassign(fleet, many));
@@ -143,12 +149,11 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     long start = System.nanoTime();
     Set<Long> lost = new HashSet<>();
     for (StandInFleet.Host host : victims) {
-      host.gateway().losePower();
       host.storage().forEach(StandIn::losePower);
       host.storage().forEach(node -> lost.addAll(node.regions().keySet()));
     }
     poll("regions to be reassigned", () -> lost.stream().allMatch(fleet::isServed));
-    long index = fleet.hosts().getFirst().gateway().index();
+    long index = fleet.routesIndex();
     poll("gateways to learn the new routes", () -> fleet.gatewaysHaveReached(index));
     return secondsSince(start);
   }

@@ -31,17 +31,23 @@ final class StandInFleet implements AutoCloseable {
   /** Hosts join in waves, as they would in a rolling deployment. */
   private static final int HOSTS_A_WAVE = 50;
 
-  record Host(StandInDisk disk, StandInGateway gateway, List<StandInStorage> storage) {}
+  private static final int GATEWAYS_A_WAVE = 20;
+
+  record Host(StandInDisk disk, List<StandInStorage> storage) {}
 
   private final Transport transport;
   private final List<Address> coordinators;
   private final int firstPort;
-  private final List<NettyLoop> loops =
-      IntStream.range(0, LOOPS).mapToObj(i -> new NettyLoop("stand-ins-" + i)).toList();
+  private final List<NettyLoop> loops = newLoops("stand-ins");
+
+  /** Decoding every gateway's copy of the catalog takes long, and must not delay heartbeats. */
+  private final List<NettyLoop> gatewayLoops = newLoops("gateways");
+
+  private final List<StandInGateway> gateways = new ArrayList<>();
   private final List<Host> hosts = new ArrayList<>();
   private final Map<String, StandInStorage> storageByName = new LinkedHashMap<>();
 
-  /** The routes, as the first host's gateway knows them. That host never fails. */
+  /** The routes, as the first gateway knows them. */
   private final Map<Long, Route> routes = new ConcurrentHashMap<>();
 
   StandInFleet(Transport transport, List<Address> coordinators, int firstPort) {
@@ -54,12 +60,34 @@ final class StandInFleet implements AutoCloseable {
     for (int number = 0; number < hostCount; number++) {
       hosts.add(build(number, storagePerHost));
     }
-    inWaves(host -> List.of(host.disk(), host.gateway()));
+    inWaves(host -> List.of(host.disk()));
     inWaves(host -> List.copyOf(host.storage()));
     Pause.until(
         "every stand-in to hold a lease",
         Duration.ofMinutes(2),
         () -> storageByName.values().stream().allMatch(StandInStorage::isReady));
+  }
+
+  /** Starts gateways on the first hosts, a few at a time, each fetching the whole catalog. */
+  void startGateways(int count) throws IOException {
+    for (int number = 0; number < count; number++) {
+      NettyLoop loop = gatewayLoops.get(number % LOOPS);
+      Consumer<CatalogDelta> listener = number == 0 ? this::follow : _ -> {};
+      var gateway =
+          new StandInGateway(
+              identity(Role.GATEWAY, number, 1), loop, clientOf(number, loop), listener);
+      listen(gateway, loop);
+      loop.execute(gateway::start);
+      gateways.add(gateway);
+      if (gateways.size() % GATEWAYS_A_WAVE == 0 || gateways.size() == count) {
+        Pause.until("gateways to start", Duration.ofMinutes(1), () -> gatewaysHaveReached(1));
+      }
+    }
+  }
+
+  /** The index up to which {@link #isServed} knows the routes. */
+  long routesIndex() {
+    return gateways.getFirst().index();
   }
 
   List<Host> hosts() {
@@ -83,25 +111,23 @@ final class StandInFleet implements AutoCloseable {
     return held != null && held.epoch() == route.epoch() ? held : null;
   }
 
-  /** Whether every working gateway has seen this index. */
+  /** Whether every gateway has seen this index. */
   boolean gatewaysHaveReached(long index) {
-    return hosts.stream().map(Host::gateway).allMatch(g -> !g.isPowered() || g.index() >= index);
+    return gateways.stream().allMatch(gateway -> gateway.index() >= index);
   }
 
   @Override
   public void close() {
     loops.forEach(NettyLoop::close);
+    gatewayLoops.forEach(NettyLoop::close);
   }
 
   private Host build(int number, int storageCount) throws IOException {
     NettyLoop loop = loops.get(number % LOOPS);
-    var outgoing = transport.network(loop, new Address(addressOf(number), 0));
-    var client = new CoordinatorClient(loop, outgoing, coordinators);
-    Consumer<CatalogDelta> listener = number == 0 ? this::follow : _ -> {};
+    CoordinatorClient client = clientOf(number, loop);
     var disk = new StandInDisk(identity(Role.DISK, number, 0), loop, client);
-    var gateway = new StandInGateway(identity(Role.GATEWAY, number, 1), loop, client, listener);
+
     listen(disk, loop);
-    listen(gateway, loop);
     List<StandInStorage> storage = new ArrayList<>();
     for (int i = 0; i < storageCount; i++) {
       var node = new StandInStorage(identity(Role.STORAGE, number, 2 + i), loop, client);
@@ -109,7 +135,16 @@ final class StandInFleet implements AutoCloseable {
       storage.add(node);
       storageByName.put(node.identity.name(), node);
     }
-    return new Host(disk, gateway, storage);
+    return new Host(disk, storage);
+  }
+
+  private CoordinatorClient clientOf(int host, NettyLoop loop) {
+    var outgoing = transport.network(loop, new Address(addressOf(host), 0));
+    return new CoordinatorClient(loop, outgoing, coordinators);
+  }
+
+  private static List<NettyLoop> newLoops(String name) {
+    return IntStream.range(0, LOOPS).mapToObj(i -> new NettyLoop(name + "-" + i)).toList();
   }
 
   private void listen(StandIn node, NettyLoop loop) throws IOException {

@@ -2,7 +2,6 @@ package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
@@ -28,6 +27,7 @@ public final class Balancer {
 
   private static final int FEWEST_MOVES_A_ROUND = 16;
   private static final int SPLITS_A_ROUND = 4;
+  private static final double GROWTH = 1.05;
 
   /** Below this much work for an average node, in bytes a second, only region counts matter. */
   private static final double NEGLIGIBLE_RATE = 32 << 10;
@@ -44,6 +44,7 @@ public final class Balancer {
   private final Probation probation = new Probation();
   private final Map<Long, Long> restingUntil = new HashMap<>();
   private final List<Long> started = new ArrayList<>();
+  private int regionsLastRound;
 
   public Balancer(
       Term term,
@@ -73,15 +74,19 @@ public final class Balancer {
     restingUntil.values().removeIf(until -> until - now < 0);
     started.removeIf(id -> ledger.find(id) == null);
     List<Lease> leases =
-        OwnerChooser.eligible(state, liveness).stream()
-            .filter(lease -> !state.node(lease.node().name()).draining())
+        state.leases().all().stream()
+            .filter(lease -> liveness.canServe(lease) && !state.isDraining(lease))
             .toList();
     List<Boolean> trusted = leases.stream().map(lease -> probation.isOver(lease, now)).toList();
     if (leases.isEmpty()) {
       return;
     }
     survey.refresh(leases, PERIOD);
-    if (!started.isEmpty()) {
+    // New tables fill the emptiest nodes anyway, so moves during a bulk creation would be wasted.
+    int regions = state.regions().all().size();
+    boolean growing = regions > GROWTH * regionsLastRound;
+    regionsLastRound = regions;
+    if (growing || !started.isEmpty()) {
       return;
     }
     double totalRate = state.regions().all().stream().mapToDouble(survey::rate).sum();
@@ -116,7 +121,7 @@ public final class Balancer {
       }
       carriers.add(new MovePlanner.Carrier(leases.get(i).node().name(), trusted.get(i), items));
     }
-    int most = Math.max(FEWEST_MOVES_A_ROUND, leases.size() / 8);
+    int most = Math.max(FEWEST_MOVES_A_ROUND, leases.size() / 32);
     for (MovePlanner.Move move : MovePlanner.plan(carriers, most)) {
       begin(move.regionId(), MoveRegion.of(move.regionId(), move.target()));
     }

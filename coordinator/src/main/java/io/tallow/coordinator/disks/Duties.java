@@ -7,7 +7,6 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,22 +16,18 @@ public final class Duties {
   private Duties() {}
 
   public static DiskDuties of(ClusterState state, CoordinatorRequest.FetchDuties request) {
-    Set<Long> asked = new HashSet<>(request.leases());
+    Set<Long> ids = new TreeSet<>(request.leases());
+    state.leases().onDisk(request.disk()).forEach(lease -> ids.add(lease.id()));
     List<DiskDuties.LogDuty> logs = new ArrayList<>();
-    for (Lease lease : state.leases().all()) {
-      if (asked.contains(lease.id()) || isOn(lease, request.disk())) {
-        logs.add(new DiskDuties.LogDuty(lease.id(), state.retainedFrom(lease), lease.segments()));
+    for (long id : ids) {
+      Lease lease = state.leases().find(id);
+      if (lease != null) {
+        logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments()));
       }
     }
     Node disk = state.findNode(request.disk());
     boolean draining = disk != null && disk.draining();
     return new DiskDuties(draining, logs, regions(state, request));
-  }
-
-  private static boolean isOn(Lease lease, String disk) {
-    return lease.segments().stream()
-        .flatMap(segment -> segment.replicas().stream())
-        .anyMatch(replica -> replica.name().equals(disk));
   }
 
   private static List<DiskDuties.RegionDuty> regions(

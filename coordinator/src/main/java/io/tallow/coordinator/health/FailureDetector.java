@@ -5,6 +5,7 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import java.time.Duration;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class FailureDetector {
   private static final Duration PERIOD = Duration.ofMillis(50);
 
-  /** A gap this long between checks means that the leader itself was stopped. */
-  private static final Duration OWN_PAUSE = Duration.ofMillis(400);
+  /** When many hosts fall silent together, the fault is more likely to lie near the leader. */
+  private static final int MASS_SILENCE_PATIENCE = 4;
 
   private final Term term;
   private final ClusterState state;
@@ -29,7 +30,6 @@ public final class FailureDetector {
   private final CoordinatorConfig config;
   private final Duration silence;
   private final BiConsumer<Long, String> revoke;
-  private long lastCheck;
 
   public FailureDetector(
       Term term,
@@ -46,25 +46,20 @@ public final class FailureDetector {
   }
 
   public void start() {
-    lastCheck = term.nanoTime();
     term.every(PERIOD, this::check);
   }
 
   private void check() {
-    long now = term.nanoTime();
-    if (now - lastCheck > OWN_PAUSE.toNanos()) {
-      for (NodeWatch watch : liveness.watches.values()) {
-        watch.heardAt = Math.min(watch.heardAt + (now - lastCheck), now);
-      }
-    }
-    lastCheck = now;
+    liveness.clock.tick();
+    long now = liveness.clock.now();
 
     List<Lease> live = state.leases().all().stream().filter(Lease::isLive).toList();
     Set<String> shunned = shunnedByGateways(live.size());
+    Duration limit = isMassSilence(live) ? silence.multipliedBy(MASS_SILENCE_PATIENCE) : silence;
     Map<Long, String> doomed = new LinkedHashMap<>();
     for (Lease lease : live) {
       NodeWatch watch = liveness.watches.get(lease.node().name());
-      String verdict = watch == null ? null : judge(lease, watch, shunned, now);
+      String verdict = watch == null ? null : judge(lease, watch, shunned, now, limit);
       if (verdict != null) {
         doomed.put(lease.id(), verdict);
       }
@@ -75,8 +70,16 @@ public final class FailureDetector {
     }
   }
 
-  private @Nullable String judge(Lease lease, NodeWatch watch, Set<String> shunned, long now) {
-    if (now - watch.heardAt > silence.toNanos()) {
+  private boolean isMassSilence(List<Lease> live) {
+    List<NodeIdentity> silent =
+        live.stream().map(Lease::node).filter(node -> !liveness.isUp(node.name())).toList();
+    return silent.size() * 3 > live.size()
+        && silent.stream().map(NodeIdentity::host).distinct().count() > 2;
+  }
+
+  private @Nullable String judge(
+      Lease lease, NodeWatch watch, Set<String> shunned, long now, Duration limit) {
+    if (now - watch.heardAt > limit.toNanos()) {
       return "silent for " + Duration.ofNanos(now - watch.heardAt).toMillis() + " ms";
     }
     boolean unhealthy = watch.reply != null && !watch.reply.healthy();

@@ -24,7 +24,7 @@ public final class Liveness {
   private static final Duration COLD_START_LIMIT = Duration.ofSeconds(20);
 
   final Map<String, NodeWatch> watches = new HashMap<>();
-  private final Term term;
+  final AttentiveClock clock;
   private final ClusterState state;
   private final long termStart;
   private final long firstIdOfTerm;
@@ -32,9 +32,9 @@ public final class Liveness {
   private boolean inheritedLeaseAnswered;
 
   public Liveness(Term term, ClusterState state) {
-    this.term = term;
+    clock = new AttentiveClock(term);
     this.state = state;
-    termStart = term.nanoTime();
+    termStart = clock.now();
     lastGrant = termStart;
     firstIdOfTerm = state.nextId();
   }
@@ -42,7 +42,7 @@ public final class Liveness {
   /** Whether the node answers probes on time. */
   public boolean isUp(String node) {
     NodeWatch watch = watches.get(node);
-    return watch != null && !watch.gone && term.nanoTime() - watch.heardAt < SUSPICION.toNanos();
+    return watch != null && !watch.gone && clock.now() - watch.heardAt < SUSPICION.toNanos();
   }
 
   /** Whether the node is up and reports no trouble. */
@@ -59,7 +59,7 @@ public final class Liveness {
   /** How long this leader has not heard from the node. */
   public Duration silence(String node) {
     NodeWatch watch = watches.get(node);
-    return Duration.ofNanos(term.nanoTime() - (watch == null ? termStart : watch.heardAt));
+    return Duration.ofNanos(clock.now() - (watch == null ? termStart : watch.heardAt));
   }
 
   /** Whether a lease could serve a region if it were given one now. */
@@ -83,7 +83,7 @@ public final class Liveness {
    * regions then wait for their own node, or the first node up would be handed them all.
    */
   public boolean endedInColdStart(long lease) {
-    long now = term.nanoTime();
+    long now = clock.now();
     return lease < firstIdOfTerm
         && !inheritedLeaseAnswered
         && now - lastGrant < COLD_START_QUIET.toNanos()
@@ -91,7 +91,7 @@ public final class Liveness {
   }
 
   void leaseGranted() {
-    lastGrant = term.nanoTime();
+    lastGrant = clock.now();
   }
 
   void leaseAnswered(long lease) {

@@ -4,11 +4,13 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.CallFailure;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one probe outstanding to every node, and notes the answers. */
@@ -26,6 +28,7 @@ public final class Prober {
 
   private static final int HOLD_MILLIS = 250;
   private static final Duration QUICK_RETRY = Duration.ofMillis(2);
+  private static final Duration SHORTEST_GRACE = Duration.ofMillis(600);
   private static final int QUICK_RETRIES = 5;
 
   private final Term term;
@@ -48,20 +51,46 @@ public final class Prober {
     this.listener = listener;
   }
 
-  public void start() {
-    committed.nodes().forEach(node -> watch(node.name()));
+  /** Every node gets a full period, except those that may have failed with the last leader. */
+  public void start(@Nullable Predecessor predecessor) {
+    List<Node> neighbours = predecessor == null ? List.of() : onHostOf(predecessor.address());
+    long now = liveness.clock.now();
+    long earliest = now - config.silence().toNanos() + SHORTEST_GRACE.toNanos();
+    long since =
+        predecessor == null ? now : Math.max(predecessor.heardAt(), Math.min(earliest, now));
+    neighbours.forEach(node -> watch(node.name(), since));
+    committed.nodes().stream()
+        .filter(node -> !liveness.watches.containsKey(node.name()))
+        .forEach(node -> watch(node.name()));
+  }
+
+  /**
+   * The nodes on a coordinator's host, unless that is this one's, which has evidently not failed.
+   */
+  private List<Node> onHostOf(Address coordinator) {
+    return committed.nodes(Role.COORDINATOR).stream()
+        .map(Node::identity)
+        .filter(
+            peer -> peer.address().equals(coordinator) && !peer.host().equals(config.self().host()))
+        .flatMap(
+            peer -> committed.nodes().stream().filter(n -> n.identity().host().equals(peer.host())))
+        .toList();
   }
 
   /** Starts afresh with a node whose new life or lease has just been committed. */
   public void watch(String name) {
-    NodeWatch watch = new NodeWatch(term.nanoTime());
+    watch(name, liveness.clock.now());
+  }
+
+  private void watch(String name, long silentSince) {
+    NodeWatch watch = new NodeWatch(silentSince);
     liveness.watches.put(name, watch);
     probe(name, watch, 0);
   }
 
   /** Gives a node a full period from now, while its new lease commits. */
   public void leaseGranted(String name) {
-    liveness.watches.put(name, new NodeWatch(term.nanoTime()));
+    liveness.watches.put(name, new NodeWatch(liveness.clock.now()));
     liveness.leaseGranted();
   }
 
@@ -117,7 +146,7 @@ public final class Prober {
       return;
     }
     boolean wasHealthy = liveness.isHealthy(node.name());
-    watch.heardAt = term.nanoTime();
+    watch.heardAt = liveness.clock.now();
     watch.reply = reply;
     watch.gone = false;
     watch.failuresInARow = 0;

@@ -2,22 +2,36 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.replica.CatalogHistory;
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Change;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Answers gateways' long polls for changes to the catalog and the routes. */
+/**
+ * Answers gateways' long polls, in rounds. All who were equally far behind get the same reply,
+ * which is encoded once. A new owner is announced at once, since clients are waiting for it. Other
+ * news can wait, since a gateway that needs it asks (S5), and waits longer the more gateways there
+ * are.
+ */
 final class CatalogFeed {
-  /** Rounds are spaced by this much for each gateway, which bounds the replies per second. */
-  private static final Duration PACE = Duration.ofNanos(100_000);
-
+  private static final long URGENT_NANOS_PER_POLL = 20_000;
+  private static final long NANOS_PER_POLL = 1_000_000;
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(300);
   private static final int LONGEST_WAIT_MILLIS = 60_000;
+
+  /** A whole catalog of this many routes is built at most once in a while; deltas then follow. */
+  private static final int LARGE_CATALOG = 5000;
+
+  private static final Duration LARGE_CATALOG_LIFE = Duration.ofSeconds(3);
 
   private record Poll(
       long ticket, long since, CompletableFuture<CatalogDelta> reply, Loop.Timer expiry) {}
@@ -26,16 +40,23 @@ final class CatalogFeed {
   private final Term term;
   private final CatalogHistory history;
   private final Map<Long, Poll> polls = new LinkedHashMap<>();
+  private @Nullable CatalogDelta largeCatalog;
+  private Loop.@Nullable Timer nextRound;
+  private long nextRoundAt;
+  private long lastRoundAt;
+  private int lastRoundSize;
   private long tickets;
-  private long nextRound;
   private long announced;
-  private boolean roundIsDue;
+
+  /** The index of the latest change of owner. A new leader assumes that there has just been one. */
+  private long urgentIndex;
 
   CatalogFeed(Workspace workspace) {
     this.workspace = workspace;
     term = workspace.term();
     history = workspace.committed().history();
-    nextRound = term.nanoTime();
+    lastRoundAt = term.nanoTime();
+    urgentIndex = history.latest();
   }
 
   CompletableFuture<CatalogDelta> fetch(CoordinatorRequest.FetchCatalog request) {
@@ -43,50 +64,80 @@ final class CatalogFeed {
     if (request.linearizable()) {
       return workspace.answer(() -> history.since(since));
     }
+    if (request.waitMillis() <= 0 || since == 0) {
+      return CompletableFuture.completedFuture(deltaSince(since));
+    }
     CompletableFuture<CatalogDelta> reply = workspace.promise();
     long ticket = tickets++;
     Loop.Timer expiry =
         term.schedule(
-            Duration.ofMillis(Math.clamp(request.waitMillis(), 0, LONGEST_WAIT_MILLIS)),
+            Duration.ofMillis(Math.min(request.waitMillis(), LONGEST_WAIT_MILLIS)),
             () -> {
               polls.remove(ticket);
-              reply.complete(history.since(since));
+              reply.complete(deltaSince(since));
             });
-    Poll poll = new Poll(ticket, since, reply, expiry);
-    polls.put(ticket, poll);
-    if (hasNews(poll)) {
-      requestRound();
+    polls.put(ticket, new Poll(ticket, since, reply, expiry));
+    if (since < history.latest()) {
+      requestRound(since < urgentIndex);
     }
     return reply;
   }
 
-  void applied() {
+  void applied(Entry entry) {
     if (history.latest() > announced) {
       announced = history.latest();
-      requestRound();
+      boolean urgent = entry.changes().stream().anyMatch(CatalogFeed::changesOwner);
+      if (urgent) {
+        urgentIndex = announced;
+      }
+      requestRound(urgent);
     }
   }
 
-  private boolean hasNews(Poll poll) {
-    return poll.since() == 0 || poll.since() < history.latest();
+  private static boolean changesOwner(Change change) {
+    return change instanceof Change.RegionAssigned || change instanceof Change.RegionFilled;
   }
 
-  private void requestRound() {
-    if (!roundIsDue) {
-      roundIsDue = true;
-      workspace.schedule(Duration.ofNanos(Math.max(0, nextRound - term.nanoTime())), this::round);
+  private void requestRound(boolean urgent) {
+    long pause = lastRoundSize * (urgent ? URGENT_NANOS_PER_POLL : NANOS_PER_POLL);
+    long due = lastRoundAt + Math.min(pause, LONGEST_PAUSE.toNanos());
+    if (nextRound != null) {
+      if (nextRoundAt <= due) {
+        return;
+      }
+      nextRound.cancel();
     }
+    nextRoundAt = due;
+    nextRound = term.schedule(Duration.ofNanos(Math.max(0, due - term.nanoTime())), this::round);
   }
 
   private void round() {
-    roundIsDue = false;
-    Map<Long, CatalogDelta> deltas = new HashMap<>();
-    List<Poll> due = polls.values().stream().filter(this::hasNews).toList();
-    nextRound = term.nanoTime() + PACE.toNanos() * due.size();
-    for (Poll poll : due) {
-      polls.remove(poll.ticket());
-      poll.expiry().cancel();
-      poll.reply().complete(deltas.computeIfAbsent(poll.since(), history::since));
+    nextRound = null;
+    lastRoundAt = term.nanoTime();
+    lastRoundSize = polls.size();
+    Map<Long, List<Poll>> behind =
+        polls.values().stream()
+            .filter(poll -> poll.since() < history.latest())
+            .collect(Collectors.groupingBy(Poll::since, TreeMap::new, Collectors.toList()));
+    behind.forEach((since, alike) -> {
+      CatalogDelta delta = deltaSince(since);
+      for (Poll poll : alike) {
+        polls.remove(poll.ticket());
+        poll.expiry().cancel();
+        poll.reply().complete(delta);
+      }
+    });
+  }
+
+  private CatalogDelta deltaSince(long since) {
+    if (largeCatalog != null && !history.reaches(since) && since <= largeCatalog.index()) {
+      return largeCatalog;
     }
+    CatalogDelta delta = history.since(since);
+    if (delta.complete() && delta.routes().size() >= LARGE_CATALOG) {
+      largeCatalog = delta;
+      term.schedule(LARGE_CATALOG_LIFE, () -> largeCatalog = null);
+    }
+    return delta;
   }
 }

@@ -7,6 +7,7 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.RestoreCopies;
 import io.tallow.coordinator.health.Lookout;
+import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.model.ErrorCode;
@@ -17,6 +18,7 @@ import io.tallow.wire.Metric;
 import io.tallow.wire.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One term's leader: puts its parts together, and hands each request to the right one. */
 public final class Leader {
@@ -63,9 +65,9 @@ public final class Leader {
     return new TallowException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
   }
 
-  public void start() {
+  public void start(@Nullable Predecessor predecessor) {
 
-    membership.start();
+    membership.start(predecessor);
     lookout.start();
     reconciler.start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
@@ -100,7 +102,7 @@ public final class Leader {
     }
     // Owners hear first, so that a gateway finds a region where its new route says.
     reconciler.sendOrders();
-    feed.applied();
+    feed.applied(entry);
     workspace.executor().entryClosed();
     return true;
   }

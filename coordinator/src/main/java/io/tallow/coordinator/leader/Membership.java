@@ -4,6 +4,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.FailureDetector;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Prober;
 import io.tallow.coordinator.procedures.Failover;
 import io.tallow.coordinator.state.Change;
@@ -16,6 +17,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,8 +40,8 @@ final class Membership implements Prober.Listener {
     detector = new FailureDetector(term, state, liveness, config, this::revoke);
   }
 
-  void start() {
-    prober.start();
+  void start(@Nullable Predecessor predecessor) {
+    prober.start(predecessor);
     detector.start();
   }
 

@@ -22,6 +22,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -42,7 +43,11 @@ final class Reporter {
   }
 
   Reports.Nodes nodes() {
-    return new Reports.Nodes(state.nodes().stream().map(this::describe).toList());
+    return new Reports.Nodes(
+        state.nodes().stream()
+            .sorted(Comparator.comparing(Node::name))
+            .map(this::describe)
+            .toList());
   }
 
   Reports.Regions regions(@Nullable String database) {

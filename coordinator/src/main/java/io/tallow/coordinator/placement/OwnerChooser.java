@@ -4,24 +4,26 @@ import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Regions;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Picks leases for a batch of regions. A region joins others of its group, so that one request
- * reaches one node, unless that would unbalance the cluster. Otherwise it goes to the emptiest.
+ * reaches one node, unless that would unbalance the cluster. Otherwise it goes to the emptiest. It
+ * looks at only as many leases as it needs, so its cost does not grow with the cluster.
  */
 public final class OwnerChooser {
   /** How far above the average a node may be filled for the sake of keeping a group together. */
-  public static final double TOLERANCE = 1.25;
+  private static final double TOLERANCE = 1.25;
 
-  public static final int SLACK = 8;
+  private static final int SLACK = 8;
 
   private static final class Candidate {
     final long lease;
@@ -34,46 +36,52 @@ public final class OwnerChooser {
     }
   }
 
-  private final Regions regions;
-  private final Map<Long, Candidate> candidates = new HashMap<>();
+  private final ClusterState state;
+  private final Predicate<Lease> allowed;
+  private final Iterator<Long> unseen;
+  private final Map<Long, Candidate> seen = new LinkedHashMap<>();
   private final NavigableSet<Candidate> emptiestFirst =
       new TreeSet<>(
-          Comparator.<Candidate>comparingInt(c -> c.regions).thenComparingLong(c -> c.lease));
+          Comparator.<Candidate>comparingInt(c -> c.regions)
+              .thenComparingInt(c -> c.taken)
+              .thenComparingLong(c -> c.lease));
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
   private final double ceiling;
-  private final int share;
 
-  /**
-   * Prepares to place {@code count} regions.
-   *
-   * @param leases those that may be chosen; at least one
-   */
-  public OwnerChooser(Regions regions, List<Lease> leases, int count) {
-    this.regions = regions;
-    long total = count;
-    for (Lease lease : leases) {
-      Candidate candidate = new Candidate(lease.id(), regions.countOwnedBy(lease.id()));
-      candidates.put(lease.id(), candidate);
-      emptiestFirst.add(candidate);
-      total += candidate.regions;
-    }
-    ceiling = TOLERANCE * total / leases.size() + SLACK;
+  /** No lease that has not been seen owns fewer regions than this. */
+  private int unseenFloor = -1;
+
+  private int share;
+
+  private OwnerChooser(ClusterState state, Predicate<Lease> allowed, int count) {
+    this.state = state;
+    this.allowed = allowed;
+    unseen = state.regions().ownersEmptiestFirst();
+    int owners = Math.max(1, state.regions().countOwners());
+    ceiling = TOLERANCE * (state.regions().all().size() + count) / owners + SLACK;
     // No node takes much more than its share, so that many replay a failed node's log at once.
-    share = Math.max(SLACK, Math.ceilDiv(2 * count, leases.size()));
+    share = Math.max(SLACK, Math.ceilDiv(2 * count, owners));
   }
 
-  /** The leases that can serve, leaving out draining nodes unless there are no others. */
-  public static List<Lease> eligible(ClusterState state, Liveness liveness) {
-    List<Lease> able = state.leases().all().stream().filter(liveness::canServe).toList();
-    List<Lease> willing =
-        able.stream().filter(lease -> !state.node(lease.node().name()).draining()).toList();
-    return willing.isEmpty() ? able : willing;
+  /**
+   * Prepares to place {@code count} regions on leases that can serve and are wanted, or returns
+   * null if there are none. Draining nodes are used only when there are no others.
+   */
+  public static @Nullable OwnerChooser among(
+      ClusterState state, Liveness liveness, Predicate<Lease> wanted, int count) {
+    Predicate<Lease> able = wanted.and(liveness::canServe);
+    OwnerChooser willing = new OwnerChooser(state, able.and(l -> !state.isDraining(l)), count);
+    if (willing.seeAnother()) {
+      return willing;
+    }
+    OwnerChooser any = new OwnerChooser(state, able, count);
+    return any.seeAnother() ? any : null;
   }
 
   public long choose(Region.Group group) {
     Candidate chosen = companion(group);
     if (chosen == null) {
-      chosen = emptiestFirst.first();
+      chosen = emptiest();
     }
     emptiestFirst.remove(chosen);
     chosen.regions++;
@@ -90,13 +98,49 @@ public final class OwnerChooser {
     if (last != null && hasRoom(last)) {
       return last;
     }
-    for (long owner : regions.ownersOf(group)) {
-      Candidate candidate = candidates.get(owner);
+    for (long owner : state.regions().ownersOf(group)) {
+      Candidate candidate = see(owner);
       if (candidate != null && hasRoom(candidate)) {
         return candidate;
       }
     }
     return null;
+  }
+
+  private Candidate emptiest() {
+    // On a tie, one that has taken none yet goes first, so that a table is spread out.
+    while (emptiestFirst.isEmpty()
+        || emptiestFirst.first().regions + Math.min(emptiestFirst.first().taken, 1) > unseenFloor) {
+      if (!seeAnother()) {
+        break;
+      }
+    }
+    if (emptiestFirst.isEmpty()) {
+      share *= 2;
+      emptiestFirst.addAll(seen.values());
+    }
+    return emptiestFirst.first();
+  }
+
+  private boolean seeAnother() {
+    while (unseen.hasNext()) {
+      long lease = unseen.next();
+      unseenFloor = state.regions().countOwnedBy(lease);
+      if (see(lease) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Candidate see(long id) {
+    Lease lease = state.leases().findLive(id);
+    if (!seen.containsKey(id) && lease != null && allowed.test(lease)) {
+      Candidate candidate = new Candidate(id, state.regions().countOwnedBy(id));
+      seen.put(id, candidate);
+      emptiestFirst.add(candidate);
+    }
+    return seen.get(id);
   }
 
   private boolean hasRoom(Candidate candidate) {

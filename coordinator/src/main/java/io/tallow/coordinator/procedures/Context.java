@@ -2,6 +2,7 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -16,8 +17,10 @@ import io.tallow.wire.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What a step may read, and the outcomes that it can return. */
 public final class Context {
@@ -62,6 +65,15 @@ public final class Context {
 
   public long wallNanos() {
     return environment.loop().wallNanos();
+  }
+
+  /** Prepares to place regions on any storage nodes, or returns null if none is usable. */
+  public @Nullable OwnerChooser owners(int count) {
+    return owners(_ -> true, count);
+  }
+
+  public @Nullable OwnerChooser owners(Predicate<Lease> wanted, int count) {
+    return OwnerChooser.among(state, liveness, wanted, count);
   }
 
   public Outcome<Task, Change> next(Task step, Change... changes) {

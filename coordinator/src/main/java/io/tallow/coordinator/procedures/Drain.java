@@ -1,7 +1,6 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.disks.DrainDisk;
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
@@ -68,9 +67,7 @@ public sealed interface Drain extends Task {
                 .toList();
         return context.after(disks, new Finish(nodes));
       }
-      boolean room =
-          OwnerChooser.eligible(state, context.liveness()).stream()
-              .anyMatch(lease -> !state.node(lease.node().name()).draining());
+      boolean room = context.owners(lease -> !state.isDraining(lease), 1) != null;
       return room
           ? context.after(moves, this)
           : context.waitForNodes("a storage node that is not draining");

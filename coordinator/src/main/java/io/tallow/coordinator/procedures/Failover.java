@@ -63,15 +63,13 @@ public sealed interface Failover extends Task {
       if (regions.isEmpty()) {
         return context.done();
       }
-      List<Lease> targets = OwnerChooser.eligible(state, context.liveness());
-      if (context.liveness().endedInColdStart(leaseId)) {
-        String node = state.leases().get(leaseId).node().name();
-        targets = targets.stream().filter(lease -> lease.node().name().equals(node)).toList();
+      String node = state.leases().get(leaseId).node().name();
+      boolean anywhere = !context.liveness().endedInColdStart(leaseId);
+      OwnerChooser owners =
+          context.owners(lease -> anywhere || lease.node().name().equals(node), regions.size());
+      if (owners == null) {
+        return context.waitForNodes(anywhere ? "a storage node" : node + " to start again");
       }
-      if (targets.isEmpty()) {
-        return context.waitForNodes("a storage node");
-      }
-      OwnerChooser owners = new OwnerChooser(state.regions(), targets, regions.size());
       return context.done(
           regions.stream()
               .<Change>map(r -> new Change.RegionAssigned(r.id(), owners.choose(r.group())))

@@ -3,6 +3,7 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -28,16 +29,23 @@ public sealed interface MoveRegion extends Task {
       return RegionSteps.owned(context, regionId);
     }
 
-    /** The leases that the region could go to now. */
-    List<Lease> targets(Context context, Region region) {
-      return OwnerChooser.eligible(context.state(), context.liveness()).stream()
-          .filter(lease -> lease.id() != region.lease())
-          .filter(lease -> target == null || lease.node().name().equals(target))
-          .toList();
+    /** The lease that the region could go to now, if there is one. */
+    @Nullable Long destination(Context context, Region region) {
+      if (target == null) {
+        OwnerChooser others = context.owners(lease -> lease.id() != region.lease(), 1);
+        return others == null ? null : others.choose(region.group());
+      }
+      Node node = context.state().findNode(target);
+      Lease lease = node == null ? null : context.state().leases().findLive(node.lease());
+      return lease != null
+              && context.liveness().canServe(lease)
+              && !context.state().isDraining(lease)
+          ? lease.id()
+          : null;
     }
 
     void requireTarget(Context context, Region region) {
-      if (targets(context, region).isEmpty()) {
+      if (destination(context, region) == null) {
         String which = target == null ? "no other storage node is" : target + " is not";
         throw new TallowException(ErrorCode.INVALID_VALUE, which + " a usable storage node");
       }
@@ -90,9 +98,10 @@ public sealed interface MoveRegion extends Task {
       if (region.tenure().releasedAt() == null) {
         return context.waitOn(region.id(), "release of region " + region.id());
       }
-      List<Lease> targets = move.targets(context, region);
-      if (!targets.isEmpty()) {
-        return RegionSteps.assign(context, region, targets, new AwaitOpen(region.id()));
+      Long lease = move.destination(context, region);
+      if (lease != null) {
+        return context.next(
+            new AwaitOpen(region.id()), new Change.RegionAssigned(region.id(), lease));
       }
       // The target has gone. Serving comes first; the next step then reports the failure.
       return RegionSteps.reopen(context, region, new Flush(move));

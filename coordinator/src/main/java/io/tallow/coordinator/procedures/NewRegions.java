@@ -4,7 +4,6 @@ import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.KeyRange;
@@ -31,12 +30,10 @@ final class NewRegions {
       List<KeyRange> ranges,
       long firstId,
       Function<List<Change>, Outcome<Task, Change>> then) {
-    ClusterState state = context.state();
-    List<Lease> leases = OwnerChooser.eligible(state, context.liveness());
-    if (leases.isEmpty()) {
+    OwnerChooser owners = context.owners(ranges.size());
+    if (owners == null) {
       return context.waitForNodes("a storage node");
     }
-    OwnerChooser owners = new OwnerChooser(state.regions(), leases, ranges.size());
     return place(context, table, ranges, firstId, owners::choose, then);
   }
 

@@ -12,6 +12,7 @@ import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What procedures that work on one region have in common. */
 final class RegionSteps {
@@ -74,22 +75,20 @@ final class RegionSteps {
     return new TallowException(ErrorCode.UNKNOWN_OBJECT, "region " + regionId + " does not exist");
   }
 
-  /** Gives a released region to one of the leases, as a failover would. */
-  static Outcome<Task, Change> assign(
-      Context context, Region region, List<Lease> targets, Task next) {
-    long lease = new OwnerChooser(context.regions(), targets, 1).choose(region.group());
-    return context.next(next, new Change.RegionAssigned(region.id(), lease));
-  }
-
   /** Gives a released region back to its owner if that can serve, or else to any other. */
   static Outcome<Task, Change> reopen(Context context, Region region, Task next) {
-    Lease owner = context.state().leases().get(region.lease());
-    List<Lease> targets =
-        context.liveness().canServe(owner)
-            ? List.of(owner)
-            : OwnerChooser.eligible(context.state(), context.liveness());
-    return targets.isEmpty()
+    Long lease = ownerOrAnother(context, region.lease(), region.group());
+    return lease == null
         ? context.waitForNodes("a storage node")
-        : assign(context, region, targets, next);
+        : context.next(next, new Change.RegionAssigned(region.id(), lease));
+  }
+
+  /** The preferred lease if it can serve, or else any that can, or else null. */
+  static @Nullable Long ownerOrAnother(Context context, long preferred, Region.Group group) {
+    if (context.liveness().canServe(context.state().leases().get(preferred))) {
+      return preferred;
+    }
+    OwnerChooser owners = context.owners(1);
+    return owners == null ? null : owners.choose(group);
   }
 }

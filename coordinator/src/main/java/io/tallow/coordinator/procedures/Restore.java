@@ -2,7 +2,6 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
@@ -116,15 +115,16 @@ public sealed interface Restore extends Task {
 
     private Outcome<Task, Change> fill(
         Context context, List<Region> regions, List<BackupIndex.Part> parts) {
-      List<Lease> workers = OwnerChooser.eligible(context.state(), context.liveness());
-      if (workers.isEmpty()) {
+      OwnerChooser workers = context.owners(regions.size());
+      if (workers == null) {
         return context.waitForNodes("a storage node");
       }
       List<Function<Environment, CompletableFuture<Filled>>> imports = new ArrayList<>();
       for (Region stale : regions) {
         Region region = context.regions().get(stale.id());
         BackupIndex.Part part = parts.get(Math.toIntExact(region.id() - tableId - 1));
-        Address worker = workers.get(context.random().nextInt(workers.size())).node().address();
+        Address worker =
+            context.state().leases().get(workers.choose(region.group())).node().address();
         Placement placement = context.state().placement(region);
         imports.add(io -> {
           CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
@@ -141,11 +141,11 @@ public sealed interface Restore extends Task {
     }
 
     private Outcome<Task, Change> assign(Context context, List<Filled> filled) {
-      List<Lease> leases = OwnerChooser.eligible(context.state(), context.liveness());
-      if (leases.isEmpty()) {
+      OwnerChooser owners = context.owners(filled.size());
+      if (owners == null) {
         return context.waitForNodes("a storage node");
       }
-      OwnerChooser owners = new OwnerChooser(context.regions(), leases, filled.size());
+
       List<Change> changes = new ArrayList<>();
       for (Filled one : filled) {
         Region region = context.regions().get(one.region().id());

@@ -3,7 +3,6 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Contents;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
@@ -128,19 +127,18 @@ public sealed interface SplitRegion extends Task {
           || children.stream().anyMatch(child -> !child.contents().equals(untouched))) {
         throw interrupted(parent.id(), "its objects were moved meanwhile"); // S14
       }
-      List<Lease> leases = OwnerChooser.eligible(context.state(), context.liveness());
-      if (leases.isEmpty()) {
+      Long home = RegionSteps.ownerOrAnother(context, parent.lease(), parent.group());
+      if (home == null) {
         throw interrupted(parent.id(), "no storage node is usable");
       }
+      OwnerChooser elsewhere = context.owners(lease -> lease.id() != home, 1);
       List<Change> changes = new ArrayList<>(List.of(new Change.RegionRemoved(parent.id())));
       for (Region child : children) {
         // The lower half stays with its group; the upper half takes its load elsewhere.
-        boolean stays = child.group().equals(parent.group());
-        List<Lease> preferred =
-            leases.stream().filter(lease -> (lease.id() == parent.lease()) == stays).toList();
         long owner =
-            new OwnerChooser(context.regions(), preferred.isEmpty() ? leases : preferred, 1)
-                .choose(child.group());
+            elsewhere == null || child.group().equals(parent.group())
+                ? home
+                : elsewhere.choose(child.group());
         changes.add(
             new Change.RegionFilled(child.id(), handed.manifest(), owner, parent.epoch() + 1));
         changes.add(new Change.RegionShown(child.id()));

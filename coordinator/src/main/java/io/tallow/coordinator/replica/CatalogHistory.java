@@ -33,8 +33,13 @@ public final class CatalogHistory {
     return latest;
   }
 
+  /** Whether a gateway at this index can be sent less than the whole catalog. */
+  public boolean reaches(long index) {
+    return index > 0 && index >= knownSince;
+  }
+
   public CatalogDelta since(long index) {
-    boolean complete = index == 0 || index < knownSince;
+    boolean complete = !reaches(index);
     CatalogDelta delta =
         new CatalogDelta(
             Math.max(index, state.index()),

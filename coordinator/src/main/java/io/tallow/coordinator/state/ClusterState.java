@@ -11,10 +11,11 @@ import io.tallow.wire.Segment;
 import io.tallow.wire.Token;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinators agree on, apart from procedures. */
@@ -35,7 +36,8 @@ public final class ClusterState {
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
-  final NavigableMap<String, Node> nodes = new TreeMap<>();
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final Map<Role, Map<String, Node>> nodesByRole = new EnumMap<>(Role.class);
   private final Catalog catalog = new Catalog();
   private final Leases leases = new Leases();
   private final Regions regions = new Regions();
@@ -45,13 +47,14 @@ public final class ClusterState {
   public ClusterState(Image image) {
     index = image.index();
     nextId = image.nextId();
-    image.nodes().forEach(node -> nodes.put(node.name(), node));
+    image.nodes().forEach(this::put);
     image.leases().forEach(leases::put);
     image.closures().forEach(leases::put);
     image.databases().forEach(catalog::put);
     image.tables().forEach(catalog::put);
     image.tokens().forEach(catalog::put);
     image.regions().forEach(regions::put);
+    image.leases().forEach(lease -> regions.setLive(lease.id(), lease.isLive()));
   }
 
   public Image image() {
@@ -99,7 +102,7 @@ public final class ClusterState {
   }
 
   public List<Node> nodes(Role role) {
-    return nodes.values().stream().filter(node -> node.role() == role).toList();
+    return List.copyOf(nodesByRole.getOrDefault(role, Map.of()).values());
   }
 
   public @Nullable Node findNode(String name) {
@@ -117,14 +120,16 @@ public final class ClusterState {
         .toList();
   }
 
+  public boolean isDraining(Lease lease) {
+    Node node = nodes.get(lease.node().name());
+    return node != null && node.draining();
+  }
+
   /** Whether a node holds a lease, or a copy of a region or of a log. */
   public boolean isNeeded(Node node) {
     return leases.findLive(node.lease()) != null
         || regions.countPlacedOn(node.name()) > 0
-        || leases.all().stream()
-            .flatMap(lease -> lease.segments().stream())
-            .flatMap(segment -> segment.replicas().stream())
-            .anyMatch(replica -> replica.name().equals(node.name()));
+        || !leases.onDisk(node.name()).isEmpty();
   }
 
   /** The first entry of a lease's log that anyone may still read. It never goes down. */
@@ -176,6 +181,16 @@ public final class ClusterState {
             .filter(s -> s.firstEntry() < span.endEntry() && span.firstEntry() < s.endEntry())
             .toList();
     return new LogSpan(span.epoch(), span.firstEntry(), span.endEntry(), segments);
+  }
+
+  void put(Node node) {
+    nodes.put(node.name(), node);
+    nodesByRole.computeIfAbsent(node.role(), _ -> new LinkedHashMap<>()).put(node.name(), node);
+  }
+
+  void removeNode(String name) {
+    nodes.remove(name);
+    nodesByRole.values().forEach(ofRole -> ofRole.remove(name));
   }
 
   void useId(long id) {

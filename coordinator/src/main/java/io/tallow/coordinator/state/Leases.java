@@ -1,11 +1,15 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.wire.NodeIdentity;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leases whose logs may still be needed, and the regions that each has yet to close. */
@@ -13,8 +17,10 @@ public final class Leases {
   /** A region that left a live lease at some index. The lease has not confirmed that yet. */
   public record Closure(long lease, long regionId, long index) {}
 
-  private final NavigableMap<Long, Lease> byId = new TreeMap<>();
+  private final Map<Long, Lease> byId = new LinkedHashMap<>();
   private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
+
+  private final IdIndex<String> byDisk = new IdIndex<>();
 
   public @Nullable Lease find(long id) {
     return byId.get(id);
@@ -33,6 +39,11 @@ public final class Leases {
     return Collections.unmodifiableCollection(byId.values());
   }
 
+  /** Those with a segment on a disk node. */
+  public List<Lease> onDisk(String disk) {
+    return byDisk.get(disk).stream().map(this::get).toList();
+  }
+
   public List<Closure> closures() {
     return closures.values().stream().flatMap(ofLease -> ofLease.values().stream()).toList();
   }
@@ -42,14 +53,25 @@ public final class Leases {
   }
 
   void put(Lease lease) {
-    byId.put(lease.id(), lease);
+    Lease old = byId.put(lease.id(), lease);
+    if (old == null || !old.segments().equals(lease.segments())) {
+      if (old != null) {
+        disksOf(old).forEach(disk -> byDisk.remove(disk, old.id()));
+      }
+      disksOf(lease).forEach(disk -> byDisk.add(disk, lease.id()));
+    }
     if (!lease.isLive()) {
       closures.remove(lease.id());
     }
   }
 
   void remove(long id) {
+    disksOf(get(id)).forEach(disk -> byDisk.remove(disk, id));
     byId.remove(id);
+  }
+
+  private static Stream<String> disksOf(Lease lease) {
+    return lease.segments().stream().flatMap(s -> s.replicas().stream()).map(NodeIdentity::name);
   }
 
   void put(Closure closure) {

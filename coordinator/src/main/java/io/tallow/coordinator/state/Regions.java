@@ -2,7 +2,9 @@ package io.tallow.coordinator.state;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All regions, and the ways to look them up. */
 public final class Regions {
+  private record Owner(int regions, long lease) {}
+
   private final Map<Long, Region> byId = new LinkedHashMap<>();
   private final IdIndex<Long> byTable = new IdIndex<>();
   private final IdIndex<Long> byOwner = new IdIndex<>();
@@ -22,6 +26,9 @@ public final class Regions {
   private final IdIndex<String> byDisk = new IdIndex<>();
   private final Map<Region.Group, NavigableMap<Long, Integer>> ownersByGroup = new HashMap<>();
   private final NavigableSet<Long> unconfirmed = new TreeSet<>();
+
+  private final NavigableSet<Owner> liveOwners =
+      new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
 
   public @Nullable Region find(long id) {
     return byId.get(id);
@@ -53,6 +60,15 @@ public final class Regions {
     return byOwner.count(lease);
   }
 
+  /** The live leases, those with the fewest regions first. */
+  public Iterator<Long> ownersEmptiestFirst() {
+    return liveOwners.stream().map(Owner::lease).iterator();
+  }
+
+  public int countOwners() {
+    return liveOwners.size();
+  }
+
   /** Those that still need part of a lease's log, having left it. */
   public List<Region> replaying(long lease) {
     return resolve(byReplayedLease.get(lease));
@@ -75,6 +91,15 @@ public final class Regions {
   /** Those whose owners have yet to confirm their current orders. */
   public List<Region> unconfirmed() {
     return resolve(unconfirmed);
+  }
+
+  void setLive(long lease, boolean live) {
+    Owner owner = new Owner(countOwnedBy(lease), lease);
+    if (live) {
+      liveOwners.add(owner);
+    } else {
+      liveOwners.remove(owner);
+    }
   }
 
   void put(Region region) {
@@ -106,7 +131,7 @@ public final class Regions {
   private void file(Region region) {
     long id = region.id();
     byTable.add(region.tableId(), id);
-    byOwner.add(region.lease(), id);
+    recount(region.lease(), () -> byOwner.add(region.lease(), id));
     region.contents().replay().forEach(span -> byReplayedLease.add(span.lease(), id));
     region.contents().disks().forEach(disk -> byDisk.add(disk, id));
     ownersByGroup
@@ -117,7 +142,7 @@ public final class Regions {
   private void unfile(Region region) {
     long id = region.id();
     byTable.remove(region.tableId(), id);
-    byOwner.remove(region.lease(), id);
+    recount(region.lease(), () -> byOwner.remove(region.lease(), id));
     region.contents().replay().forEach(span -> byReplayedLease.remove(span.lease(), id));
     region.contents().disks().forEach(disk -> byDisk.remove(disk, id));
     NavigableMap<Long, Integer> owners = Objects.requireNonNull(ownersByGroup.get(region.group()));
@@ -125,6 +150,12 @@ public final class Regions {
     if (owners.isEmpty()) {
       ownersByGroup.remove(region.group());
     }
+  }
+
+  private void recount(long lease, Runnable change) {
+    boolean live = liveOwners.remove(new Owner(countOwnedBy(lease), lease));
+    change.run();
+    setLive(lease, live);
   }
 
   private List<Region> resolve(Collection<Long> ids) {

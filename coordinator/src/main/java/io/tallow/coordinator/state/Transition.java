@@ -35,7 +35,7 @@ final class Transition {
         Node node = state.node(c.node());
         put(new Node(node.identity(), c.draining(), node.lease(), node.attempt()));
       }
-      case Change.NodeRemoved c -> state.nodes.remove(c.node());
+      case Change.NodeRemoved c -> state.removeNode(c.node());
       case Change.LeaseGranted c -> grant(c);
       case Change.LeaseRevoked c -> {
         put(leases.get(c.id()).with(Lease.Phase.REVOKED));
@@ -119,7 +119,7 @@ final class Transition {
     put(new Node(identity, old.draining(), old.lease(), old.attempt()));
     if (identity.role() == Role.DISK && !identity.address().equals(old.identity().address())) {
       regions.placedOn(identity.name()).forEach(this::reorder);
-      for (Lease lease : List.copyOf(leases.all())) {
+      for (Lease lease : leases.onDisk(identity.name())) {
         setReplicas(lease, s -> s.replicas().stream().map(r -> readdress(r, identity)).toList());
       }
     }
@@ -274,11 +274,12 @@ final class Transition {
   }
 
   private void put(Node node) {
-    state.nodes.put(node.name(), node);
+    state.put(node);
   }
 
   private void put(Lease lease) {
     leases.put(lease);
+    regions.setLive(lease.id(), lease.isLive());
     observer.touched(lease.id());
   }
 

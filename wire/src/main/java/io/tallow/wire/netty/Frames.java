@@ -54,6 +54,14 @@ final class Frames {
     return encode(allocator, callId, false, message);
   }
 
+  /** Frames a message that is already encoded, without copying it. */
+  static ByteBuf encoded(ByteBufAllocator allocator, long callId, ByteBuf message) {
+    checkSize((long) HEADER_BYTES + message.readableBytes());
+    ByteBuf header = allocator.ioBuffer(HEADER_BYTES).writeInt(0).writeLong(callId);
+    header.writeBoolean(false).writeInt(message.readableBytes());
+    return seal(allocator.compositeBuffer(2).addComponents(true, header, message));
+  }
+
   static ByteBuf failure(ByteBufAllocator allocator, long callId, TallowException failure) {
     return encode(allocator, callId, true, new Failure(failure.code(), failure.getMessage()));
   }
@@ -87,14 +95,18 @@ final class Frames {
     byte[] encoded =
         MAPPER.writer().withAttribute(Attachments.KEY, attachments).writeValueAsBytes(message);
     long size = HEADER_BYTES + encoded.length + attachments.bytes();
-    if (size > MAX_BYTES) {
-      throw new TallowException(
-          ErrorCode.TOO_LARGE, "a message between nodes exceeds " + (MAX_BYTES >> 20) + " MB");
-    }
+    checkSize(size);
     ByteBuf frame =
         allocator.ioBuffer((int) size).writeInt(0).writeLong(callId).writeBoolean(failed);
     attachments.writeTo(frame.writeInt(encoded.length).writeBytes(encoded));
     return seal(frame);
+  }
+
+  private static void checkSize(long size) {
+    if (size > MAX_BYTES) {
+      throw new TallowException(
+          ErrorCode.TOO_LARGE, "a message between nodes exceeds " + (MAX_BYTES >> 20) + " MB");
+    }
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader determines it.

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
+import io.tallow.wire.SharedReply;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +71,24 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         .whenComplete((value, failure) -> reply(context, callId, value, failure));
   }
 
-  private static void reply(
+  private void reply(
       ChannelHandlerContext context,
       long callId,
       @Nullable Object value,
       @Nullable Throwable failure) {
     if (value == null) {
       fail(context, callId, failure);
+      return;
+    }
+    if (value instanceof SharedReply shared) {
+      network
+          .sharedReplies()
+          .encode(shared)
+          .thenAccept(encoded -> send(context, Frames.encoded(context.alloc(), callId, encoded)))
+          .exceptionally(unencodable -> {
+            fail(context, callId, unencodable);
+            return null;
+          });
       return;
     }
     try {

@@ -26,6 +26,7 @@ public final class NettyNetwork implements Network {
 
   private final Transport transport;
   private final NettyLoop loop;
+  private final SharedReplies sharedReplies;
   private final Address address;
   private final Map<Lane, Outbound> connections = new HashMap<>();
   private volatile @Nullable Handler handler;
@@ -35,7 +36,12 @@ public final class NettyNetwork implements Network {
   NettyNetwork(Transport transport, NettyLoop loop, Address address) {
     this.transport = transport;
     this.loop = loop;
+    this.sharedReplies = new SharedReplies(loop);
     this.address = address;
+  }
+
+  SharedReplies sharedReplies() {
+    return sharedReplies;
   }
 
   /** Opens this node's port on an interface, and blocks until it is open. Not for the loop. */

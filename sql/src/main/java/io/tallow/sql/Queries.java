@@ -20,6 +20,7 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.run.Execution;
+
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
@@ -48,10 +49,12 @@ final class Queries {
 
   private final SqlLimits limits;
   private final Planner planner;
+  
 
   Queries(SqlLimits limits) {
     this.limits = limits;
     this.planner = new Planner(limits);
+    
   }
 
   CompletableFuture<Result> run(Context context, Query query) {
@@ -59,7 +62,7 @@ final class Queries {
         context,
         query,
         planned -> {
-          Pages pages = new Execution(context.session(), limits).open(planned.plan());
+          Pages pages = new Execution(context.session(), limits, planned.plan())::next;
           // Rows have left by then, so it is too late to plan again.
           Pages rest =
               () ->
@@ -94,10 +97,11 @@ final class Queries {
 
   private CompletableFuture<List<String>> analyze(Planned planned) {
     Backend backend = planned.context().session().backend();
-    Execution execution = new Execution(planned.context().session(), limits);
+    Execution execution =
+        new Execution(planned.context().session(), limits, planned.plan());
     long start = backend.nanoTime();
     return execution
-        .count(planned.plan())
+        .count()
         .thenApply(rows -> {
           double millis = (backend.nanoTime() - start) / 1e6;
           List<String> lines = PlanText.lines(planned.plan());

@@ -66,6 +66,15 @@ class DefinitionTest {
   }
 
   @Test
+  void aNewNameCannotHideOneThatDiffersOnlyInCase() {
+    assertThat(changeOf("CREATE TABLE IF NOT EXISTS fleet (time TIMESTAMP PRIMARY KEY)"))
+        .hasFieldOrPropertyWithValue("table", "Fleet");
+    assertThat(changeOf("ALTER TABLE fleet ADD power FLOAT8").toString()).contains("name=Power");
+    assertThat(changeOf("ALTER TABLE fleet ADD \"power\" FLOAT8").toString())
+        .contains("name=power");
+  }
+
+  @Test
   void onlyTheCoordinatorRefusesAnUnknownTable() {
     assertThat(changeOf("DROP TABLE gone"))
         .isEqualTo(new SchemaChange.DropTable("north", "gone", false));

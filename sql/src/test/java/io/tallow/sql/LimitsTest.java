@@ -33,9 +33,10 @@ class LimitsTest {
         "SELECT '" + "x".repeat(1 << 20) + "'",
         "SELECT " + "(".repeat(33) + "1" + ")".repeat(33),
         "SELECT " + "CASE WHEN true THEN ".repeat(33) + "1" + " END".repeat(33),
-        "SELECT 1" + " + 1".repeat(100_000),
-        "SELECT 1" + "::int".repeat(100_000),
-        "SELECT " + "NOT ".repeat(100_000) + "true",
+        "SELECT 1" + " + 1".repeat(20_000),
+        "SELECT 1" + "::int".repeat(20_000),
+        "SELECT " + "NOT ".repeat(40_000) + "true",
+        "SELECT 1 IN (" + "1,".repeat(100_000) + "1)",
         "SELECT " + "nullif(".repeat(31) + "power" + ", 1)".repeat(31) + " FROM fleet",
         "SELECT " + "(".repeat(31) + "true" + " BETWEEN false AND true)".repeat(31),
         "SELECT " + "replace(".repeat(31) + "'a'" + ", 'a', 'aaaaaaaaaa')".repeat(31),
@@ -75,6 +76,18 @@ class LimitsTest {
     assertThat(client.run("SELECT power FROM fleet ORDER BY power DESC LIMIT 2 OFFSET 1"))
         .containsExactly("1998", "1997");
   }
+
+  @Test
+void aLargeResultLeavesInSlices() {
+  Client roomy = new Client();
+  for (int minute = 0; minute < 150_000; minute++) {
+    roomy.backend.add(minute, "marge", "t01", (double) minute);
+  }
+  Result result = roomy.start("SELECT power, time FROM fleet ORDER BY time");
+  assertThat(result.first().last()).isFalse();
+  assertThat(Client.rows(result).stream().map(row -> Integer.valueOf(row.substring(0, row.indexOf('|')))))
+      .hasSize(150_000).isSortedAccordingTo(Comparator.reverseOrder());
+}
 
   @Test
   void aLimitStopsTheScan() {

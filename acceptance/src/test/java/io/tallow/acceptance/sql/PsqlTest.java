@@ -48,11 +48,12 @@ class PsqlTest {
 
   @Test
   void carriesOnAfterErrorsThatNameTheirCause() throws IOException {
-    assertThat(run("SELECT * FROM nowhere", "DELETE FROM t", "-- only a comment", "SELECT 'alive'"))
+    assertThat(run("SELECT * FROM nowhere", "DELETE FROM t", "-- only a comment", "\\dt", "SELECT 'alive'"))
         .isEqualTo(
             """
             ERROR:  table "nowhere" does not exist
             ERROR:  DELETE is not supported
+            ERROR:  pg_catalog is not supported: use SHOW TABLES, DESCRIBE or information_schema
             alive
             """);
   }

@@ -11,7 +11,7 @@ import java.util.Map;
  */
 final class Registry {
   private static final int MOST_STATEMENTS = 10_000;
-  private static final int MOST_STATEMENT_BYTES = 8 << 20;
+  private static final int MOST_STATEMENT_BYTES = 2 << 20;
   private static final int MOST_PORTALS = 16;
 
   private final Map<String, Prepared> statements = new HashMap<>();

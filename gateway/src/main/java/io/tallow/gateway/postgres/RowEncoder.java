@@ -1,7 +1,6 @@
 package io.tallow.gateway.postgres;
 
 import io.netty.buffer.ByteBuf;
-import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -27,7 +26,7 @@ final class RowEncoder {
     this.zone = zone;
     for (int i = 0; i < binary.length; i++) {
       // Text is the same in both formats.
-binary[i] = Message.isBinary(formats, i) && WireType.ofResult(types[i]) != WireType.TEXT;
+      binary[i] = Message.isBinary(formats, i) && WireType.ofResult(types[i]) != WireType.TEXT;
     }
   }
 
@@ -61,7 +60,7 @@ binary[i] = Message.isBinary(formats, i) && WireType.ofResult(types[i]) != WireT
     switch (type) {
       case BOOLEAN -> output.writeByte((int) value);
       case TIMESTAMP -> output.writeLong(Math.floorDiv(value, 1000) - EPOCH_MICROS);
-      
+
       case UNSIGNED -> writeNumeric(value, output);
       default -> output.writeLong(value);
     }

@@ -52,9 +52,11 @@ enum WireType {
   }
 
   /** Intervals go out as text, since pgjdbc can read their own type only by way of pg_catalog. */
-static WireType ofResult(ValueType type) { return type == ValueType.INTERVAL ? TEXT : of(type); }
+  static WireType ofResult(ValueType type) {
+    return type == ValueType.INTERVAL ? TEXT : of(type);
+  }
 
-/** The type with this id or whose array has it. Null for any other, which counts as untyped. */
+  /** The type with this id or whose array has it. Null for any other, which counts as untyped. */
   static @Nullable WireType withOid(int oid) {
     for (WireType type : values()) {
       if (type.oid == oid || type.arrayOid == oid) {

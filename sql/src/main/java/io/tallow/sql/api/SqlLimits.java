@@ -12,5 +12,5 @@ import java.time.Duration;
  */
 public record SqlLimits(int statementLength, int nesting, int heldValues, Duration time) {
   public static final SqlLimits DEFAULT =
-      new SqlLimits(1 << 20, 32, 8_000_000, Duration.ofSeconds(60));
+      new SqlLimits(1 << 20, 32, 32_000_000, Duration.ofSeconds(60));
 }

@@ -69,7 +69,7 @@ public final class Catalog {
   TallowException missing(String databaseName, Name table) {
     Database database = database(databaseName);
     if (table.text().startsWith("pg_")) {
-      return Errors.unsupported("pg_catalog (use information_schema or SHOW TABLES)");
+      return Errors.noCatalog();
     }
     boolean several = table.matches(backend.tables(database), TableSchema::name).size() > 1;
     return new TallowException(

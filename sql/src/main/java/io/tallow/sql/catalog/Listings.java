@@ -63,7 +63,7 @@ public final class Listings {
       return backend.systemTable(name.name().text());
     }
     if (name.isIn("pg_catalog")) {
-      throw Errors.unsupported("pg_catalog (use information_schema or SHOW TABLES)");
+      throw Errors.noCatalog();
     }
     if (!name.isIn("information_schema")) {
       return null;

@@ -45,7 +45,7 @@ final class NewTable {
       if ((column.inKey() || impliedTime) && !key.contains(name)) {
         key.add(name);
       }
-      columns.add(column(column, key.contains(name)));
+      columns.add(column(name, column, key.contains(name)));
     }
     if (columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
       throw invalid("the primary key must have exactly one TIMESTAMP column");
@@ -70,7 +70,7 @@ final class NewTable {
         .orElse(null);
   }
 
-  static ColumnDefinition column(Definition.NewColumn column, boolean inKey) {
+  static ColumnDefinition column(String name, Definition.NewColumn column, boolean inKey) {
     ValueType type = column.type().type();
     if (type == ValueType.INTERVAL || List.of("date", "numeric").contains(column.type().name())) {
       throw Errors.unsupported("a column of type " + column.type().name());
@@ -83,7 +83,7 @@ final class NewTable {
     }
     ColumnRole role =
         !inKey ? ColumnRole.FIELD : type == ValueType.TEXT ? ColumnRole.TAG : ColumnRole.TIME;
-    return new ColumnDefinition(column.name().text(), ColumnType.valueOf(type.name()), role);
+    return new ColumnDefinition(name, ColumnType.valueOf(type.name()), role);
   }
 
   static TallowException invalid(String message) {

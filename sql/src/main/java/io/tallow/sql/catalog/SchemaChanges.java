@@ -123,8 +123,14 @@ public final class SchemaChanges {
     return found == null ? written.text() : found;
   }
 
+  /** A name that already means something must clash with it. In lower case it would hide it. */
+  private String newName(Name written, @Nullable String existing) {
+    return existing == null ? written.text() : exact(written, existing);
+  }
+
   private SchemaChange createTable(Definition.CreateTable create) {
     String database = administered(create.name());
+    TableSchema existing = catalog.find(database, create.name().name());
     NewTable table = new NewTable(create);
     Options options = new Options(create.options());
     int regions = options.regions(0);
@@ -132,7 +138,7 @@ public final class SchemaChanges {
     options.refuseOthers("regions, ttl");
     return new SchemaChange.CreateTable(
         database,
-        create.name().name().text(),
+        newName(create.name().name(), existing == null ? null : existing.name()),
         table.columns(),
         table.firstTag(),
         regions,
@@ -157,8 +163,10 @@ public final class SchemaChanges {
   private AlterAction action(Definition.Action action, List<String> columns) {
     return switch (action) {
       case Definition.AddColumn add -> {
-        columns.add(add.column().name().text());
-        ColumnDefinition column = NewTable.column(add.column(), add.column().inKey());
+        String name =
+            newName(add.column().name(), add.column().name().find(columns, column -> column));
+        columns.add(name);
+        ColumnDefinition column = NewTable.column(name, add.column(), add.column().inKey());
         if (column.role() == ColumnRole.TIME) {
           throw NewTable.invalid("only a text column can be added as a tag");
         }

@@ -19,7 +19,10 @@ import net.sf.jsqlparser.statement.select.Select;
 /** Parses statements, remembering the trees of recent outlines. Safe for many threads. */
 public final class Parser {
   private static final int LONGEST_CACHED_OUTLINE = 8192;
-  private static final int CACHED_CHARACTERS = 200_000;
+  private static final int CACHED_CHARACTERS = 100_000;
+
+  /** JSqlParser's tree takes hundreds of bytes for each token. */
+  private static final int MOST_QUERY_TOKENS = 50_000;
 
   private final SqlLimits limits;
   private final Cache<String, Select> trees =
@@ -90,6 +93,13 @@ public final class Parser {
   }
 
   private Query query(Tokens tokens) {
+    if (tokens.remaining() > MOST_QUERY_TOKENS) {
+      throw Errors.pastLimit(
+          "a query has more than "
+              + MOST_QUERY_TOKENS
+              + " words, literals and symbols; pass a long list as = ANY('{a,b,...}')");
+    }
+    refuseCatalogTables(tokens);
     Template template = new Template(tokens, limits.nesting());
     String outline = template.outline();
     var tree = trees.getIfPresent(outline);
@@ -100,6 +110,15 @@ public final class Parser {
       }
     }
     return new QueryReader(template).read(tree);
+  }
+
+  /** Tools' catalog queries use much else that is unsupported, but this is the cause to name. */
+  private static void refuseCatalogTables(Tokens tokens) {
+    for (int i = 0; i < tokens.remaining(); i++) {
+      if (tokens.peek(i).is("pg_catalog") && tokens.peek(i - 1).is("from")) {
+        throw Errors.noCatalog();
+      }
+    }
   }
 
   private static Select parseOutline(Template template, String outline) {

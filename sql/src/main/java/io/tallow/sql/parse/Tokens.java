@@ -33,6 +33,10 @@ final class Tokens {
     return position >= tokens.size();
   }
 
+  int remaining() {
+    return tokens.size() - position;
+  }
+
   int position() {
     return position;
   }

@@ -44,7 +44,7 @@ final class GapFiller {
     int[] starts =
         plan.seriesKeys().isEmpty() ? new int[] {0} : Sorter.runStarts(groups, plan.seriesKeys());
     long[] buckets = buckets(execution, plan.range());
-    execution.checkHeld((long) starts.length * buckets.length * groups.columns().size());
+    execution.hold((long) starts.length * buckets.length * groups.columns().size());
 
     GapFiller filler = new GapFiller(groups, plan.bucket());
     for (int i = 0; i < starts.length; i++) {
@@ -55,6 +55,14 @@ final class GapFiller {
       columns.add(filler.column(plan, columns.size(), type));
     }
     return new Page(columns, filler.times.size(), true);
+  }
+
+  /** No series gets more rows for its gaps than this. */
+  static int mostBuckets(Plan.FillGaps plan) {
+    TimeRange times = plan.range().times();
+    return times.first() > times.last()
+        ? 0
+        : (int) (distance(times.first(), times.last()) / plan.range().step() + 2);
   }
 
   /** The nanoseconds from one time to a later one, which can be more than a long holds. */
@@ -69,7 +77,7 @@ final class GapFiller {
       return new long[0];
     }
     long steps = Long.divideUnsigned(times.last() - times.first(), range.step());
-    execution.checkHeld(steps < 0 ? Long.MAX_VALUE : steps);
+    execution.hold(steps < 0 ? Long.MAX_VALUE : steps);
     long[] probes = new long[(int) steps + 2];
     Arrays.setAll(probes, i -> i > steps ? times.last() : times.first() + i * range.step());
     Rows rows = Rows.of(probes.length, List.of(new Vector.Longs(probes, null, probes.length)));

@@ -31,7 +31,7 @@ final class HeldRows {
     if (!page.last()) {
       page.columns().forEach(column -> values += characters(column) / CHARACTERS_IN_VALUE);
     }
-    execution.checkHeld(values);
+    execution.hold(values);
     return rows;
   }
 

@@ -4,7 +4,6 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Skips and counts rows, and asks for no more pages than it needs. */
 final class LimitPages implements Pages {
@@ -29,8 +28,6 @@ final class LimitPages implements Pages {
     int count = (int) Math.min(toKeep, page.size() - from);
     toSkip -= from;
     toKeep -= count;
-    Page kept =
-        count == page.size() ? page : page.take(IntStream.range(from, from + count).toArray());
-    return new Page(kept.columns(), count, page.last() || toKeep == 0);
+    return page.range(from, from + count, page.last() || toKeep == 0);
   }
 }

@@ -1,0 +1,95 @@
+package io.tallow.gateway.postgres;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.sql.api.SystemTable;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A cluster without databases, in which every system table has five rows. */
+final class EmptyCluster implements Backend {
+  @Override
+  public CompletableFuture<SystemTable> systemTable(String name) {
+    return completedFuture(SystemTable.ofText("number", List.of("1", "2", "3", "4", "5")));
+  }
+
+  @Override
+  public void authorize(String database, Access access) {}
+
+  @Override
+  public Database database(String name) {
+    return null;
+  }
+
+  @Override
+  public Collection<Database> databases() {
+    return List.of();
+  }
+
+  @Override
+  public TableSchema table(Database database, String name) {
+    return null;
+  }
+
+  @Override
+  public Collection<TableSchema> tables(Database database) {
+    return List.of();
+  }
+
+  @Override
+  public int regionCount(TableSchema table) {
+    return 0;
+  }
+
+  @Override
+  public CompletableFuture<?> refreshCatalog() {
+    return completedFuture(this);
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    throw new StaleSchemaException();
+  }
+
+  @Override
+  public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
+    throw new StaleSchemaException();
+  }
+
+  @Override
+  public CompletableFuture<?> changeSchema(SchemaChange change, String idempotencyKey) {
+    throw new TallowException(ErrorCode.FORBIDDEN, "this cluster stays empty");
+  }
+
+  @Override public void hold(long values) {}
+
+@Override public void release() {}
+
+@Override public void close() {}
+
+@Override public long wallNanos() {
+    return 0;
+  }
+
+  @Override
+  public long nanoTime() {
+    return 0;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> compute(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Runnable::run);
+  }
+}

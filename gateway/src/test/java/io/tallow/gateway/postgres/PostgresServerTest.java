@@ -1,0 +1,214 @@
+package io.tallow.gateway.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.SqlLimits;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The protocol's corners that well-behaved drivers never reach. */
+class PostgresServerTest {
+  private static final byte[] STARTUP = untyped(196_608, "user", "anyone", "");
+  private static final byte[] LOGIN = join(STARTUP, message('p', "secret"));
+
+  private final PostgresServer server =
+      new PostgresServer(
+          new SqlEngine(SqlLimits.DEFAULT),
+          token ->
+              "secret".equals(token)
+                  ? CompletableFuture.completedFuture(new EmptyCluster())
+                  : CompletableFuture.failedFuture(
+                      new TallowException(ErrorCode.UNAUTHENTICATED, "bad token")),
+          true,
+          null);
+  private EmbeddedChannel channel = new EmbeddedChannel(server);
+
+  @Test
+  void nothingRunsWithoutTheToken() {
+    assertThat(exchange(STARTUP, message('p', "guess"), message('Q', "SELECT 1")))
+        .isEqualTo("R E28P01");
+    assertThat(channel.isOpen()).isFalse();
+    channel = new EmbeddedChannel(server);
+    assertThat(exchange(STARTUP, message('Q', "SELECT 1"))).isEqualTo("R E28P01");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void otherProtocolsAndHugeMessagesEndTheConnection() {
+    assertThat(exchange("POST /sql HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEqualTo("E08P01");
+    assertThat(channel.isOpen()).isFalse();
+    channel = new EmbeddedChannel(server);
+    exchange(LOGIN);
+    assertThat(exchange(new byte[] {'Q', 0x7f, 0, 0, 0})).isEqualTo("E08P01");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void bytesSentAheadOfATlsHandshakeAreRefused() {
+    assertThat(exchange(untyped(80_877_103), LOGIN)).isEqualTo("E08P01");
+  }
+
+  @Test
+  void anErrorSkipsTheRestOfItsBatchOnly() {
+    exchange(LOGIN);
+    assertThat(
+            exchange(
+                extended("SELECT 1 / 0"),
+                extended("SELECT 2"),
+                message('S'),
+                extended("SELECT 3"),
+                message('S')))
+        .isEqualTo("1 2 E22012 Z 1 2 D C Z");
+    assertThat(exchange(message('Q', "SELECT 1; SELECT nothing; SELECT 3")))
+        .isEqualTo("T D C E42703 Z");
+  }
+
+  @Test
+  void aPortalIsSuspendedAndLastsUntilSync() {
+    exchange(LOGIN);
+    byte[] twoRows = message('E', "", 2);
+    assertThat(
+            exchange(
+                parse("", "SELECT * FROM system.numbers"),
+                bind(""),
+                twoRows,
+                twoRows,
+                twoRows,
+                message('S')))
+        .isEqualTo("1 2 D D s D D s D C Z");
+    assertThat(exchange(twoRows, message('S'))).isEqualTo("E42704 Z");
+  }
+
+  @Test
+  void deallocateForgetsAStatement() {
+    exchange(LOGIN, parse("one", "SELECT 1"), message('S'));
+    assertThat(exchange(parse("one", "SELECT 2"), message('S'))).isEqualTo("E42710 Z");
+    assertThat(exchange(message('Q', "DEALLOCATE ALL"), bind("one"), message('S')))
+        .isEqualTo("C Z E26000 Z");
+  }
+
+  @Test
+  void messagesMayArriveAByteAtATime() {
+    StringJoiner replies = new StringJoiner(" ");
+    for (byte single : join(LOGIN, message('Q', "SELECT 'é'"))) {
+      String reply = exchange(new byte[] {single});
+      if (!reply.isEmpty()) {
+        replies.add(reply);
+      }
+    }
+    assertThat(replies.toString()).endsWith("Z T D C Z");
+  }
+
+  @Test
+  void aClientThatDoesNotReadIsNotReadFrom() {
+    exchange(LOGIN);
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    byte[][] queries = Collections.nCopies(5000, message('Q', "SELECT 1")).toArray(byte[][]::new);
+    assertThat(exchange(queries)).isEmpty();
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+    assertThat(exchange().split("Z", -1)).hasSize(5001);
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void damagedMessagesNeverCauseAnInternalError() {
+    Random random = new Random(1);
+    for (int round = 0; round < 3000; round++) {
+      WireType type = WireType.values()[round % WireType.values().length];
+      byte[] value = new byte[type.length > 0 && round % 4 > 0 ? type.length : random.nextInt(40)];
+      random.nextBytes(value);
+      byte[] batch =
+          join(
+              message('P', "", "SELECT $1", (short) 1, round % 3 == 0 ? type.arrayOid : type.oid),
+              message(
+                  'B',
+                  "",
+                  "",
+                  (short) 1,
+                  (short) 1,
+                  (short) 1,
+                  value.length,
+                  value,
+                  (short) 1,
+                  (short) 1),
+              message('D', new byte[] {'P'}, ""),
+              message('E', "", 0),
+              message('S'));
+      for (int damage = random.nextInt(3); damage > 0; damage--) {
+        batch[random.nextInt(batch.length)] = (byte) random.nextInt();
+      }
+      channel.finishAndReleaseAll();
+      channel = new EmbeddedChannel(server);
+      exchange(LOGIN);
+      assertThat(exchange(batch)).as(HexFormat.of().formatHex(batch)).doesNotContain("EXX000");
+    }
+  }
+
+  /** Sends bytes, and gives the type of each reply, with the SQLSTATE of errors. */
+  private String exchange(byte[]... messages) {
+    channel.writeInbound(Unpooled.wrappedBuffer(join(messages)));
+    channel.runPendingTasks();
+    ByteBuf replies = Unpooled.buffer();
+    for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
+      replies.writeBytes(part);
+      part.release();
+    }
+    StringJoiner types = new StringJoiner(" ");
+    while (replies.isReadable()) {
+      char type = (char) replies.readByte();
+      String body = replies.readCharSequence(replies.readInt() - 4, UTF_8).toString();
+      types.add(type == 'E' ? "E" + body.split("\0", -1)[2].substring(1) : String.valueOf(type));
+    }
+    return types.toString();
+  }
+
+  private static byte[] extended(String sql) {
+    return join(parse("", sql), bind(""), message('E', "", 0));
+  }
+
+  private static byte[] parse(String name, String sql) {
+    return message('P', name, sql, (short) 0);
+  }
+
+  private static byte[] bind(String statement) {
+    return message('B', "", statement, (short) 0, (short) 0, (short) 0);
+  }
+
+  private static byte[] message(char type, Object... fields) {
+    return join(new byte[] {(byte) type}, untyped(fields));
+  }
+
+  private static byte[] untyped(Object... fields) {
+    ByteBuf bytes = Unpooled.buffer().writeInt(0);
+    for (Object field : fields) {
+      switch (field) {
+        case Integer number -> bytes.writeInt(number);
+        case Short number -> bytes.writeShort(number);
+        case byte[] raw -> bytes.writeBytes(raw);
+        default -> bytes.writeBytes((field + "\0").getBytes(UTF_8));
+      }
+    }
+    return ByteBufUtil.getBytes(bytes.setInt(0, bytes.writerIndex()));
+  }
+
+  private static byte[] join(byte[]... parts) {
+    ByteBuf all = Unpooled.buffer();
+    Stream.of(parts).forEach(all::writeBytes);
+    return ByteBufUtil.getBytes(all);
+  }
+}

@@ -1,0 +1,96 @@
+package io.tallow.sql.run;
+
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Aggregator;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Planner;
+import io.tallow.sql.plan.Reduction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Turns each step of a plan into a source of pages. */
+record Steps(Execution execution) {
+  Pages pages(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan scan -> new ScanPages(execution, scan);
+      case Plan.Values values -> () -> CompletableFuture.completedFuture(values.rows());
+      case Plan.Filter filter ->
+          map(
+              filter.input(),
+              filter.types().size(),
+              page -> page.take(Evaluator.select(filter.condition(), page)));
+      case Plan.Project project ->
+          map(project.input(), project.outputs().size(), page -> project(project, page));
+      case Plan.Limit limit -> new LimitPages(pages(limit.input()), limit);
+      case Plan.Sort sort -> new SortPages(execution, pages(sort.input()), sort);
+      case Plan.FillGaps fill ->
+          whole(
+              fill.input(),
+              GapFiller.mostBuckets(fill),
+              page -> GapFiller.fill(execution, fill, page));
+      case Plan.Group group -> group(group);
+    };
+  }
+
+  private static Page project(Plan.Project project, Page page) {
+    List<Vector> columns = new ArrayList<>();
+    for (Expression output : project.outputs()) {
+      columns.add(Evaluator.evaluate(output, page));
+    }
+    return new Page(columns, page.size(), page.last());
+  }
+
+  private Pages group(Plan.Group group) {
+    List<Aggregate> aggregates = Reduction.mergeable(group.reductions());
+    if (aggregates == null) {
+      return whole(group.input(), 0, page -> SortedGroups.reduce(group, page));
+    }
+    ScanPlan.Groups groups = Planner.groups(group.keys(), aggregates, execution.limits());
+    Aggregator aggregator = new Aggregator(groups, -1);
+    Pages input =
+        map(
+            group.input(),
+            group.types().size(),
+            page -> {
+              aggregator.add(page);
+              return page;
+            });
+    return () ->
+        Draining.forEach(input, CompletableFuture::completedFuture)
+            .thenApply(_ -> {
+              ScanResult.Page result = aggregator.finish();
+              execution.hold((long) result.size() * result.columns().size());
+              return new Page(result.columns(), result.size(), true);
+            });
+  }
+
+  /** A step that works page by page, making {@code width} values of each row. */
+  private Pages map(Plan plan, int width, UnaryOperator<Page> change) {
+    Pages input = new Slices(pages(plan), width);
+    return () ->
+        input
+            .next()
+            .thenCompose(
+                page -> execution.work((long) page.size() * width, () -> change.apply(page)));
+  }
+
+  /** A step that needs all of its input at once, and may add rows of its own. */
+  private Pages whole(Plan plan, long addedRows, UnaryOperator<Page> change) {
+    Pages input = pages(plan);
+    HeldRows held = new HeldRows(execution, plan.types());
+    return () ->
+        Draining.forEach(input, page -> CompletableFuture.completedFuture(held.add(page)))
+            .thenCompose(_ ->
+                execution.work(
+                    (held.values() + 1) * (addedRows + 1), () -> change.apply(held.removeAll())));
+  }
+}

@@ -20,7 +20,6 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.run.Execution;
-
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
@@ -49,12 +48,10 @@ final class Queries {
 
   private final SqlLimits limits;
   private final Planner planner;
-  
 
   Queries(SqlLimits limits) {
     this.limits = limits;
     this.planner = new Planner(limits);
-    
   }
 
   CompletableFuture<Result> run(Context context, Query query) {
@@ -97,8 +94,7 @@ final class Queries {
 
   private CompletableFuture<List<String>> analyze(Planned planned) {
     Backend backend = planned.context().session().backend();
-    Execution execution =
-        new Execution(planned.context().session(), limits, planned.plan());
+    Execution execution = new Execution(planned.context().session(), limits, planned.plan());
     long start = backend.nanoTime();
     return execution
         .count()

@@ -8,6 +8,7 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.SqlLimits;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,16 +79,19 @@ class LimitsTest {
   }
 
   @Test
-void aLargeResultLeavesInSlices() {
-  Client roomy = new Client();
-  for (int minute = 0; minute < 150_000; minute++) {
-    roomy.backend.add(minute, "marge", "t01", (double) minute);
+  void aLargeResultLeavesInSlices() {
+    Client roomy = new Client();
+    for (int minute = 0; minute < 150_000; minute++) {
+      roomy.backend.add(minute, "marge", "t01", (double) minute);
+    }
+    Result result = roomy.start("SELECT power, time FROM fleet ORDER BY time");
+    assertThat(result.first().last()).isFalse();
+    assertThat(
+            Client.rows(result).stream()
+                .map(row -> Integer.valueOf(row.substring(0, row.indexOf('|')))))
+        .hasSize(150_000)
+        .isSortedAccordingTo(Comparator.reverseOrder());
   }
-  Result result = roomy.start("SELECT power, time FROM fleet ORDER BY time");
-  assertThat(result.first().last()).isFalse();
-  assertThat(Client.rows(result).stream().map(row -> Integer.valueOf(row.substring(0, row.indexOf('|')))))
-      .hasSize(150_000).isSortedAccordingTo(Comparator.reverseOrder());
-}
 
   @Test
   void aLimitStopsTheScan() {

@@ -57,6 +57,7 @@ SELECT substring('abc' from 1 for -1)
 SELECT 'a' ~ '('
 
 -- Times
+SELECT extract(epoch from TIMESTAMPTZ '1970-01-01 00:00:02.5Z')::bigint, round(extract(second from TIMESTAMPTZ '2024-01-01 00:00:00.5Z'))
 SELECT '2024-03-31'::timestamptz, '2024-03-31 02:30+05:30'::timestamptz, '2024-03-31T02:30:00.5-08'::timestamptz
 SELECT TIMESTAMP WITH TIME ZONE '2024-10-27 02:30 Europe/Berlin', TIMESTAMPTZ '2024-03-31 02:30 Europe/Berlin'
 SELECT TIMESTAMP '2024-07-01 12:00' AT TIME ZONE 'America/New_York', extract(hour from TIMESTAMPTZ '2024-07-01 12:00Z' AT TIME ZONE 'Asia/Tokyo')

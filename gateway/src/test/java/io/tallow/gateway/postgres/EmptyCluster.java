@@ -73,13 +73,17 @@ final class EmptyCluster implements Backend {
     throw new TallowException(ErrorCode.FORBIDDEN, "this cluster stays empty");
   }
 
-  @Override public void hold(long values) {}
+  @Override
+  public void hold(long values) {}
 
-@Override public void release() {}
+  @Override
+  public void release() {}
 
-@Override public void close() {}
+  @Override
+  public void close() {}
 
-@Override public long wallNanos() {
+  @Override
+  public long wallNanos() {
     return 0;
   }
 

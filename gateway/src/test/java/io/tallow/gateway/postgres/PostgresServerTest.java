@@ -13,6 +13,7 @@ import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
@@ -128,8 +129,9 @@ class PostgresServerTest {
   @Test
   void damagedMessagesNeverCauseAnInternalError() {
     Random random = new Random(1);
+    List<WireType> types = List.of(WireType.values());
     for (int round = 0; round < 3000; round++) {
-      WireType type = WireType.values()[round % WireType.values().length];
+      WireType type = types.get(round % types.size());
       byte[] value = new byte[type.length > 0 && round % 4 > 0 ? type.length : random.nextInt(40)];
       random.nextBytes(value);
       byte[] batch =

@@ -157,6 +157,7 @@ final class Binder {
   /** Whether PostgreSQL would hold this as an exact decimal, which rounds half away from zero. */
   static boolean isDecimal(Syntax syntax) {
     return syntax instanceof Syntax.Numeral
+        || (syntax instanceof Syntax.Call call && call.name().equals("extract"))
         || (syntax instanceof Syntax.Cast cast && cast.type().name().equals("numeric"));
   }
 

@@ -9,8 +9,10 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.SqlLimits;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -20,6 +22,9 @@ public final class Planner {
   private static final int PAGE_VALUES = 1 << 20;
 
   private static final int FEWEST_PAGE_ROWS = 64;
+
+  /** Groups are held on storage nodes too, which have less memory to spare. */
+  private static final int MOST_GROUPED_VALUES = 8_000_000;
 
   private final SqlLimits limits;
 
@@ -55,11 +60,12 @@ public final class Planner {
     }
     long limit = order.size() <= 1 ? Math.max(1, needed) : NO_LIMIT;
 
-    List<Expression.Column> read = new ArrayList<>();
+    Map<Expression.Column, Integer> read = new LinkedHashMap<>();
     List<Expression> overRead = outputs.stream().map(output -> renumber(output, read)).toList();
-    int pageRows =
-        Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (read.size() + 1) / Math.max(1, stored.regions()));
-    Plan scan = pushdown.scan(new ScanPlan.RawRows(read, rowOrder, limit, pageRows));
+    int regions = Math.clamp(pushdown.firstTagValues(), 1, Math.max(1, stored.regions()));
+    int pageRows = Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (read.size() + 1) / regions);
+    Plan scan =
+        pushdown.scan(new ScanPlan.RawRows(List.copyOf(read.keySet()), rowOrder, limit, pageRows));
     return projection(scan, overRead);
   }
 
@@ -93,7 +99,8 @@ public final class Planner {
       List<Expression> keys, List<Aggregate> aggregates, SqlLimits limits) {
     // An aggregate's state is about three values.
     int valuesInGroup = 1 + keys.size() + 3 * aggregates.size();
-    return new ScanPlan.Groups(keys, aggregates, limits.heldValues() / valuesInGroup);
+    return new ScanPlan.Groups(
+        keys, aggregates, Math.min(limits.heldValues(), MOST_GROUPED_VALUES) / valuesInGroup);
   }
 
   /** A reference to each column of a plan. */
@@ -122,13 +129,10 @@ public final class Planner {
   }
 
   /** Replaces column ids by positions in {@code read}, adding those that it lacks. */
-  private static Expression renumber(Expression expression, List<Expression.Column> read) {
+  private static Expression renumber(Expression expression, Map<Expression.Column, Integer> read) {
     if (!(expression instanceof Expression.Column column)) {
       return expression.mapChildren(child -> renumber(child, read));
     }
-    if (!read.contains(column)) {
-      read.add(column);
-    }
-    return new Expression.Column(read.indexOf(column), column.type());
+    return new Expression.Column(read.computeIfAbsent(column, _ -> read.size()), column.type());
   }
 }

@@ -36,8 +36,13 @@ final class Pushdown {
     conditions.forEach(this::add);
   }
 
-  Expression time() {
-    return time;
+  /** How many values the first tag may have. Each is in one region, unless that was split. */
+  long firstTagValues() {
+    return tagFilters.stream()
+        .filter(filter -> filter.columnId() == table.firstTagId())
+        .mapToLong(filter -> filter.values().size())
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   Plan scan(ScanPlan.Output output) {

@@ -13,14 +13,11 @@ import io.tallow.sql.syntax.Errors;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One run of a plan: its limits, and the work that it has caused. */
-public final class Execution  {
+public final class Execution {
   /** Less work than this many values is done at once: handing it over would take longer. */
   private static final long VALUES_WORTH_A_THREAD = 100_000;
-
-  
 
   private final Session session;
   private final SqlLimits limits;
@@ -29,12 +26,10 @@ public final class Execution  {
   private ScanStatistics statistics = ScanStatistics.NONE;
   private long startNanos;
 
-  
-
-  public Execution(Session session, SqlLimits limits,  Plan plan) {
+  public Execution(Session session, SqlLimits limits, Plan plan) {
     this.session = session;
     this.limits = limits;
-    
+
     this.cancellationsBefore = session.cancellations();
     this.output = new Slices(new Steps(this).pages(plan), plan.types().size());
   }
@@ -57,8 +52,6 @@ public final class Execution  {
   public ScanStatistics statistics() {
     return statistics;
   }
-
-  
 
   Backend backend() {
     return session.backend();

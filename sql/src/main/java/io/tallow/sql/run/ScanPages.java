@@ -36,7 +36,8 @@ final class ScanPages implements Pages {
     CompletableFuture<List<ScanResult>> round =
         resume == null ? execution.backend().scan(table, plan) : resume(plan.resuming(resume));
     return round
-        .thenCompose(results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
+        .thenCompose(
+            results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
         .thenApply(page -> {
           execution.scanned(page.statistics());
           page.unfinished().reversed().forEach(unfinished::push);
@@ -83,8 +84,7 @@ final class ScanPages implements Pages {
             case ScanResult.Page page ->
                 results.size() == 1 ? 0 : (long) page.size() * page.columns().size();
             case ScanResult.Partial partial ->
-                (long) partial.keyOfGroup().length
-                    * (1 + partial.states().size());
+                (long) partial.keyOfGroup().length * (1 + partial.states().size());
           };
     }
     return values;

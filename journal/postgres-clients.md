@@ -1,0 +1,33 @@
+# Checking SQL against PostgreSQL, and what its clients needed
+
+**The oracle.** Tallow and a real PostgreSQL get the same seeded rows, with nulls, overwrites and two changes of the
+clocks. Random queries then run on both through pgjdbc, in three session zones, with the rows in memory, flushed,
+spread over two flushes and memory, and compacted. Sums of doubles depend on their order, so values are compared to
+nine digits, and the columns used in `HAVING` and `ORDER BY` hold quarters, whose sums are exact.
+
+What it found in the first version:
+
+| Found by | Fault |
+|---|---|
+| A random query, after more than 2,000 had agreed | A `DISTINCT` aggregate with `GROUP BY` over no rows made one group too many, and crashed |
+| Written edge cases | `time < '9999-12-31'` and `'infinity'` were out of range. Such bounds are now clamped in comparisons. |
+| Every query that returned an interval | See below |
+| 200,000 mangled statements | A stray word in a `WITH` column list gave an internal error |
+
+**Intervals go out as text.** We first sent them as `interval`. pgjdbc does not know that type by heart: reading one
+makes it run a query that joins `pg_type` to `pg_namespace`, which we refuse, so `max(time) - min(time)` failed with
+"JOIN is not supported". Answering that query by its text was ruled out, and running it needs joins, arrays and table
+functions. As text the value reads the same in psql and works in every driver, though as a string. For the same reason
+result columns never name their table.
+
+**Transactions.** psycopg and a JDBC fetch size both send `BEGIN` unasked, so refusing it would lock those clients out.
+Accepting `ROLLBACK` after a write would be a lie. So `BEGIN` and `COMMIT` are accepted, and `ROLLBACK` is an error
+exactly when something was changed.
+
+**Prepared statements hold syntax, not plans.** Each run binds against the current schema, which costs microseconds.
+The one thing to remember is which columns the client was told about: pgjdbc stops asking after the fifth run, and would
+decode a changed column by its old type. A mismatch gives PostgreSQL's own error code and routine name, on which the
+driver prepares the statement again.
+
+**Passwords travel in clear text inside TLS.** SCRAM needs a stored verifier for a named user, and we keep only a hash
+of each random token. A gateway with a certificate therefore refuses clients without TLS before it asks for one.

@@ -39,7 +39,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A gateway node. One loop runs its clients' sockets, their statements and the router; parsing and
- * large results go to the loop's workers. Closing the loop stops it.
+ * large sorts go to the loop's workers. Closing the loop stops it.
  */
 public final class Gateway {
   /** A body is in memory beside its batches and their encoded copies. */

@@ -1,67 +1,91 @@
 package io.tallow.gateway.endpoints;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.ByteSink;
-import io.tallow.model.expression.ValueType;
-import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import java.nio.ByteBuffer;
 import java.util.List;
+import tools.jackson.core.io.JsonStringEncoder;
 
-/** Encodes a result as one JSON document, a page at a time. */
+/** Encodes a result as one JSON document, a piece at a time. */
 final class JsonResult {
-  private static final int USUAL_VALUE_BYTES = 14;
-  private static final int LARGEST_GUESS_BYTES = 4 << 20;
+  /** After this many rows, their size says how much room the page needs. */
+  private static final int SAMPLED_ROWS = 16;
 
   private final List<ResultColumn> columns;
-  private final JsonValues values = new JsonValues();
-  private ByteSink out = new ByteSink(256);
+  private ByteSink out = new ByteSink(2048);
+  private Page page = new Page(List.of(), 0, false);
+  private JsonColumn[] values = new JsonColumn[0];
+  private int widestRow;
+  private int row;
   private boolean hasRows;
 
   JsonResult(String command, List<ResultColumn> columns) {
     this.columns = columns;
-    put("{\"command\":");
-    values.putText(out, command);
-    put(",\"columns\":[");
+    StringBuilder head = new StringBuilder("{\"command\":\"" + command + "\",\"columns\":[");
     for (int i = 0; i < columns.size(); i++) {
-      put(i == 0 ? "{\"name\":" : ",{\"name\":");
-      values.putText(out, columns.get(i).name());
-      put(",\"type\":\"" + columns.get(i).type().sqlName() + "\"}");
+      head.append(i == 0 ? "{\"name\":\"" : ",{\"name\":\"");
+      JsonStringEncoder.getInstance().quoteAsString(columns.get(i).name(), head);
+      head.append("\",\"type\":\"").append(columns.get(i).type().sqlName()).append("\"}");
     }
-    put("],\"rows\":[");
+    put(head.append("],\"rows\":[").toString());
   }
 
-  /** Adds rows, and gives the number of bytes that wait to be taken. */
-  int append(Page page) {
-    Vector[] vectors = page.columns().toArray(Vector[]::new);
-    ValueType[] types = columns.stream().map(ResultColumn::type).toArray(ValueType[]::new);
-    out.reserve(
-        Math.clamp((long) page.size() * types.length * USUAL_VALUE_BYTES, 0, LARGEST_GUESS_BYTES));
-    for (int row = 0; row < page.size(); row++) {
-      appendRow(types, vectors, row);
+  /** Moves on to a page. The one before must be used up. */
+  void start(Page next) {
+    page = next;
+    row = 0;
+    values = new JsonColumn[next.size() == 0 ? 0 : columns.size()];
+    widestRow = ",[]".length();
+    for (int i = 0; i < values.length; i++) {
+      values[i] = new JsonColumn(columns.get(i).type(), next.columns().get(i));
+      widestRow = Math.addExact(widestRow, values[i].widest(next.size()));
     }
-    if (page.last()) {
+  }
+
+  /** Encodes rows until the page is used up, or this many bytes wait to be taken. */
+  void fill(int enoughBytes) {
+    int firstRow = row;
+    int start = out.size();
+    for (; row < page.size() && out.size() < enoughBytes; row++) {
+      if (row - firstRow == SAMPLED_ROWS) {
+        long expected = (long) (out.size() - start) * (page.size() - row) / SAMPLED_ROWS;
+        out.reserve(Math.clamp(expected + expected / 8, 0, enoughBytes) + widestRow);
+      }
+      out.resize(writeRow(out.reserve(widestRow), out.size()));
+    }
+    if (isComplete()) {
       put("]}\n");
     }
-    return out.size();
   }
 
-  private void appendRow(ValueType[] types, Vector[] vectors, int row) {
-    ByteSink sink = out;
-    if (hasRows) {
-      sink.putByte(',');
-    }
+  boolean needsPage() {
+    return row == page.size() && !page.last();
+  }
+
+  boolean isComplete() {
+    return row == page.size() && page.last();
+  }
+
+  private int writeRow(byte[] bytes, int start) {
+    bytes[start] = ',';
+    int opening = hasRows ? start + 1 : start;
     hasRows = true;
-    sink.putByte('[');
-    for (int column = 0; column < types.length; column++) {
-      if (column > 0) {
-        sink.putByte(',');
-      }
-      values.put(sink, types[column], vectors[column], row);
+    int end = opening;
+    for (JsonColumn column : values) {
+      bytes[end] = ',';
+      end = column.write(row, bytes, end + 1);
     }
-    sink.putByte(']');
+    bytes[opening] = '[';
+    end = Math.max(end, opening + 1);
+    bytes[end] = ']';
+    return end + 1;
+  }
+
+  int size() {
+    return out.size();
   }
 
   /** Hands over what was encoded since the last call. */
@@ -71,7 +95,8 @@ final class JsonResult {
     return taken;
   }
 
-  private void put(String ascii) {
-    out.put(ascii.getBytes(US_ASCII), 0, ascii.length());
+  private void put(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    out.put(bytes, 0, bytes.length);
   }
 }

@@ -13,6 +13,7 @@ import io.tallow.model.TallowException;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import java.nio.ByteBuffer;
@@ -27,8 +28,8 @@ public final class SqlEndpoint {
   /** A result is held back up to this size, so that an error can still set the status. */
   private static final int HELD_BACK_BYTES = 1 << 20;
 
-  /** Encoding more values than this would keep other clients waiting for the loop. */
-  private static final int ENCODED_IN_PLACE = 50_000;
+  /** Encoding more at once would keep other clients waiting for the loop. */
+  private static final int PIECE_BYTES = 256 << 10;
 
   private final SqlEngine engine;
   private final Backends backends;
@@ -56,42 +57,38 @@ public final class SqlEndpoint {
     call.atEnd(backend::close);
     return engine
         .execute(new Session(backend, call.database()), call.text(), key)
-        .thenCompose(result -> new Reply(backend, result).begin(result.first()));
+        .thenCompose(result -> new Reply(result).begin(result.first()));
   }
 
-  /** Pulls a result's pages, and encodes them. */
+  /** Pulls a result's pages, and encodes them no faster than the client reads. */
   private static final class Reply implements Response.Rest {
-    private final Backend backend;
-    private final Result result;
+    private final Pages pages;
     private final JsonResult json;
-    private boolean finished;
 
-    Reply(Backend backend, Result result) {
-      this.backend = backend;
-      this.result = result;
-      this.json = new JsonResult(result.command(), result.columns());
+    Reply(Result result) {
+      pages = result.rest();
+      json = new JsonResult(result.command(), result.columns());
     }
 
     CompletableFuture<Response> begin(Page page) {
-      return encode(page)
-          .thenCompose(size ->
-              finished || size >= HELD_BACK_BYTES
-                  ? completedFuture(Response.encodedJson(json.take(), finished ? null : this))
-                  : result.rest().next().thenCompose(this::begin));
+      json.start(page);
+      json.fill(HELD_BACK_BYTES);
+      return json.needsPage() && json.size() < HELD_BACK_BYTES
+          ? pages.next().thenCompose(this::begin)
+          : completedFuture(Response.encodedJson(json.take(), json.isComplete() ? null : this));
     }
 
     @Override
     public CompletableFuture<Optional<ByteBuffer>> next() {
-      return finished
-          ? completedFuture(Optional.empty())
-          : result.rest().next().thenCompose(this::encode).thenApply(_ -> Optional.of(json.take()));
-    }
-
-    private CompletableFuture<Integer> encode(Page page) {
-      finished = page.last();
-      return (long) page.size() * page.columns().size() <= ENCODED_IN_PLACE
-          ? completedFuture(json.append(page))
-          : backend.compute(() -> json.append(page));
+      if (json.isComplete()) {
+        return completedFuture(Optional.empty());
+      }
+      CompletableFuture<?> ready =
+          json.needsPage() ? pages.next().thenAccept(json::start) : completedFuture(null);
+      return ready.thenApply(_ -> {
+        json.fill(PIECE_BYTES);
+        return Optional.of(json.take());
+      });
     }
   }
 }

@@ -80,7 +80,12 @@ class JsonResultTest {
 
   private static String encode(ValueType type, Vector vector) {
     JsonResult json = new JsonResult("SELECT", List.of(new ResultColumn("a\"b", type)));
-    json.append(new Page(List.of(vector), vector.size(), true));
-    return UTF_8.decode(json.take()).toString();
+    StringBuilder text = new StringBuilder();
+    json.start(new Page(List.of(vector), vector.size(), true));
+    while (!json.isComplete()) {
+      json.fill(10_000);
+      text.append(UTF_8.decode(json.take()));
+    }
+    return text.toString();
   }
 }

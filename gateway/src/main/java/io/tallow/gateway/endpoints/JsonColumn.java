@@ -1,0 +1,164 @@
+package io.tallow.gateway.endpoints;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tallow.model.bytes.Bytes;
+import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import java.time.LocalDate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.io.NumberOutput;
+
+/**
+ * Spells one column's values in JSON. It has shortcuts for what telemetry mostly is, and a library
+ * does the rest. Each method writes at a position, and gives the position after what it wrote.
+ */
+final class JsonColumn {
+  private static final byte[] NULL = "null".getBytes(US_ASCII);
+  private static final byte[] TRUE = "true".getBytes(US_ASCII);
+  private static final byte[] FALSE = "false".getBytes(US_ASCII);
+
+  /** Room for anything but a text, and for the spare bytes that whole words write. */
+  private static final int LONGEST_OTHER = 64;
+
+  private static final int LONGEST_ESCAPE = "\\u0000".length();
+  private static final int THOUSAND = 1000;
+
+  /** Below this, two numbers with three decimals are never the same double. */
+  private static final double SHORT_DECIMAL_LIMIT = 1e12;
+
+  /** The three ASCII digits of each number below a thousand, the first in the lowest bits. */
+  private static final int[] DIGITS =
+      IntStream.range(0, THOUSAND)
+          .map(n -> 0x30_3030 + n / 100 + (n / 10 % 10 << 8) + (n % 10 << 16))
+          .toArray();
+
+  private final ValueType type;
+  private final Vector vector;
+  private final boolean @Nullable [] nulls;
+  private long day = Long.MIN_VALUE;
+  private long dateHead;
+  private int dateTail;
+
+  JsonColumn(ValueType type, Vector vector) {
+    this.type = type;
+    this.vector = vector;
+    this.nulls = vector instanceof Vector.Texts ? null : vector.nulls();
+  }
+
+  /** The most that {@link #write} needs for any of the first rows. */
+  int widest(int rows) {
+    int longest = 0;
+    for (int row = 0; vector instanceof Vector.Texts texts && row < rows; row++) {
+      longest = Math.max(longest, texts.isNull(row) ? 0 : texts.get(row).length());
+    }
+    return LONGEST_OTHER + LONGEST_ESCAPE * longest;
+  }
+
+  int write(int row, byte[] out, int at) {
+    if (nulls != null && nulls[row]) {
+      return copy(NULL, out, at);
+    }
+    if (vector instanceof Vector.Doubles doubles) {
+      return writeDouble(doubles.values()[row], out, at);
+    }
+    if (vector instanceof Vector.Texts texts) {
+      String text = texts.values()[row];
+      return text == null ? copy(NULL, out, at) : writeText(text, out, at);
+    }
+    long value = ((Vector.Longs) vector).values()[row];
+    return type == ValueType.TIMESTAMP ? writeTime(value, out, at) : writeInteger(value, out, at);
+  }
+
+  private int writeInteger(long value, byte[] out, int at) {
+    return switch (type) {
+      case BOOLEAN -> copy(value != 0 ? TRUE : FALSE, out, at);
+      case UNSIGNED -> copy(Long.toUnsignedString(value).getBytes(US_ASCII), out, at);
+      case INTERVAL -> writeText(Interval.format(value), out, at);
+      case BIGINT, DOUBLE, TEXT, TIMESTAMP -> NumberOutput.outputLong(value, out, at);
+    };
+  }
+
+  private static int writeText(String text, byte[] out, int at) {
+    out[at] = '"';
+    int length = text.length();
+    for (int i = 0; i < length; i++) {
+      char next = text.charAt(i);
+      if (next < ' ' || next > '~' || next == '"' || next == '\\') {
+        length = copy(JsonStringEncoder.getInstance().quoteAsUTF8(text), out, at + 1) - at - 1;
+        break;
+      }
+      out[at + 1 + i] = (byte) next;
+    }
+    out[at + 1 + length] = '"';
+    return at + length + 2;
+  }
+
+  /** Writes the shortest digits that read back to the same double, always with a point. */
+  private static int writeDouble(double value, byte[] out, int at) {
+    double magnitude = Math.abs(value);
+    double thousandths = Math.rint(magnitude * THOUSAND);
+    if (magnitude < SHORT_DECIMAL_LIMIT && thousandths / THOUSAND == magnitude) {
+      out[at] = '-';
+      int sign = (int) (Double.doubleToRawLongBits(value) >>> 63);
+      long whole = (long) thousandths / THOUSAND;
+      int end = writeWhole(whole, out, at + sign);
+      int fraction = DIGITS[(int) ((long) thousandths - whole * THOUSAND)];
+      Bytes.putInt(out, end, '.' | fraction << 8);
+      return end + 5 - (Integer.numberOfLeadingZeros((fraction ^ 0x30_3030) | 1) >>> 3);
+    }
+    return Double.isFinite(value)
+        ? NumberOutput.outputDouble(value, out, at)
+        : writeText(ValueText.format(value), out, at);
+  }
+
+  /** Values of mixed lengths defeat branch prediction, so up to six digits take no branch. */
+  private static int writeWhole(long whole, byte[] out, int at) {
+    if (whole >= THOUSAND * THOUSAND) {
+      return NumberOutput.outputLong(whole, out, at);
+    }
+    long digits = DIGITS[(int) whole / THOUSAND] | (long) DIGITS[(int) whole % THOUSAND] << 24;
+    int leadingZeros = Long.numberOfTrailingZeros((digits ^ 0x3030_3030_3030L) | 1L << 40) >>> 3;
+    Bytes.putLong(out, at, digits >>> (Byte.SIZE * leadingZeros));
+    return at + 6 - leadingZeros;
+  }
+
+  /** Writes RFC 3339 in UTC, with no, three, six or nine decimals. */
+  private int writeTime(long time, byte[] out, int at) {
+    if (Math.floorDiv(time, Timestamps.DAY) != day) {
+      day = Math.floorDiv(time, Timestamps.DAY);
+      byte[] date = ("\"" + LocalDate.ofEpochDay(day) + "T").getBytes(US_ASCII);
+      dateHead = Bytes.getLong(date, 0);
+      dateTail = Bytes.getInt(date, Long.BYTES);
+    }
+    Bytes.putLong(out, at, dateHead);
+    Bytes.putInt(out, at + Long.BYTES, dateTail);
+    long inDay = time - day * Timestamps.DAY;
+    int seconds = (int) (inDay / Timestamps.SECOND);
+    int clock = at + Long.BYTES + Integer.BYTES;
+    Bytes.putInt(out, clock, DIGITS[seconds / 3600] >>> 8 | ':' << 16);
+    Bytes.putInt(out, clock + 3, DIGITS[seconds / 60 % 60] >>> 8 | ':' << 16);
+    Bytes.putInt(out, clock + 6, DIGITS[seconds % 60] >>> 8 | '.' << 16);
+    int end = clock + 8;
+    int nanos = (int) (inDay - seconds * Timestamps.SECOND);
+    if (nanos != 0) {
+      Bytes.putInt(out, end + 1, DIGITS[nanos / THOUSAND / THOUSAND]);
+      Bytes.putInt(out, end + 4, DIGITS[nanos / THOUSAND % THOUSAND]);
+      Bytes.putInt(out, end + 7, DIGITS[nanos % THOUSAND]);
+      end += nanos % THOUSAND != 0 ? 10 : nanos % (THOUSAND * THOUSAND) != 0 ? 7 : 4;
+    }
+    out[end] = 'Z';
+    out[end + 1] = '"';
+    return end + 2;
+  }
+
+  private static int copy(byte[] bytes, byte[] out, int at) {
+    System.arraycopy(bytes, 0, out, at, bytes.length);
+    return at + bytes.length;
+  }
+}

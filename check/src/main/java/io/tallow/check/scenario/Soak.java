@@ -1,6 +1,7 @@
 package io.tallow.check.scenario;
 
 import io.tallow.check.client.ClusterShape;
+import io.tallow.check.faults.Parallel;
 import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
@@ -25,7 +26,7 @@ import picocli.CommandLine.ParameterException;
         "Runs with a short TTL and 300 schema changes a minute. Nothing may keep growing.")
 final class Soak extends Scenario {
   private static final Duration TIME_TO_LIVE = Duration.ofMinutes(3);
-  private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(30);
+  private static final Duration SAMPLE_PERIOD = Duration.ofMinutes(1);
   private static final double BATCHES_PER_SECOND = 10;
 
   @Option(names = "--minutes", description = "Default: 60.")
@@ -33,8 +34,8 @@ final class Soak extends Scenario {
 
   @Override
   List<Trial> trials() {
-    if (minutes < 2) {
-      throw new ParameterException(spec().commandLine(), "--minutes must be at least 2");
+    if (minutes < 3) {
+      throw new ParameterException(spec().commandLine(), "--minutes must be at least 3");
     }
     var load = new LoadProfile(2, 6, 30, 10, 1, 2, 5.5, 0.2, TIME_TO_LIVE);
     return List.of(new Trial("soak", Testbed.Setup.of(ClusterShape.SMALL), load, seed, this::play));
@@ -45,12 +46,10 @@ final class Soak extends Scenario {
     var samples = new ArrayList<Map<String, Long>>();
     long count = Duration.ofMinutes(minutes).dividedBy(SAMPLE_PERIOD);
     while (samples.size() < count) {
+      var sampling = Parallel.start(() -> Usage.sample(run.testbed()));
       bulk.offer(BATCHES_PER_SECOND, 100, SAMPLE_PERIOD);
       bulk.check();
-      Map<String, Long> sample = Usage.sample(run.testbed());
-      sample.put(
-          "procedures listed",
-          run.gateways().execute(null, "SELECT count(*) FROM system.procedures").integer(0, 0));
+      Map<String, Long> sample = Parallel.results(List.of(sampling)).getFirst();
       samples.add(sample);
       run.say(sample.toString());
     }

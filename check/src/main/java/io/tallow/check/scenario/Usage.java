@@ -1,6 +1,7 @@
 package io.tallow.check.scenario;
 
 import io.tallow.check.client.Folders;
+import io.tallow.check.client.Programs;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.NodeProcess;
 import io.tallow.check.faults.Testbed;
@@ -8,10 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** What each role's processes hold, as the operating system sees it. */
+/** What each role's processes hold. */
 final class Usage {
   private Usage() {}
 
@@ -25,12 +27,22 @@ final class Usage {
       }
       String role = node.role().label();
       usage.merge(role + " memory MB", residentKilobytes(proc) >> 10, Long::sum);
+      usage.merge(role + " live heap MB", liveHeapBytes(proc) >> 20, Long::sum);
       usage.merge(role + " disk MB", Folders.bytesOnDisk(process.folder()) >> 20, Long::sum);
       try (Stream<Path> files = Files.list(proc.resolve("fd"))) {
         usage.merge(role + " open files", files.count(), Long::sum);
       }
     }
     return usage;
+  }
+
+  /** Resident memory alone cannot tell a leak from a heap that is not yet full of garbage. */
+  private static long liveHeapBytes(Path proc) throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String histogram =
+        Programs.run(List.of(jcmd, String.valueOf(proc.getFileName()), "GC.class_histogram"))
+            .strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   private static long residentKilobytes(Path proc) throws IOException {

@@ -9,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.GetObject;
+import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import io.tallow.wire.simulated.SimulatedVolume;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -218,6 +221,37 @@ class ObjectStoreTest {
       cluster.restart(0);
       assertThat(getFrom(0, name)).isEqualTo("a");
     }
+  }
+
+  @Test
+  void repairKeepsToItsRate() {
+    int objects = 32;
+    for (int sequence = 0; sequence < objects; sequence++) {
+      put(new ObjectName(1, sequence), "x".repeat(1 << 20));
+    }
+    long start = cluster.world.nanoTime();
+    cluster.restartWith(0, new SimulatedVolume());
+    cluster.awaitCaughtUp(0);
+    double seconds = (cluster.world.nanoTime() - start) / 1e9;
+    assertThat(cluster.files(0, "objects/")).hasSize(objects);
+    assertThat((objects << 20) / seconds)
+        .isLessThanOrEqualTo((double) DiskSettings.SMALL.repairBytesPerSecond());
+  }
+
+  @Test
+  void putsBeyondTheQueueAreRefusedUntilItDrains() {
+    IntStream.range(0, 3).forEach(disk -> cluster.disk(disk).slowDisk(Duration.ofSeconds(1)));
+    byte[] megabyte = new byte[1 << 20];
+    List<CompletableFuture<Done>> puts =
+        IntStream.range(0, 20)
+            .mapToObj(sequence ->
+                cluster.objects.put(placement, REGION, new ObjectName(1, sequence), megabyte))
+            .toList();
+    cluster.run(10);
+    assertThatThrownBy(() -> puts.getLast().getNow(null)).hasMessageContaining("too far behind");
+    cluster.run(10_000);
+    assertThat(puts.getFirst()).isCompleted();
+    put(THIRD, "a");
   }
 
   private void put(ObjectName name, String contents) {

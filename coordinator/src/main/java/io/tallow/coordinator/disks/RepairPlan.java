@@ -6,8 +6,10 @@ import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,9 +49,11 @@ final class RepairPlan {
     disks = new DiskStandings(context);
     chooser = DiskChooser.forRegions(state, disks.usable(), copies, context.random());
     state.leases().all().forEach(this::strengthenLog);
-    for (Region region : state.regions().all()) {
-      if (transfers.size() < MOST_REGIONS && isShort(region.contents().disks())) {
-        strengthen(region);
+    if (anyRegionIsShort()) {
+      for (Region region : state.regions().all()) {
+        if (transfers.size() < MOST_REGIONS && isShort(region.contents().disks())) {
+          strengthen(region);
+        }
       }
     }
     // With one copy, a region's objects would be unreadable while they move.
@@ -64,6 +68,17 @@ final class RepairPlan {
 
   List<Transfer> transfers() {
     return transfers;
+  }
+
+  /** Counts by disk, so that a healthy cluster's regions need not be looked at. */
+  private boolean anyRegionIsShort() {
+    long staying =
+        state.nodes(Role.DISK).stream()
+            .map(Node::name)
+            .filter(disks::stays)
+            .mapToLong(state.regions()::countPlacedOn)
+            .sum();
+    return staying != (long) copies * state.regions().all().size();
   }
 
   private boolean isShort(List<String> names) {

@@ -15,6 +15,7 @@ import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -116,18 +117,31 @@ public final class ObjectRepair {
    * Makes sure that a region's present disks have all that this former one has. It may hold the
    * only copy left, if it was replaced while cut off and another disk was then rolled back.
    */
-  CompletableFuture<Done> handOver(RegionDuty region) {
+  CompletableFuture<Done> handOver(RegionDuty region, Set<Address> silentPeers) {
     List<ObjectName> names = folders.list(region.regionId()).names();
-    List<Address> sources = new ArrayList<>(Replicas.addresses(region.placement().disks()));
+    List<Address> targets = Replicas.addresses(region.placement().disks());
+    List<Address> sources = new ArrayList<>(targets);
     sources.addFirst(self.address());
     CopyObjects request = new CopyObjects(region.regionId(), names, sources);
     return Tasks.requireNone(
-        Tasks.sum(
-            region.placement().disks().stream()
-                .map(
-                    disk -> Tasks.countFailure(network.call(disk.address(), request, COPY_TIMEOUT)))
-                .toList()),
+        Tasks.sum(targets.stream().map(target -> offer(target, request, silentPeers)).toList()),
         "handovers");
+  }
+
+  /** A silent peer is waited for once in a comparison, not once for each region. */
+  private CompletableFuture<Integer> offer(
+      Address target, CopyObjects request, Set<Address> silentPeers) {
+    if (silentPeers.contains(target)) {
+      return CompletableFuture.completedFuture(1);
+    }
+    return Tasks.countFailure(
+        network
+            .call(target, request, COPY_TIMEOUT)
+            .whenComplete((_, failure) -> {
+              if (failure instanceof CallFailure) {
+                silentPeers.add(target);
+              }
+            }));
   }
 
   private CompletableFuture<Integer> restoreBatch(List<RegionDuty> regions, Shortfall shortfall) {

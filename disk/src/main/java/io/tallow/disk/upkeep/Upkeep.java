@@ -6,6 +6,7 @@ import io.tallow.disk.client.Replicas;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
+import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
@@ -31,6 +32,7 @@ public final class Upkeep {
   private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
   private static final Duration COORDINATOR_LIMIT = Duration.ofSeconds(5);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
   private static final int MOST_RETRY_DOUBLINGS = 4;
 
   private final Loop loop;
@@ -114,6 +116,7 @@ public final class Upkeep {
 
   private void tendLogs() {
     List<Long> held = logs.leases();
+
     coordinator
         .call(new FetchDuties(self.name(), held, null), COORDINATOR_LIMIT)
         .thenAccept(duties -> applyLogDuties(held, duties))
@@ -185,19 +188,20 @@ public final class Upkeep {
     return objectRepair
         .restore(own)
         .thenCompose(shortfall ->
-            Tasks.inSequence(loop, former, region -> leave(region, moment))
-                .thenApply(_ -> note(shortfall)));
+            Tasks.inSequence(loop, former, region -> leave(region, moment, shortfall.silentPeers))
+                .thenApply(stranded -> note(shortfall, stranded)));
   }
 
-  private CompletableFuture<Integer> leave(RegionDuty region, long moment) {
+  private CompletableFuture<Integer> leave(
+      RegionDuty region, long moment, Set<Address> silentPeers) {
     return Tasks.countFailure(
         objectRepair
-            .handOver(region)
+            .handOver(region, silentPeers)
             .thenCompose(_ -> folders.deleteIfUnusedSince(region.regionId(), moment)));
   }
 
-  private boolean note(ObjectRepair.Shortfall shortfall) {
-    missingObjects = Math.max(shortfall.missingObjects, folders.damagedObjects());
+  private boolean note(ObjectRepair.Shortfall shortfall, int failedHandovers) {
+    missingObjects = Math.max(shortfall.missingObjects, folders.damagedObjects()) + failedHandovers;
     boolean settled = missingObjects == 0 && shortfall.silentPeers.isEmpty();
     objectsChecked |= settled;
     return settled;

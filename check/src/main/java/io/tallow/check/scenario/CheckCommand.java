@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       StalledNode.class,
       CoordinatorBurst.class,
       LostDisks.class,
+      DamagedDisks.class,
       DiskTurnover.class,
       CoordinatorsDown.class,
       Blackout.class,

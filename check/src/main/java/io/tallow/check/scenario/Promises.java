@@ -6,6 +6,7 @@ import io.tallow.check.client.TallowClient;
 import io.tallow.check.faults.FakeClock;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Node;
+import io.tallow.check.faults.Parallel;
 import io.tallow.check.faults.Round;
 import io.tallow.check.faults.RoundPlayer;
 import io.tallow.check.faults.Schedule;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ import picocli.CommandLine.ParameterException;
     description = "Checks every promise under seeded crashes, pauses, lost disks and partitions.")
 final class Promises extends Scenario {
   private static final ClusterShape SHAPE = new ClusterShape(3, 4, 3, 2, 4);
+  private static final double BULK_BATCHES_PER_SECOND = 10;
 
   @Option(names = "--seeds", description = "How many seeds to run, from --seed on. Default: 1.")
   private int seeds = 1;
@@ -116,10 +119,27 @@ final class Promises extends Scenario {
                 && (FakeClock.isAvailable() || !kind.shiftsClock());
     var player =
         new RoundPlayer(testbed, run.faults(), run.admin(), run.workload(), run.progress());
-    for (Round round : Schedule.draw(scheduleSeed, faults, possible)) {
-      run.awaitHealth();
-      player.play(round);
+    // The recorded load is light. Every third seed adds volume, for large log entries and objects.
+    var bulk = new BulkLoad(run, Duration.ofDays(1));
+    var playing = new AtomicBoolean(scheduleSeed % 3 == 0);
+    var volume =
+        Parallel.start(() -> {
+          while (playing.get()) {
+            bulk.offer(BULK_BATCHES_PER_SECOND, 50, Duration.ofSeconds(2));
+          }
+          return bulk;
+        });
+    try {
+      for (Round round : Schedule.draw(scheduleSeed, faults, possible)) {
+        run.awaitHealth();
+        player.play(round);
+      }
+    } finally {
+      playing.set(false);
+      Parallel.results(List.of(volume));
     }
+    run.awaitHealth();
+    bulk.check();
     return Assessment.NONE;
   }
 

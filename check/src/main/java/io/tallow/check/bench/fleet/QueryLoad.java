@@ -37,7 +37,8 @@ final class QueryLoad {
     var history = new Window(load.origin, lastBatch + 1);
     var recent = new Window(Math.max(load.origin, lastBatch - 2 * MINUTE), lastBatch + 1);
     Parallel.forEach(
-        load.collectors, 24,
+        load.collectors,
+        24,
         collector -> {
           Farm farm = collector.farm();
           for (Table table : load.fleet.tables()) {

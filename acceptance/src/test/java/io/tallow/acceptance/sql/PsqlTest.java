@@ -48,7 +48,13 @@ class PsqlTest {
 
   @Test
   void carriesOnAfterErrorsThatNameTheirCause() throws IOException {
-    assertThat(run("SELECT * FROM nowhere", "DELETE FROM t", "-- only a comment", "\\dt", "SELECT 'alive'"))
+    assertThat(
+            run(
+                "SELECT * FROM nowhere",
+                "DELETE FROM t",
+                "-- only a comment",
+                "\\dt",
+                "SELECT 'alive'"))
         .isEqualTo(
             """
             ERROR:  table "nowhere" does not exist

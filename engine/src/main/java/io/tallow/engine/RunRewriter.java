@@ -9,6 +9,7 @@ import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Slice;
 import io.tallow.engine.scan.SliceWalk;
+import io.tallow.engine.scan.WorkEstimate;
 import io.tallow.engine.series.Selection;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -58,7 +59,10 @@ final class RunRewriter {
           return storeFinished(writer);
         };
     return new SliceWalk(
-            Slice.cut(plan.input(), objects, selection, 1), resources.workers(), false, visitor)
+            Slice.cut(plan.input(), objects, selection, WorkEstimate.EVERYTHING),
+            resources.workers(),
+            false,
+            visitor)
         .start()
         .thenCompose(_ -> {
           writer.finish();

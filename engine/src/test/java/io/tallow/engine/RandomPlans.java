@@ -55,6 +55,17 @@ final class RandomPlans {
     return ScanPlan.of(Turbines.SCHEMA, minTime, maxTime, filters, seriesFilter, rowFilter, output);
   }
 
+  ScanPlan latest(long now) {
+    List<Aggregate> aggregates =
+        List.of(
+            Turbines.aggregate(Function.MAX, TIME),
+            Turbines.aggregate(Function.LAST, Turbines.POWER),
+            Turbines.aggregate(Function.LAST, ALARM));
+    var groups = new ScanPlan.Groups(some(List.of(FARM, TURBINE, BLADE)), aggregates, 1 << 20);
+    return Turbines.plan(groups)
+        .within(random.nextLong(now + 1), random.nextInt(4) == 0 ? now / 2 : now);
+  }
+
   ScanPlan dashboard(long now) {
     long minute = TimeUnit.MINUTES.toNanos(1);
     int width = random.nextInt(1, 4);

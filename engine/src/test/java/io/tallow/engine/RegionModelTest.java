@@ -135,10 +135,13 @@ class RegionModelTest {
         random.nextInt(regular ? 3000 : 10) > 0
             ? 0
             : tick * random.nextLong(random.nextInt(regular ? 200 : 2) > 0 ? 20 : now / tick + 10);
-    boolean varied = turbines > 1;
+    // Regular seeds have a fixed set of series: one, or enough for an index of last values.
+    boolean varied = turbines > 1 && !regular;
     Object[] row = {
       now - late,
-      varied && random.nextInt(50) == 0 ? null : "f" + random.nextInt(varied ? 3 : regular ? 1 : 2),
+      varied && random.nextInt(50) == 0
+          ? null
+          : "f" + random.nextInt(turbines > 1 ? 4 : regular ? 1 : 2),
       "t" + random.nextInt(turbines),
       random.nextInt(-400, 400) / 4.0,
       random.nextInt(30) == 0 ? 1L << 33 : (long) random.nextInt(4),
@@ -158,6 +161,7 @@ class RegionModelTest {
   private void check() {
     ScanPlan plan = new RandomPlans(random).next(columns, now, tick);
     check(plan.notBefore(schema().oldestLiveTime(now)));
+    check(new RandomPlans(random).latest(now).notBefore(schema().oldestLiveTime(now)));
     if (tick > 1) {
       // The same aggregates every time, so that summaries made in one step meet the next step's
       // writes.

@@ -11,6 +11,7 @@ final class MemtableCursor extends SeriesSource {
   private final MemtableView view;
   private final SeriesOrder order;
   private final Selection selection;
+  private final int mark;
   private final CellReader cells;
   private final SeriesRows rows;
   private final ChainWarmer warmer;
@@ -22,7 +23,8 @@ final class MemtableCursor extends SeriesSource {
   private boolean loaded;
   private long loadedFrom;
 
-  MemtableCursor(MemtableView view, SeriesOrder order, Selection selection) {
+  MemtableCursor(MemtableView view, SeriesOrder order, Selection selection, int mark) {
+    this.mark = mark;
     this.view = view;
     this.order = order;
     this.selection = selection;
@@ -52,8 +54,8 @@ final class MemtableCursor extends SeriesSource {
     for (; isInRange(next); next++) {
       int each = order.series()[next];
       if (each < tagSets.size()
-          && selection.tags().matches(tagSets, each)
-          && view.head(each) != RowArena.NONE) {
+          && view.head(each) > mark
+          && selection.tags().matches(tagSets, each)) {
         break;
       }
     }

@@ -3,12 +3,15 @@ package io.tallow.engine.memtable;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.KeyRange;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
 import java.util.BitSet;
 
 /** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
 public final class MemtableView {
+  /** The mark before any row. */
+  public static final int START = RowArena.NONE;
 
   final ByteInterner.Strings tagSets;
   final ByteInterner.Strings shapes;
@@ -41,8 +44,29 @@ public final class MemtableView {
     return extent;
   }
 
+  /** Returns about what share of the series is in a range, without waiting for any sorting. */
+  public double shareOf(KeyRange keys) {
+    SeriesOrder order = series.orders().longest();
+    if (order.keys().length * 2 <= tagSets.size()) {
+      return 1;
+    }
+    int end =
+        keys.last() == Long.MAX_VALUE ? order.keys().length : order.firstAtOrAfter(keys.last() + 1);
+    return (double) (end - order.firstAtOrAfter(keys.first())) / order.keys().length;
+  }
+
   public SeriesSource open(Selection selection) {
-    return new MemtableCursor(this, series.order(), selection);
+    return openWrittenSince(START, selection);
+  }
+
+  /** Returns how far this view reaches. Later views of one memtable have greater marks. */
+  public int mark() {
+    return lastAddress;
+  }
+
+  /** Opens only the series that have a row after a mark, with all their rows. */
+  public SeriesSource openWrittenSince(int mark, Selection selection) {
+    return new MemtableCursor(this, series.order(), selection, mark);
   }
 
   /** Adds the code of every field that some row has. */

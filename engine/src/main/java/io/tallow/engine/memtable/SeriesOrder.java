@@ -9,10 +9,19 @@ import java.util.Arrays;
 record SeriesOrder(int[] series, long[] keys) {
   /** Keeps the longest order so far, so that readers sort each series once between them. */
   static final class Cache {
-    private SeriesOrder longest = new SeriesOrder(new int[0], new long[0]);
+    private volatile SeriesOrder longest = new SeriesOrder(new int[0], new long[0]);
+
+    SeriesOrder longest() {
+      return longest;
+    }
 
     /** Returns an order of at least these series. */
-    synchronized SeriesOrder covering(long[] keys, ByteInterner.Strings tagSets) {
+    SeriesOrder covering(long[] keys, ByteInterner.Strings tagSets) {
+      SeriesOrder known = longest;
+      return known.series.length >= tagSets.size() ? known : extend(keys, tagSets);
+    }
+
+    private synchronized SeriesOrder extend(long[] keys, ByteInterner.Strings tagSets) {
       if (longest.series.length < tagSets.size()) {
         longest = longest.extended(keys, tagSets);
       }

@@ -3,7 +3,6 @@ package io.tallow.engine.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages and indexes of all a node's objects, still compressed, within a limit in bytes. */
 public final class PageCache {
-  private static final int ENTRY_BYTES = 96;
 
   private final Cache<Long, Object> entries;
   private final Map<Long, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
@@ -22,12 +20,7 @@ public final class PageCache {
 
   public PageCache(long capacity) {
     this.capacity = capacity;
-    entries =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(capacity)
-            .<Long, Object>weigher((_, value) -> ENTRY_BYTES + weight(value))
-            .build();
+    entries = Caches.weighing(capacity, PageCache::weight);
   }
 
   private static int weight(Object value) {

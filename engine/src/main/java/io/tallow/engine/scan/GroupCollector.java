@@ -15,13 +15,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates each series by the cheapest means that the plan allows. */
-final class GroupCollector extends Collector {
+final class GroupCollector extends SeriesCollector {
   private final Aggregator aggregator;
   private final SeriesFeeder feeder;
   private final MinuteSummaries summaries;
   private final List<Aggregate> aggregates;
   private final boolean bySeries;
-  private final boolean onlyLast;
+
   private final @Nullable String summaryName;
   private @Nullable RegionView view;
   private MinuteSummaries.@Nullable Span summarized;
@@ -40,7 +40,7 @@ final class GroupCollector extends Collector {
         aggregator.plainKeys().stream().allMatch(columns::readsOnlyTags)
             && aggregates.stream()
                 .allMatch(each -> each.order() == null || columns.isTime(each.order()));
-    onlyLast = columns.needsOnlyLast();
+
     summaryName = bySeries && columns.canUseMinutes() ? nameOf(aggregates) : null;
   }
 
@@ -64,9 +64,7 @@ final class GroupCollector extends Collector {
 
   @Override
   boolean addSeries(SeriesMerger series) {
-    if (onlyLast) {
-      feeder.feedLast(series, aggregator);
-    } else if (summarized != null) {
+    if (summarized != null) {
       addSummarized(series, summarized);
     } else if (bySeries) {
       feeder.feedWindows(series, aggregator);

@@ -1,7 +1,7 @@
 package io.tallow.engine.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallow.engine.object.Caches;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
@@ -23,7 +23,7 @@ final class MinuteSummaries {
 
   private static final int FEWEST_MINUTES = 3;
   private static final int MOST_MINUTES = 180;
-  private static final int ENTRY_BYTES = 400;
+  private static final int ENTRY_BYTES = 300;
 
   private final Cache<Key, Entry> entries;
 
@@ -38,12 +38,7 @@ final class MinuteSummaries {
   record Span(long start, long end, long lastTime) {}
 
   MinuteSummaries(long capacity) {
-    entries =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(capacity)
-            .<Key, Entry>weigher((_, entry) -> weight(entry))
-            .build();
+    entries = Caches.weighing(capacity, MinuteSummaries::weight);
   }
 
   private static int weight(Entry entry) {

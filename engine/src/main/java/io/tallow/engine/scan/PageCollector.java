@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes rows until a page is full, and then says where the scan must go on. */
-final class PageCollector extends Collector {
+final class PageCollector extends SeriesCollector {
   private static final byte[] BEFORE_ALL_TAGS = {};
 
   private final RowBuffer page;

@@ -22,18 +22,21 @@ public final class Scanner {
 
   private static final long LEAST_WORK_PER_WORKER = 48 << 10;
   private static final long PAGE_BYTES = 16 << 20;
-  private static final double SHARE_PER_TAG_FILTER = 1.0 / 16;
-  private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
   private static final long LEAST_SCAN_BYTES = 64 << 20;
 
   private final Executor workers;
   private final int parallelism;
   private final ScanLimits limits;
   private final MinuteSummaries summaries;
+  private final LatestIndex latest;
 
-  /** Besides the cache, summaries may take an eighth of its size and running scans half. */
+  /**
+   * Besides the cache, summaries and last values may each take an eighth of its size, and running
+   * scans half.
+   */
   public Scanner(Executor workers, int parallelism, LongSupplier nanoClock, long cacheBytes) {
     summaries = new MinuteSummaries(cacheBytes / 8);
+    latest = new LatestIndex(cacheBytes / 8);
     this.workers = workers;
     this.parallelism = parallelism;
     limits = new ScanLimits(Math.max(LEAST_SCAN_BYTES, cacheBytes / 2), nanoClock);
@@ -69,7 +72,8 @@ public final class Scanner {
       List<KeyRange> ranges = plan.keyRanges(view.range());
       regions.add(
           view.indexes(all)
-              .thenApply(objects -> cut(view, objects, all, ranges, share(columns, objects, all))));
+              .thenApply(objects ->
+                  cut(view, objects, all, ranges, WorkEstimate.of(columns, objects, all))));
     }
 
     return Futures.all(regions)
@@ -77,31 +81,14 @@ public final class Scanner {
         .thenApply(parts -> ScanResults.merge(plan, parts));
   }
 
-  /** Guesses what share of the values in reach a scan will decode. */
-  private static double share(
-      ScanColumns columns, List<RegionView.Indexed> objects, Selection all) {
-    if (columns.needsOnlyLast()) {
-      return 0;
-    }
-    ScanPlan plan = columns.plan;
-    boolean summarized = columns.canUseMinutes() && MinuteSummaries.spanOf(objects, all) != null;
-    double share = summarized ? SHARE_WITH_SUMMARIES : 1;
-    for (ScanPlan.TagFilter filter : plan.tagFilters()) {
-      if (filter.columnId() != plan.table().firstTagId()) {
-        share *= Math.min(1, filter.values().size() * SHARE_PER_TAG_FILTER);
-      }
-    }
-    return share;
-  }
-
   private static List<Slice> cut(
       RegionView view,
       List<RegionView.Indexed> objects,
       Selection all,
       List<KeyRange> ranges,
-      double share) {
+      WorkEstimate estimate) {
     List<Slice> slices = new ArrayList<>();
-    ranges.forEach(keys -> slices.addAll(Slice.cut(view, objects, all.withKeys(keys), share)));
+    ranges.forEach(keys -> slices.addAll(Slice.cut(view, objects, all.withKeys(keys), estimate)));
     return slices;
   }
 
@@ -147,6 +134,8 @@ public final class Scanner {
 
   private Collector collector(ScanColumns columns, int partCount, ScanLimits.Account account) {
     return switch (columns.plan.output()) {
+      case ScanPlan.Groups groups when columns.needsOnlyLast() ->
+          new LatestCollector(columns, account, groups, latest);
       case ScanPlan.Groups groups -> new GroupCollector(columns, account, groups, summaries);
       case ScanPlan.RawRows rows -> {
         ScanPlan.RowOrder order = rows.orderToCutBy();

@@ -1,7 +1,6 @@
 package io.tallow.engine.scan;
 
 import io.tallow.engine.series.SeriesMerger;
-import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * and bucket, and hands decoded samples over as they are.
  */
 final class SeriesFeeder {
-  private final Collector collector;
+  private final SeriesCollector collector;
   private final ScanColumns columns;
   private final List<Aggregate> aggregates;
   private final int[] bareFields;
@@ -27,7 +26,7 @@ final class SeriesFeeder {
   private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
   private final Samples texts = new Samples(Samples.Holds.TEXTS);
 
-  SeriesFeeder(Collector collector, List<Aggregate> aggregates) {
+  SeriesFeeder(SeriesCollector collector, List<Aggregate> aggregates) {
     this.collector = collector;
     this.aggregates = aggregates;
     columns = collector.columns;
@@ -44,18 +43,6 @@ final class SeriesFeeder {
       values[i] = Evaluator.evaluate(keys.get(i), collector.tags);
     }
     return aggregator.keyOf(values, 0);
-  }
-
-  /** Feeds only the last time, and the last value of each field. */
-  void feedLast(SeriesMerger series, Aggregator aggregator) {
-    series.readLast(SeriesSource.ROW_TIMES, rows);
-    if (rows.size > 0) {
-      for (int field = 0; field < decoded.length; field++) {
-        series.readLast(field, collector.buffers[field]);
-        decoded[field] = true;
-      }
-      feed(series, aggregator, rows, null);
-    }
   }
 
   void feedWindows(SeriesMerger series, Aggregator aggregator) {

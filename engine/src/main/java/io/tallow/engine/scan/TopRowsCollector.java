@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the first rows in an order, up to a limit, without sorting them. */
-final class TopRowsCollector extends Collector {
+final class TopRowsCollector extends SeriesCollector {
 
   private final ScanPlan.RawRows plan;
   private final ScanPlan.RowOrder order;

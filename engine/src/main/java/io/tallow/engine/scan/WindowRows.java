@@ -58,31 +58,20 @@ final class WindowRows implements Rows {
 
   private Vector aligned(Samples samples, ValueType type) {
     int size = size();
+    if (samples.size == size) {
+      return samples.toVector(type, null);
+    }
     long[] rowTimes = series.rowTimes().times;
-    if (type == ValueType.TEXT) {
-      @Nullable String[] texts = new String[size];
-      for (int row = 0, next = 0; next < samples.size; row++) {
-        texts[row] = rowTimes[row] == samples.times[next] ? samples.texts[next++] : null;
-      }
-      return new Vector.Texts(texts, size);
-    }
-    long[] numbers = samples.numbers;
-    boolean[] nulls = null;
-    if (samples.size < size) {
-      numbers = new long[size];
-      nulls = new boolean[size];
-      for (int row = 0, next = 0; row < size; row++) {
-        nulls[row] = next == samples.size || rowTimes[row] != samples.times[next];
-        numbers[row] = nulls[row] ? 0 : samples.numbers[next++];
+    Samples spread = Samples.of(type);
+    spread.reserve(size);
+    spread.size = size;
+    boolean[] nulls = new boolean[size];
+    for (int row = 0, next = 0; row < size; row++) {
+      nulls[row] = next == samples.size || rowTimes[row] != samples.times[next];
+      if (!nulls[row]) {
+        spread.set(row, samples, next++);
       }
     }
-    if (type != ValueType.DOUBLE) {
-      return new Vector.Longs(numbers, nulls, size);
-    }
-    double[] doubles = new double[size];
-    for (int row = 0; row < size; row++) {
-      doubles[row] = Double.longBitsToDouble(numbers[row]);
-    }
-    return new Vector.Doubles(doubles, nulls, size);
+    return spread.toVector(type, nulls);
   }
 }

@@ -177,7 +177,7 @@ public final class SeriesMerger {
   public void readLast(int field, Samples into) {
     into.size = 0;
     long minTime = selection.minTime();
-    for (int i = currentCount - 1; i >= 0; i--) {
+    for (int i = endRead - 1; i >= firstRead; i--) {
       current[i].readLast(field, minTime, selection.maxTime(), into);
       if (into.size > 0) {
         into.set(0, into, into.size - 1);

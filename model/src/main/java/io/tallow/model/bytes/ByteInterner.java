@@ -90,9 +90,7 @@ public final class ByteInterner {
     }
     text.put(bytes, offset, length);
     starts[++size] = text.size();
-    if (size * 3L > slots.length * 2L) {
-      slots = HashSlots.doubled(slots);
-    }
+    slots = HashSlots.withRoomFor(size, slots);
     return size - 1;
   }
 

@@ -23,8 +23,14 @@ public final class HashSlots {
     slots[index] = slot;
   }
 
-  public static long[] doubled(long[] slots) {
-    long[] grown = new long[slots.length * 2];
+  /**
+   * Returns these slots, or larger ones with the same contents, that this count at most half fills.
+   */
+  public static long[] withRoomFor(int count, long[] slots) {
+    if (count * 2L <= slots.length) {
+      return slots;
+    }
+    long[] grown = new long[Integer.highestOneBit(count * 4 - 1)];
     for (long slot : slots) {
       if (slot != 0) {
         insert(grown, slot);

@@ -68,6 +68,12 @@ public final class Aggregator {
     return keys.heapBytes() + groups.size() * bytesPerGroup;
   }
 
+  /** Makes room for this many groups, to save growing step by step. */
+  public void expect(int groupCount) {
+    keys.expect(groupCount);
+    groups.expect(groupCount);
+  }
+
   /** Numbers one row of values of the plain keys. A group must be started with it next. */
   public int keyOf(Vector[] values, int row) {
     return keys.numberOf(values, row);
@@ -118,6 +124,8 @@ public final class Aggregator {
   }
 
   public void merge(ScanResult.Partial other) {
+    keys.expect(keys.size() + other.keyCount());
+    groups.expect(groups.size() + other.keyOfGroup().length);
     Vector[] values = other.keys().toArray(Vector[]::new);
     int[] ownKeys = new int[other.keyCount()];
     for (int key = 0; key < ownKeys.length; key++) {

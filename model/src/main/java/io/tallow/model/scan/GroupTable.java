@@ -31,6 +31,17 @@ final class GroupTable {
     return size;
   }
 
+  void expect(int groupCount) {
+    if (groupCount > keys.length) {
+      grow(Math.max(groupCount, keys.length * 2));
+    }
+  }
+
+  private void grow(int capacity) {
+    keys = Arrays.copyOf(keys, capacity);
+    buckets = Arrays.copyOf(buckets, capacity);
+  }
+
   int[] keys() {
     return Arrays.copyOf(keys, size);
   }
@@ -69,10 +80,7 @@ final class GroupTable {
               + maxGroups
               + " groups: narrow its time range or use wider buckets");
     }
-    if (size == keys.length) {
-      keys = Arrays.copyOf(keys, size * 2);
-      buckets = Arrays.copyOf(buckets, size * 2);
-    }
+    expect(size + 1);
     if (key >= keyCount) {
       addKey(key, bucket);
     }
@@ -84,8 +92,8 @@ final class GroupTable {
 
   private void addKey(int key, long bucket) {
     if (key >= firstGroupOfKey.length) {
-      firstGroupOfKey = Arrays.copyOf(firstGroupOfKey, key * 2);
-      lastBucketOfKey = Arrays.copyOf(lastBucketOfKey, key * 2);
+      firstGroupOfKey = Arrays.copyOf(firstGroupOfKey, key * 4);
+      lastBucketOfKey = Arrays.copyOf(lastBucketOfKey, key * 4);
     }
     keyCount = key + 1;
     firstGroupOfKey[key] = size;
@@ -93,10 +101,8 @@ final class GroupTable {
   }
 
   private int search(int key, long bucket) {
+    slots = HashSlots.withRoomFor(size, slots);
     for (; indexed < size; indexed++) {
-      if (indexed * 2 >= slots.length) {
-        slots = HashSlots.doubled(slots);
-      }
       HashSlots.insert(slots, (long) hash(keys[indexed], buckets[indexed]) << 32 | (indexed + 1));
     }
     int mask = slots.length - 1;

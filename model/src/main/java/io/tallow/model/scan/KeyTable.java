@@ -45,6 +45,13 @@ final class KeyTable {
     return built;
   }
 
+  void expect(int keyCount) {
+    slots = HashSlots.withRoomFor(keyCount, slots);
+    for (int i = 0; i < columns.length && size == 0; i++) {
+      columns[i] = new VectorBuilder(types[i], keyCount);
+    }
+  }
+
   int numberOf(Vector[] values, int row) {
     int hash = hash(values, row);
     int mask = slots.length - 1;
@@ -63,9 +70,7 @@ final class KeyTable {
               : BYTES_PER_VALUE;
     }
     slots[index] = (long) hash << 32 | ++size;
-    if (size * 2 > slots.length) {
-      slots = HashSlots.doubled(slots);
-    }
+    slots = HashSlots.withRoomFor(size, slots);
     return size - 1;
   }
 

@@ -3,6 +3,7 @@ package io.tallow.model.scan;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable buffer of one column's non-null values with their times. Its arrays are open to the
@@ -92,6 +93,23 @@ public final class Samples {
       System.arraycopy(source.texts, from, texts, size, count);
     }
     size += count;
+  }
+
+  /** Returns the values as a vector, which may share their array. */
+  public Vector toVector(ValueType type, boolean @Nullable [] nulls) {
+    if (type == ValueType.TEXT) {
+      @Nullable String[] values = new String[size];
+      Arrays.setAll(values, row -> nulls != null && nulls[row] ? null : texts[row]);
+      return new Vector.Texts(values, size);
+    }
+    if (type != ValueType.DOUBLE) {
+      return new Vector.Longs(numbers, nulls, size);
+    }
+    double[] doubles = new double[size];
+    for (int row = 0; row < size; row++) {
+      doubles[row] = Double.longBitsToDouble(numbers[row]);
+    }
+    return new Vector.Doubles(doubles, nulls, size);
   }
 
   /** Returns the first index whose time is at least this one. Times must be ascending. */

@@ -1,0 +1,62 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Aggregator;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers plans that need only each series' last values, a whole slice at a time. */
+final class LatestCollector extends Collector {
+  private final LatestIndex index;
+  private final Aggregator aggregator;
+
+  LatestCollector(
+      ScanColumns columns, ScanLimits.Account account, ScanPlan.Groups plan, LatestIndex index) {
+    super(columns, account);
+    this.index = index;
+    List<Aggregate> aggregates = new ArrayList<>();
+    for (Aggregate aggregate : plan.aggregates()) {
+      int field = columns.bareField(aggregate.input());
+      Expression time = new Expression.Column(LatestRows.timeIdOf(field), ValueType.TIMESTAMP);
+      aggregates.add(
+          field < 0 ? aggregate : new Aggregate(aggregate.function(), aggregate.input(), time));
+    }
+    aggregator =
+        new Aggregator(
+            new ScanPlan.Groups(plan.keys(), aggregates, plan.maxGroups()), columns.timeId());
+  }
+
+  @Override
+  boolean addAll(Slice slice, SeriesMerger series) {
+    for (LatestRows rows : index.of(slice, series, columns.plan.tagFilters())) {
+      add(rows.since(slice.selection().minTime(), columns));
+    }
+    return true;
+  }
+
+  private void add(Rows rows) {
+    Expression filter = columns.plan.seriesFilter();
+    Rows wanted = filter == null ? rows : rows.subset(Evaluator.select(filter, rows));
+    aggregator.expect(wanted.size());
+    aggregator.add(wanted);
+    account();
+  }
+
+  @Override
+  long heapBytes() {
+    return aggregator.heapBytes();
+  }
+
+  @Override
+  ScanResult finish(List<Slice> unvisited, ScanStatistics statistics) {
+    return aggregator.toPartial(statistics);
+  }
+}

@@ -1,0 +1,120 @@
+package io.tallow.engine.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.Caches;
+import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.KeyRange;
+import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.ScanPlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The {@link LatestRows} of slices with many series. A scan makes an entry from a list of objects,
+ * and each later scan brings it up to date with the series that were written since. Writes never
+ * touch it.
+ */
+final class LatestIndex {
+  /** Fewer series are read from the objects in a few microseconds. */
+  private static final int FEWEST_SERIES = 200;
+
+  private final Cache<Key, Entry> entries;
+
+  private record Key(
+      long region, KeyRange keys, List<ScanPlan.TagFilter> filters, IntArrayList fields) {}
+
+  /**
+   * Never changes once made.
+   *
+   * @param minTime it holds every last value from this time on
+   * @param maxTime it holds none after this time
+   * @param marks how far into each of the first memtables it reaches
+   */
+  private record Entry(
+      long version, long minTime, long maxTime, int[] marks, LatestRows rows, long heapBytes) {
+    boolean isStartFor(Slice slice) {
+      List<MemtableView> memtables = slice.view().memtables();
+      return version == slice.view().stamp().version()
+          && minTime <= slice.selection().minTime()
+          && maxTime <= slice.selection().maxTime()
+          && marks.length <= memtables.size()
+          && IntStream.range(0, marks.length).allMatch(i -> marks[i] <= memtables.get(i).mark());
+    }
+  }
+
+  LatestIndex(long capacity) {
+    entries = Caches.weighing(capacity, Entry::heapBytes);
+  }
+
+  /** Returns the slice's series, in two parts. They can include values from before its times. */
+  List<LatestRows> of(Slice slice, SeriesMerger series, List<ScanPlan.TagFilter> filters) {
+    Selection selection = slice.selection();
+    RegionView view = slice.view();
+    Key key =
+        new Key(
+            view.stamp().region(),
+            selection.keys(),
+            filters,
+            IntArrayList.wrap(selection.fields()));
+    Entry entry = entries.getIfPresent(key);
+    if (entry == null || !entry.isStartFor(slice)) {
+      entry = readStored(slice, series);
+      keepIfWhole(key, entry, selection);
+    }
+    List<SeriesSource> changes = new ArrayList<>();
+    int[] marks = new int[view.memtables().size()];
+    long maxTime = entry.maxTime;
+    for (int i = 0; i < marks.length; i++) {
+      MemtableView memtable = view.memtables().get(i);
+      int seen = i < entry.marks.length ? entry.marks[i] : MemtableView.START;
+      marks[i] = memtable.mark();
+      maxTime = Math.max(maxTime, memtable.extent().maxTime());
+      if (seen < marks[i]) {
+        changes.add(memtable.openWrittenSince(seen, selection));
+      }
+    }
+    if (changes.isEmpty()) {
+      return List.of(entry.rows);
+    }
+    LatestRows known = new LatestRows(entry.rows);
+    LatestRows others = known.updateAll(new SeriesMerger(selection, changes));
+    if (others.size() == 0) {
+      keepIfWhole(
+          key,
+          new Entry(entry.version, selection.minTime(), maxTime, marks, known, entry.heapBytes),
+          selection);
+    }
+    return List.of(known, others);
+  }
+
+  /** A scan that ends before the newest row has not seen the last values. */
+  private void keepIfWhole(Key key, Entry entry, Selection selection) {
+    if (entry.maxTime <= selection.maxTime() && entry.rows.size() >= FEWEST_SERIES) {
+      entries.put(key, entry);
+    }
+  }
+
+  private static Entry readStored(Slice slice, SeriesMerger series) {
+    LatestRows rows = new LatestRows(slice.selection());
+    Samples[] scratch = rows.newScratch();
+    while (series.nextSeries()) {
+      if (series.series().isStored()) {
+        series.restrictTo(Long.MIN_VALUE, Long.MAX_VALUE, SeriesMerger.Sources.STORED);
+        rows.append(series, scratch);
+      }
+    }
+    long maxTime = Long.MIN_VALUE;
+    for (StoredObject object : slice.view().objects()) {
+      maxTime = Math.max(maxTime, object.extent().maxTime());
+    }
+    long version = slice.view().stamp().version();
+    return new Entry(
+        version, slice.selection().minTime(), maxTime, new int[0], rows, rows.heapBytes());
+  }
+}

@@ -1,0 +1,179 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.batch.SeriesKey;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.bytes.TextReader;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Samples;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last time of each of some series, and the last value of each field with its time, as columns.
+ * Expressions find a field's values under its column id, and their times under {@link #timeIdOf}.
+ */
+final class LatestRows {
+  private static final int BYTES_PER_TAG = 48;
+
+  /** The rows' own times first, and then the fields. Each has one place for each series. */
+  private final Samples[] columns;
+
+  private final boolean[][] absent;
+  private final SeriesList series;
+
+  /** Which series the places stand for. Copies share it, and with it the decoded tags. */
+  private static final class SeriesList {
+    final LongArrayList keys = new LongArrayList();
+    final IntArrayList starts = IntArrayList.of(0);
+    final ByteSink tagSets = new ByteSink(64);
+    final Map<Integer, Vector> tags = new ConcurrentHashMap<>();
+
+    Vector decode(int tagId) {
+      @Nullable String[] values = new String[keys.size()];
+      TextReader reader = new TextReader();
+      for (int i = 0; i < values.length; i++) {
+        ByteSource tagSet = new ByteSource(tagSets.array(), starts.getInt(i));
+        int length = SeriesKey.findTag(tagSet, starts.getInt(i + 1) - starts.getInt(i), tagId);
+        values[i] = length < 0 ? null : reader.read(tagSet.array(), tagSet.position(), length);
+      }
+      return new Vector.Texts(values, values.length);
+    }
+  }
+
+  LatestRows(Selection selection) {
+    series = new SeriesList();
+    columns = new Samples[selection.fields().length + 1];
+    Arrays.setAll(
+        columns, i -> i == 0 ? new Samples(Samples.Holds.ONLY_TIMES) : selection.newSamples(i - 1));
+    absent = new boolean[columns.length][0];
+  }
+
+  /** Makes a copy whose values can be updated. */
+  LatestRows(LatestRows original) {
+    series = original.series;
+    columns = new Samples[original.columns.length];
+    absent = new boolean[columns.length][];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = new Samples(original.columns[i].holds);
+      columns[i].append(original.columns[i], 0, size());
+      absent[i] = original.absent[i].clone();
+    }
+  }
+
+  static int timeIdOf(int field) {
+    return -2 - field;
+  }
+
+  int size() {
+    return series.keys.size();
+  }
+
+  long heapBytes() {
+    long bytes = 2L * series.tagSets.array().length + (long) size() * BYTES_PER_TAG * 2;
+    for (Samples column : columns) {
+      bytes += column.times.length * 17L;
+      for (String text : column.texts) {
+        bytes += text == null ? 0 : BYTES_PER_TAG + text.length();
+      }
+    }
+    return bytes;
+  }
+
+  /** Lays later writes over these rows, and returns those of series that have no place here. */
+  LatestRows updateAll(SeriesMerger later) {
+    LatestRows others = new LatestRows(later.selection());
+    Samples[] scratch = newScratch();
+    for (int place = 0; later.nextSeries(); ) {
+      int order = -1;
+      while (place < size() && (order = compare(place, later.series())) < 0) {
+        place++;
+      }
+      if (order == 0) {
+        update(place++, later, scratch);
+      } else {
+        others.append(later, scratch);
+      }
+    }
+    return others;
+  }
+
+  private int compare(int place, SeriesSource other) {
+    int start = series.starts.getInt(place);
+    int length = series.starts.getInt(place + 1) - start;
+    return -Integer.signum(
+        other.compareSeries(series.keys.getLong(place), series.tagSets.array(), start, length));
+  }
+
+  /** Adds the merger's current series, which must follow those so far. */
+  void append(SeriesMerger merger, Samples[] scratch) {
+    int place = size();
+    SeriesSource source = merger.series();
+    series.keys.add(source.key());
+    series.tagSets.put(source.tagBytes(), source.tagOffset(), source.tagLength());
+    series.starts.add(series.tagSets.size());
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].reserve(++columns[i].size);
+      absent[i] = BooleanArrays.grow(absent[i], place + 1);
+      absent[i][place] = true;
+    }
+    update(place, merger, scratch);
+  }
+
+  private void update(int place, SeriesMerger merger, Samples[] scratch) {
+    for (int i = 0; i < columns.length; i++) {
+      merger.readLast(i == 0 ? SeriesSource.ROW_TIMES : i - 1, scratch[i]);
+      if (scratch[i].size > 0
+          && (absent[i][place] || scratch[i].times[0] >= columns[i].times[place])) {
+        columns[i].set(place, scratch[i], 0);
+        absent[i][place] = false;
+      }
+    }
+  }
+
+  /** Returns buffers for {@link #append} . */
+  Samples[] newScratch() {
+    Samples[] scratch = new Samples[columns.length];
+    Arrays.setAll(scratch, i -> new Samples(columns[i].holds));
+    return scratch;
+  }
+
+  /** Returns the series that have a row from some time on, without any older value. */
+  Rows since(long minTime, ScanColumns plan) {
+    Rows all = Rows.of(size(), id -> column(id, minTime, plan));
+    boolean[] gone = nulls(0, minTime);
+    return gone == null
+        ? all
+        : all.subset(IntStream.range(0, size()).filter(place -> !gone[place]).toArray());
+  }
+
+  private Vector column(int id, long minTime, ScanColumns plan) {
+    if (id == plan.timeId() || id < 0) {
+      return new Vector.Longs(columns[id < 0 ? -1 - id : 0].times, null, size());
+    }
+    int field = plan.fieldOf(id);
+    return field < 0
+        ? series.tags.computeIfAbsent(id, series::decode)
+        : columns[field + 1].toVector(plan.typeOf(field), nulls(field + 1, minTime));
+  }
+
+  private boolean @Nullable [] nulls(int column, long minTime) {
+    boolean[] nulls = new boolean[size()];
+    boolean any = false;
+    for (int place = 0; place < nulls.length; place++) {
+      nulls[place] = absent[column][place] || columns[column].times[place] < minTime;
+      any |= nulls[place];
+    }
+    return any ? nulls : null;
+  }
+}

@@ -1,0 +1,65 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.Selection;
+import io.tallow.model.scan.ScanPlan;
+import java.util.List;
+
+/**
+ * Guesses how many values' worth of decoding a scan takes, to decide where and in how many pieces
+ * it runs. A wrong guess costs time, never an answer.
+ *
+ * @param share about what share of the values in reach will be decoded
+ * @param perSeries the cost of stepping over one series of one source
+ */
+public record WorkEstimate(double share, int perSeries) {
+  public static final WorkEstimate EVERYTHING = new WorkEstimate(1, 24);
+
+  private static final WorkEstimate LAST_VALUES = new WorkEstimate(0, 3);
+  private static final double SHARE_PER_TAG_VALUE = 1.0 / 16;
+  private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
+  private static final int PER_MEMTABLE_ROW = 6;
+
+  static WorkEstimate of(ScanColumns columns, List<RegionView.Indexed> objects, Selection all) {
+    if (columns.needsOnlyLast()) {
+      return LAST_VALUES;
+    }
+    boolean summarized = columns.canUseMinutes() && MinuteSummaries.spanOf(objects, all) != null;
+    double share = summarized ? SHARE_WITH_SUMMARIES : 1;
+    int perSeries = EVERYTHING.perSeries;
+    for (ScanPlan.TagFilter filter : columns.plan.tagFilters()) {
+      if (filter.columnId() != columns.plan.table().firstTagId()) {
+        share *= Math.min(1, filter.values().size() * SHARE_PER_TAG_VALUE);
+        perSeries = LAST_VALUES.perSeries;
+      }
+    }
+    return new WorkEstimate(share, perSeries);
+  }
+
+  long ofStored(Extent extent, Selection selection) {
+    return of(extent, selection, 0);
+  }
+
+  long ofUnflushed(RegionView view, Selection selection) {
+    long work = 0;
+    for (MemtableView memtable : view.memtables()) {
+      if (selection.overlaps(memtable.extent())) {
+        work +=
+            (long)
+                (of(memtable.extent(), selection, PER_MEMTABLE_ROW)
+                    * memtable.shareOf(selection.keys()));
+      }
+    }
+    return work;
+  }
+
+  private long of(Extent extent, Selection selection, int perRow) {
+    double span = (double) extent.maxTime() - extent.minTime() + 1;
+    double from = (double) Math.max(extent.minTime(), selection.minTime());
+    double to = (double) Math.min(extent.maxTime(), selection.maxTime());
+    double rows = extent.rowCount() * share * (to - from + 1) / span;
+    return extent.seriesCount() * perSeries
+        + (long) (rows * (perRow + Math.max(1, selection.fields().length)));
+  }
+}

@@ -43,6 +43,8 @@ class RefusalTest {
           SELECT time_bucket_gapfill('1 hour', time) FROM fleet GROUP BY 1 @ a start and a finish
           SELECT "power" FROM fleet @ column "power" does not exist
           SELECT power FROM fleet WHERE power > > 1 @ at or near ">"
+          SELECT FROM fleet @ at or near
+          SELECT * FROM fleet WHERE time > now() - 1h @ at or near "1h"
           SELECT $1 @ no parameter $1
           SELECT 'open @ unterminated
           SELECT 1; SELECT 2 @ one statement

@@ -7,6 +7,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
@@ -92,15 +94,13 @@ final class Replies {
 
   /** Writes rows from {@code from} until {@code to} or a full buffer, and returns how many. */
   int dataRows(RowEncoder encoder, Page page, int from, int to) {
-    ByteBuf buffer =
-        channel.alloc().buffer(Math.clamp(128L * (to - from), 1, 2 * ROW_BUFFER_BYTES));
+    ByteSink buffer = new ByteSink(Math.clamp(128L * (to - from), 1, ROW_BUFFER_BYTES + 1024));
+    Vector[] columns = page.columns().toArray(Vector[]::new);
     int row = from;
-    for (; row < to && buffer.writerIndex() < ROW_BUFFER_BYTES; row++) {
-      int start = begin(buffer, 'D');
-      encoder.write(page, row, buffer);
-      end(buffer, start);
+    for (; row < to && buffer.size() < ROW_BUFFER_BYTES; row++) {
+      encoder.write(columns, row, buffer);
     }
-    channel.write(buffer);
+    channel.write(Unpooled.wrappedBuffer(buffer.array(), 0, buffer.size()));
     return row - from;
   }
 
@@ -167,19 +167,9 @@ final class Replies {
   }
 
   private void send(char type, Consumer<ByteBuf> fields) {
-    ByteBuf buffer = channel.alloc().buffer();
-    int start = begin(buffer, type);
+    ByteBuf buffer = channel.alloc().buffer().writeByte(type).writeInt(0);
     fields.accept(buffer);
-    end(buffer, start);
-    channel.write(buffer);
-  }
-
-  private static int begin(ByteBuf buffer, char type) {
-    return buffer.writeByte(type).writeInt(0).writerIndex() - Integer.BYTES;
-  }
-
-  private static void end(ByteBuf buffer, int start) {
-    buffer.setInt(start, buffer.writerIndex() - start);
+    channel.write(buffer.setInt(1, buffer.writerIndex() - 1));
   }
 
   /** A zero byte ends the field, so one inside a user's name or value must not go out. */

@@ -1,28 +1,38 @@
 package io.tallow.gateway.postgres;
 
-import io.netty.buffer.ByteBuf;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.Bytes;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberOutput;
 
-/** Writes the fields of result rows, each column as text or in binary as the client asked. */
+/** Writes result rows as messages, each column as text or in binary as the client asked. */
 final class RowEncoder {
   private static final long EPOCH_MICROS = WireType.EPOCH.toEpochMilli() * 1000;
+  private static final int LONGEST_NUMBER = 40;
 
   private final ValueType[] types;
   private final boolean[] binary;
   private final ZoneId zone;
 
+  /** A tag repeats all through its series, so each column's last text is kept encoded. */
+  private final @Nullable String[] lastText;
+
+  private final byte[][] lastBytes;
+
   RowEncoder(List<ResultColumn> columns, List<Boolean> formats, ZoneId zone) {
     this.types = columns.stream().map(ResultColumn::type).toArray(ValueType[]::new);
     this.binary = new boolean[types.length];
+    this.lastText = new String[types.length];
+    this.lastBytes = new byte[types.length][];
     this.zone = zone;
     for (int i = 0; i < binary.length; i++) {
       // Text is the same in both formats.
@@ -30,53 +40,90 @@ final class RowEncoder {
     }
   }
 
-  void write(Page page, int row, ByteBuf output) {
-    output.writeShort(types.length);
+  void write(Vector[] columns, int row, ByteSink output) {
+    output.putByte('D');
+    int message = beginLength(output);
+    putShort(output, types.length);
     for (int column = 0; column < types.length; column++) {
-      Vector values = page.column(column);
-      output.writeInt(-1);
-      if (!values.isNull(row)) {
-        int start = output.writerIndex();
-        writeValue(column, values, row, output);
-        output.setInt(start - Integer.BYTES, output.writerIndex() - start);
+      int value = beginLength(output);
+      if (columns[column].isNull(row)) {
+        continue;
       }
+      if (binary[column]) {
+        writeBinary(types[column], columns[column], row, output);
+      } else {
+        writeText(column, columns[column], row, output);
+      }
+      setLength(output, value, output.size() - value - Integer.BYTES);
     }
+    setLength(output, message, output.size() - message);
   }
 
-  private void writeValue(int column, Vector values, int row, ByteBuf output) {
+  private void writeText(int column, Vector values, int row, ByteSink output) {
     ValueType type = types[column];
-    if (binary[column] && values instanceof Vector.Doubles doubles) {
-      output.writeLong(Double.doubleToRawLongBits(doubles.values()[row]));
-    } else if (binary[column] && values instanceof Vector.Longs longs) {
-      writeBinary(type, longs.values()[row], output);
-    } else if (type == ValueType.BOOLEAN) {
-      output.writeByte(((Vector.Longs) values).values()[row] == 0 ? 'f' : 't');
+    if (values instanceof Vector.Doubles doubles && hasNoExponent(doubles.values()[row])) {
+      byte[] bytes = output.reserve(LONGEST_NUMBER);
+      int end = NumberOutput.outputDouble(doubles.values()[row], bytes, output.size());
+      output.resize(bytes[end - 2] == '.' && bytes[end - 1] == '0' ? end - 2 : end);
+    } else if (values instanceof Vector.Longs longs && type == ValueType.BIGINT) {
+      output.resize(
+          NumberOutput.outputLong(
+              longs.values()[row], output.reserve(LONGEST_NUMBER), output.size()));
+    } else if (values instanceof Vector.Longs longs && type == ValueType.BOOLEAN) {
+      output.putByte(longs.values()[row] == 0 ? 'f' : 't');
     } else {
-      output.writeBytes(ValueText.format(type, values, row, zone).getBytes(StandardCharsets.UTF_8));
+      String text = ValueText.format(type, values, row, zone);
+      if (!text.equals(lastText[column])) {
+        lastText[column] = text;
+        lastBytes[column] = text.getBytes(StandardCharsets.UTF_8);
+      }
+      output.put(lastBytes[column], 0, lastBytes[column].length);
     }
   }
 
-  private static void writeBinary(ValueType type, long value, ByteBuf output) {
+  /** In this range Java and PostgreSQL spell a double alike, apart from a trailing ".0". */
+  private static boolean hasNoExponent(double value) {
+    return Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7;
+  }
+
+  private static void writeBinary(ValueType type, Vector values, int row, ByteSink output) {
+    long bits =
+        values instanceof Vector.Doubles doubles
+            ? Double.doubleToRawLongBits(doubles.values()[row])
+            : ((Vector.Longs) values).values()[row];
     switch (type) {
-      case BOOLEAN -> output.writeByte((int) value);
-      case TIMESTAMP -> output.writeLong(Math.floorDiv(value, 1000) - EPOCH_MICROS);
-
-      case UNSIGNED -> writeNumeric(value, output);
-      default -> output.writeLong(value);
+      case BOOLEAN -> output.putByte((int) bits);
+      case TIMESTAMP -> output.putLong(Long.reverseBytes(Math.floorDiv(bits, 1000) - EPOCH_MICROS));
+      case UNSIGNED -> writeNumeric(bits, output);
+      default -> output.putLong(Long.reverseBytes(bits));
     }
   }
 
-  private static void writeNumeric(long unsigned, ByteBuf output) {
+  private static void writeNumeric(long unsigned, ByteSink output) {
     Deque<Integer> digits = new ArrayDeque<>();
     for (long rest = unsigned; rest != 0; rest = Long.divideUnsigned(rest, WireType.NUMERIC_BASE)) {
       digits.push((int) Long.remainderUnsigned(rest, WireType.NUMERIC_BASE));
     }
-    // The count, the first digit's weight, the sign and the decimal places.
-    output
-        .writeShort(digits.size())
-        .writeShort(Math.max(0, digits.size() - 1))
-        .writeShort(0)
-        .writeShort(0);
-    digits.forEach(output::writeShort);
+    // The count, the first digit's weight, then no sign and no decimal places.
+    putShort(output, digits.size());
+    putShort(output, Math.max(0, digits.size() - 1));
+    output.putInt(0);
+    digits.forEach(digit -> putShort(output, digit));
+  }
+
+  /** Leaves room for a length, which means NULL until it is set. */
+  private static int beginLength(ByteSink output) {
+    output.putInt(-1);
+    return output.size() - Integer.BYTES;
+  }
+
+  /** The sink is little-endian and the protocol is not. */
+  private static void setLength(ByteSink output, int position, int length) {
+    Bytes.putInt(output.array(), position, Integer.reverseBytes(length));
+  }
+
+  private static void putShort(ByteSink output, int value) {
+    output.putByte(value >> Byte.SIZE);
+    output.putByte(value);
   }
 }

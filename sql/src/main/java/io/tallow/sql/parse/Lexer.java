@@ -71,7 +71,8 @@ final class Lexer {
       skipWhile(Lexer::isDigit);
     }
     if (startsWord(at(position)) || position - start > LONGEST_NUMBER) {
-      throw Errors.syntax("malformed number at character " + (start + 1));
+      skipWhile(Lexer::startsWord);
+      throw new Token(Kind.NUMBER, sql.substring(start, position), start).unexpected();
     }
     return new Token(Kind.NUMBER, sql.substring(start, position), start);
   }

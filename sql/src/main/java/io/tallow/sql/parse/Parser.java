@@ -130,6 +130,12 @@ public final class Parser {
       throw Errors.syntax("syntax error: expected SELECT");
     } catch (ParseException | IllegalArgumentException | ClassCastException failure) {
       var found = parser.getToken(1);
+      // Blaming the first word means that it gave up while looking ahead, so name where it got to.
+      if (found.beginColumn == 1) {
+        while (found.next != null) {
+          found = found.next;
+        }
+      }
       throw found.kind == CCJSqlParserConstants.EOF
           ? Errors.syntax("syntax error at end of input")
           : template.tokenAt(found.beginColumn - 1).unexpected();

@@ -85,7 +85,9 @@ final class Template {
     }
     if (!numbered) {
       throw Errors.syntax(
-          "syntax error at or near \"" + placeholder.replaceAll("_\\d+", "...") + "\"");
+          placeholder.contains("_")
+              ? "syntax error: a comma or an operator is missing"
+              : "syntax error at or near \"" + placeholder + "\"");
     }
     return Integer.parseInt(placeholder, 1, placeholder.length(), 10);
   }

@@ -25,7 +25,7 @@ class NodePostgresTest {
             List.of(
                 npm, "install", "--ignore-scripts", "--no-audit", "--prefix=" + folder, PACKAGE));
       } catch (IOException offline) {
-        Tools.skip("cannot install " + PACKAGE + ": " + offline.getMessage());
+        throw Tools.skipped("cannot install " + PACKAGE + ": " + offline.getMessage());
       }
     }
     String script = Path.of(getClass().getResource("node-postgres.js").toURI()).toString();

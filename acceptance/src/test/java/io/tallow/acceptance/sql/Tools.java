@@ -1,13 +1,12 @@
 package io.tallow.acceptance.sql;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.opentest4j.TestAbortedException;
 
 /** Finds the outside programs that tests need, and skips a test whose program is missing. */
 final class Tools {
@@ -27,12 +26,13 @@ final class Tools {
         .map(folder -> folder.resolve(program))
         .filter(Files::isExecutable)
         .findFirst()
-        .orElseGet(() -> skip(program + " is missing: install the package " + debianPackage));
+        .orElseThrow(() -> skipped(program + " is missing: install the package " + debianPackage));
   }
 
-  static <T> T skip(String reason) {
+  /** The exception that makes JUnit skip a test. */
+  static TestAbortedException skipped(String reason) {
     System.err.println("Skipped: " + reason);
-    return abort(reason);
+    return new TestAbortedException(reason);
   }
 
   static Path repository() {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.tallow.gateway.admission.FairWorkers;
+import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
@@ -74,7 +75,7 @@ public final class Gateway {
         new Backends(
             router, writer, authenticator, workers, config.memoryBytes() / HEAP_PER_QUERY_BYTE);
 
-    new WriteEndpoints(writer, workers).addTo(endpoints);
+    new WriteEndpoints(writer, workers, new WriteBacklog(loop)).addTo(endpoints);
     new HandshakeEndpoints(router).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);
@@ -86,7 +87,12 @@ public final class Gateway {
     long bodyBytes = config.memoryBytes() / HEAP_PER_BODY_BYTE;
     http =
         new HttpServer(
-            endpoints, new BrowserGuard(localOnly), authenticator, bodyBytes, config.clientTls());
+            loop,
+            endpoints,
+            new BrowserGuard(localOnly),
+            authenticator,
+            bodyBytes,
+            config.clientTls());
   }
 
   /** Opens the ports and starts to join the cluster. Call it from outside the loop. */
@@ -102,7 +108,7 @@ public final class Gateway {
   /** Takes no more connections, and completes when all HTTP requests are answered. Any thread. */
   public CompletableFuture<?> drain() {
     listeners.forEach(Channel::close);
-    return CompletableFuture.completedFuture(loop).thenComposeAsync(http::drain, loop);
+    return CompletableFuture.completedFuture(http).thenComposeAsync(HttpServer::drain, loop);
   }
 
   /** Whether the catalog is loaded. Any thread may ask. */

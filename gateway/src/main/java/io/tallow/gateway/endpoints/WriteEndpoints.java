@@ -1,6 +1,7 @@
 package io.tallow.gateway.endpoints;
 
 import io.tallow.gateway.admission.FairWorkers;
+import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
@@ -30,14 +31,17 @@ import org.jspecify.annotations.Nullable;
 /** InfluxDB's write endpoints and Prometheus remote write, which share one write path. */
 public final class WriteEndpoints {
   private static final int MAX_BODY_BYTES = 32 << 20;
+  private static final int USUAL_COMPRESSION = 5;
 
   /** Handing a body to a worker and back costs more than parsing this much on the loop. */
   private static final int PARSED_IN_PLACE_BYTES = 8 << 10;
 
   private final Writer writer;
   private final FairWorkers workers;
+  private final WriteBacklog backlog;
 
-  public WriteEndpoints(Writer writer, FairWorkers workers) {
+  public WriteEndpoints(Writer writer, FairWorkers workers, WriteBacklog backlog) {
+    this.backlog = backlog;
     this.writer = writer;
     this.workers = workers;
   }
@@ -48,15 +52,13 @@ public final class WriteEndpoints {
     endpoints.add(endpoint("/api/v1/write", this::writeSamples));
   }
 
-  private static Endpoint endpoint(
-      String path, Function<HttpCall, CompletableFuture<Response>> handler) {
-    return new Endpoint(
-        "POST",
-        path,
-        true,
-        MAX_BODY_BYTES,
-        call -> call.principal().require(databaseOf(call), Access.WRITE),
-        handler);
+  private Endpoint endpoint(String path, Function<HttpCall, CompletableFuture<Response>> handler) {
+    return new Endpoint("POST", path, true, MAX_BODY_BYTES, this::admit, handler);
+  }
+
+  private void admit(HttpCall call) {
+    call.principal().require(databaseOf(call), Access.WRITE);
+    backlog.admit(databaseOf(call));
   }
 
   private static String databaseOf(HttpCall call) {
@@ -125,7 +127,12 @@ public final class WriteEndpoints {
   private CompletableFuture<Response> write(HttpCall call, RowSource rows, boolean inPlace) {
     String database = databaseOf(call);
     Executor encoder = inPlace ? Runnable::run : workers.of(database);
-    return writer.write(database, rows, encoder).thenApply(outcome -> reply(call, outcome));
+    long bytes =
+        (long) call.body().length()
+            * (call.header("Content-Encoding") == null ? 1 : USUAL_COMPRESSION);
+    CompletableFuture<WriteOutcome> write = writer.write(database, rows, encoder);
+    backlog.track(database, bytes, write);
+    return write.thenApply(outcome -> reply(call, outcome));
   }
 
   private static Response reply(HttpCall call, WriteOutcome outcome) {

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.gateway.admission.FairBudget;
+import io.tallow.gateway.admission.LoopPressure;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
@@ -38,6 +39,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   /** A request that may send its body. */
   record Admitted(Endpoint endpoint, HttpCall call) {}
 
+  private final Loop loop;
+  private final LoopPressure pressure;
   private final Endpoints endpoints;
   private final BrowserGuard guard;
   private final Authenticator authenticator;
@@ -49,11 +52,14 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private boolean stopping;
 
   public HttpServer(
+      Loop loop,
       Endpoints endpoints,
       BrowserGuard guard,
       Authenticator authenticator,
       long bodyBytes,
       @Nullable SslContext tls) {
+    this.loop = loop;
+    this.pressure = new LoopPressure(loop);
     this.endpoints = endpoints;
     this.guard = guard;
     this.authenticator = authenticator;
@@ -88,7 +94,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   }
 
   /** Ends each connection after its next reply, or soon if it is idle. Call it on the loop. */
-  public CompletableFuture<?> drain(Loop loop) {
+  public CompletableFuture<?> drain() {
     stopping = true;
     loop.schedule(
         IDLE_GRACE, () -> List.copyOf(connections).forEach(HttpConnection::closeWhenIdle));
@@ -108,6 +114,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   CompletableFuture<Admitted> admit(HttpRequest request) {
     try {
+      pressure.admit();
       guard.check(request.headers());
       var uri = new QueryStringDecoder(request.uri());
       Endpoint endpoint = endpoints.find(request.method().name(), uri.rawPath());

@@ -66,14 +66,16 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       fail(context, callId, unknown);
       return;
     }
+    Class<?> type = request.getClass();
     network
         .handle(request)
-        .whenComplete((value, failure) -> reply(context, callId, value, failure));
+        .whenComplete((value, failure) -> reply(context, callId, type, value, failure));
   }
 
   private void reply(
       ChannelHandlerContext context,
       long callId,
+      Class<?> requestType,
       @Nullable Object value,
       @Nullable Throwable failure) {
     if (value == null) {
@@ -92,7 +94,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     try {
-      send(context, Frames.message(context.alloc(), callId, value));
+      send(context, Frames.reply(context.alloc(), callId, requestType, value));
     } catch (RuntimeException unencodable) {
       fail(context, callId, unencodable);
     }

@@ -80,7 +80,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     long id = nextCallId++;
     ByteBuf frame;
     try {
-      frame = Frames.message(ByteBufAllocator.DEFAULT, id, request);
+      frame = Frames.request(ByteBufAllocator.DEFAULT, id, request);
     } catch (RuntimeException unencodable) {
       return failLater(TallowException.of(unencodable));
     }

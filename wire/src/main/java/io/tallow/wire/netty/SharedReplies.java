@@ -2,8 +2,9 @@ package io.tallow.wire.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tallow.wire.Codec;
 import io.tallow.wire.SharedReply;
+import io.tallow.wire.layout.Layout;
+import io.tallow.wire.layout.Sink;
 import io.tallow.wire.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -43,9 +44,11 @@ final class SharedReplies {
   }
 
   private static ByteBuffer bytesOf(SharedReply reply) {
-    byte[] bytes = Codec.encode(reply);
-    return bytes.length < LARGE_BYTES
-        ? ByteBuffer.wrap(bytes)
-        : ByteBuffer.allocateDirect(bytes.length).put(bytes).flip();
+    Sink sink = Layout.of(reply.getClass()).encode(reply);
+    int size = Math.toIntExact(sink.totalBytes());
+    ByteBuffer bytes =
+        size < LARGE_BYTES ? ByteBuffer.allocate(size) : ByteBuffer.allocateDirect(size);
+    sink.copyTo(bytes::put);
+    return bytes.flip();
   }
 }

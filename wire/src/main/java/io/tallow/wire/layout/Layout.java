@@ -1,0 +1,69 @@
+package io.tallow.wire.layout;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the values of one type are written.
+ *
+ * <p>Messages are made of records, sealed interfaces of records, enums, lists, arrays, strings and
+ * numbers. Nodes of different versions understand each other if components are only ever added at a
+ * record's end, and no case or constant is renamed.
+ */
+public abstract class Layout {
+  private static final ClassValue<Layout> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+          if (type.isRecord()) {
+            return new RecordLayout(type);
+          }
+          if (type.isEnum()) {
+            return Choices.ofEnum(type);
+          }
+          return type.isSealed() ? Choices.ofSealed(type) : ValueLayouts.of(type);
+        }
+      };
+
+  Layout() {}
+
+  /** Returns a type's layout, or throws if a message cannot hold it. */
+  public static Layout of(Type type) {
+    return switch (type) {
+      case Class<?> plain -> BY_CLASS.get(plain);
+      case ParameterizedType generic when generic.getRawType() == List.class ->
+          ValueLayouts.listOf(of(generic.getActualTypeArguments()[0]));
+      case ParameterizedType generic -> of(generic.getRawType());
+      default -> throw new IllegalArgumentException("a message cannot hold a " + type);
+    };
+  }
+
+  public final Sink encode(Object value) {
+    var out = new Sink();
+    int mark = out.beginSpan();
+    write(out, value);
+    out.endSpan(mark);
+    return out;
+  }
+
+  public final Object decode(Source.Message message) {
+    return read(new Source(message));
+  }
+
+  abstract void write(Sink out, Object value);
+
+  abstract Object read(Source in);
+
+  final void writeNullable(Sink out, @Nullable Object value) {
+    out.number(value == null ? 0 : 1);
+    if (value != null) {
+      write(out, value);
+    }
+  }
+
+  final @Nullable Object readNullable(Source in) {
+    return in.number() == 0 ? null : read(in);
+  }
+}

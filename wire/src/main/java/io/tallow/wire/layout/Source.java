@@ -1,0 +1,82 @@
+package io.tallow.wire.layout;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads what a {@link Sink} collected. Damaged bytes throw before anything large is allocated. */
+public final class Source {
+  private final byte[] bytes;
+  private final Message message;
+  private int position;
+
+  /** A whole message, which throws when asked for bytes that it does not have. */
+  public interface Message {
+    byte[] copy(int offset, int length);
+  }
+
+  Source(Message message) {
+    this.message = message;
+    this.bytes =
+        message.copy(Integer.BYTES, ByteBuffer.wrap(message.copy(0, Integer.BYTES)).getInt());
+  }
+
+  long number() {
+    long folded = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[position++];
+      folded |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return (folded >>> 1) ^ -(folded & 1);
+      }
+    }
+  }
+
+  /** Reads how many elements follow, each of at least one byte. */
+  int count() {
+    return (int) Objects.checkIndex(number(), bytes.length - position + 1L);
+  }
+
+  String text() {
+    int length = count();
+    return new String(bytes, skip(length), length, UTF_8);
+  }
+
+  byte[] array() {
+    int length = Math.toIntExact(number());
+    if (length >= Sink.SMALLEST_ATTACHMENT) {
+      return message.copy(Math.toIntExact(number() + Integer.BYTES + bytes.length), length);
+    }
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  ByteBuffer take(int length) {
+    return ByteBuffer.wrap(bytes, skip(length), length);
+  }
+
+  /** Reads a span's length, and returns where it ends. */
+  int beginSpan() {
+    int length = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      length = (length << Byte.SIZE) | (bytes[position++] & 0xff);
+    }
+    return Objects.checkFromIndexSize(position, length, bytes.length) + length;
+  }
+
+  boolean isBefore(int end) {
+    return position < end;
+  }
+
+  void endSpan(int end) {
+    skip(end - position);
+  }
+
+  private int skip(int length) {
+    int start = Objects.checkFromIndexSize(position, length, bytes.length);
+    position += length;
+    return start;
+  }
+}

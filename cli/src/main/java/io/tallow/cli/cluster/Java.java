@@ -20,6 +20,7 @@ final class Java {
     if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
       // A node that wakes for one request at a time misses the address cache far less.
       command.add("-XX:+UseTransparentHugePages");
+      command.add("-XX:TrimNativeHeapInterval=20000");
     }
     command.addAll(flags);
     command.addAll(List.of("-jar", System.getProperty("java.class.path")));

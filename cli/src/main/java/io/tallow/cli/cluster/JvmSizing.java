@@ -3,6 +3,7 @@ package io.tallow.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallow.cli.server.NodeKind;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Shares a machine's memory and cores among its nodes. */
@@ -11,11 +12,6 @@ final class JvmSizing {
   private static final long OVERHEAD_MEGABYTES = 110;
 
   private static final long MIN_HEAP_MEGABYTES = 128;
-
-  /**
-   * Up to here, one thread collects the whole heap well within the time that a node may be silent.
-   */
-  private static final long SERIAL_HEAP_MEGABYTES = 1024;
 
   private JvmSizing() {}
 
@@ -31,12 +27,22 @@ final class JvmSizing {
     long heap = Math.clamp((long) (heaps * share), MIN_HEAP_MEGABYTES, maxHeapMegabytes(kind));
     // Nodes are seldom busy all at once, so each may use several times its even share of the cores.
     int processors = Math.min(cores, Math.max(2, (int) Math.ceil(3 * share * cores)));
-    return List.of(
-        "-Xms" + Math.min(heap, 96) + "m",
-        "-Xmx" + heap + "m",
-        "-XX:MaxDirectMemorySize=" + Math.max(heap, 512) + "m",
-        "-XX:ActiveProcessorCount=" + processors,
-        heap <= SERIAL_HEAP_MEGABYTES || cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "-Xms64m",
+                "-Xmx" + heap + "m",
+                "-XX:MaxDirectMemorySize=" + Math.max(heap, 512) + "m",
+                "-XX:ActiveProcessorCount=" + processors,
+                // A heap that has grown in a burst shrinks again, and leaves room for its
+                // neighbours.
+                "-XX:MaxNewSize=" + Math.clamp(heap / 12, 40, 1024) + "m",
+                "-XX:MinHeapFreeRatio=15",
+                "-XX:MaxHeapFreeRatio=35",
+                "-XX:G1PeriodicGCInterval=30000"));
+    // A disk node keeps so little on its heap that the cheapest collector pauses it only briefly.
+    flags.add(cores == 1 || kind == NodeKind.DISK ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+    return flags;
   }
 
   private static int weight(NodeKind kind) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -29,6 +30,9 @@ public final class Executor<P extends Step<P>, C> {
     @Nullable String error;
     int errors;
     boolean busy;
+
+    /** Whether the checkpoint of this step is known to have committed. */
+    boolean durable;
   }
 
   private final Ledger<P> ledger;
@@ -64,7 +68,7 @@ public final class Executor<P extends Step<P>, C> {
     return known != null ? known : add(submission, Procedure.NO_PARENT);
   }
 
-  /** Calls the listener once the procedure's end has committed. */
+  /** Calls the listener once the procedure's end has committed, or can no longer be another. */
   public void whenFinished(long id, Consumer<Result> listener) {
     Result result = ledger.result(id);
     if (result == null) {
@@ -194,10 +198,23 @@ public final class Executor<P extends Step<P>, C> {
       case Outcome.Done<P, C> done -> {
         done.changes().forEach(host::change);
         Failure failure = procedure.failure();
-        finish(procedure, failure == null ? Status.SUCCEEDED : Status.ROLLED_BACK, failure);
-        done.sequels().forEach(this::submit);
+        // Any successor would reach this same end, so its listeners need not wait for one more
+        // entry.
+        boolean certain =
+            attempt.durable
+                && done.changes().isEmpty()
+                && procedure.step().undo() instanceof Undo.Impossible<P>;
+        List<Consumer<Result>> early = certain ? listeners.remove(procedure.id()) : null;
+        Result result =
+            finish(procedure, failure == null ? Status.SUCCEEDED : Status.ROLLED_BACK, failure);
+        if (early != null) {
+          early.forEach(listener -> host.schedule(Duration.ZERO, () -> listener.accept(result)));
+        }
       }
       case Outcome.Wait<P, C> wait -> {
+        if (attempt.waitingFor == null) {
+          host.afterCommit(() -> attempt.durable = true);
+        }
         attempt.waitingFor = wait.reason();
         scheduler.sleep(procedure.id(), wait.topic());
       }
@@ -272,7 +289,7 @@ public final class Executor<P extends Step<P>, C> {
     wake(procedure.id());
   }
 
-  private void finish(Procedure<P> procedure, Status status, @Nullable Failure failure) {
+  private Result finish(Procedure<P> procedure, Status status, @Nullable Failure failure) {
     long id = procedure.id();
     host.record(new Event.Finished<>(id, status, failure, host.wallClockMillis()));
     attempts.remove(id);
@@ -282,6 +299,7 @@ public final class Executor<P extends Step<P>, C> {
     if (waiting != null) {
       waiting.forEach(listener -> whenFinished(id, listener));
     }
+    return Objects.requireNonNull(ledger.result(id));
   }
 
   private void recheck() {

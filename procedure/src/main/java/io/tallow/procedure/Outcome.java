@@ -19,12 +19,8 @@ public sealed interface Outcome<P, C> {
   record Next<P, C>(List<C> changes, P step, List<Submission<P>> children)
       implements Outcome<P, C> {}
 
-  /**
-   * Makes changes and finishes, in one entry.
-   *
-   * @param sequels procedures that start now, and that nobody waits for
-   */
-  record Done<P, C>(List<C> changes, List<Submission<P>> sequels) implements Outcome<P, C> {}
+  /** Makes changes and finishes, in one entry. */
+  record Done<P, C>(List<C> changes) implements Outcome<P, C> {}
 
   /** Runs the step again when the topic is signalled, and on a timer in case it never is. */
   record Wait<P, C>(Object topic, String reason) implements Outcome<P, C> {}

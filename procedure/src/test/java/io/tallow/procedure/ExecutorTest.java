@@ -69,6 +69,27 @@ class ExecutorTest {
   }
 
   @Test
+  void anEndThatIsCertainIsReportedBeforeItCommits() {
+    List<Long> told = new ArrayList<>();
+    host.script.put("one", () -> next(TestStep.committed("wait")));
+    long durable = host.submit("a", "one");
+    long cancellable = host.submit("a", "wait");
+    host.settle();
+    long uncommitted = host.submit("a", "one");
+    host.run();
+    List.of(durable, cancellable, uncommitted)
+        .forEach(id -> host.executor.whenFinished(id, result -> told.add(result.id())));
+
+    host.script.put("wait", () -> done());
+    host.executor.signal("topic");
+    host.run();
+
+    assertThat(told).containsExactly(durable);
+    host.settle();
+    assertThat(told).hasSize(3);
+  }
+
+  @Test
   void aFailedCallIsTriedAgainWithoutLimit() {
     int[] tries = {0};
     host.script.put(

@@ -50,7 +50,7 @@ final class ScriptedHost implements Host<ScriptedHost.TestStep, String> {
   }
 
   static Outcome<TestStep, String> done(String... changes) {
-    return new Outcome.Done<>(List.of(changes), List.of());
+    return new Outcome.Done<>(List.of(changes));
   }
 
   static Outcome<TestStep, String> next(TestStep step, String... changes) {

@@ -117,6 +117,7 @@ final class CoordinationTest {
     }
     answers.forEach(stage::await);
 
+    stage.settle();
     assertThat(stage.results("ensure_table")).hasSize(1);
     assertThat(stage.schema("fleet").version()).isEqualTo(2);
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Every few seconds, splits the regions that are too much for a node, or else evens nodes out. */
 public final class Balancer {
@@ -89,18 +90,22 @@ public final class Balancer {
     if (growing || !started.isEmpty()) {
       return;
     }
-    double totalRate = state.regions().all().stream().mapToDouble(survey::rate).sum();
-    split(totalRate / leases.size(), leases.size());
+    double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
+    split(leases, totalRate);
     if (started.isEmpty()) {
       move(leases, trusted, totalRate);
     }
   }
 
   /** A region that is busier than the average node cannot be balanced by moving it. */
-  private void split(double averageNodeRate, int nodes) {
-    double hot = nodes == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, averageNodeRate);
+  private void split(List<Lease> leases, double totalRate) {
+    double hot =
+        leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, totalRate / leases.size());
     List<Region> due =
-        state.regions().all().stream()
+        leases.stream()
+            .filter(l ->
+                survey.of(l).highestRate() > hot || survey.of(l).mostStoredBytes() > LARGE_BYTES)
+            .flatMap(lease -> state.regions().ownedBy(lease.id()).stream())
             .filter(region -> survey.rate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
             .filter(region -> isMovable(region) && region.range().first() < region.range().last())
             .limit(SPLITS_A_ROUND)
@@ -111,15 +116,22 @@ public final class Balancer {
   private void move(List<Lease> leases, List<Boolean> trusted, double totalRate) {
     // Half of a region's weight is its mere presence: memory, flushes and work at a failover.
     boolean busy = totalRate > NEGLIGIBLE_RATE * leases.size();
-    double weightPerRate = busy ? 0.5 * state.regions().all().size() / totalRate : 0;
+    double presence = busy ? 0.5 : 1;
+    double perRate = busy ? 0.5 * state.regions().all().size() / totalRate : 0;
+    Function<Region, MovePlanner.Item> weigh =
+        r ->
+            new MovePlanner.Item(
+                r.id(), r.group(), presence + perRate * survey.rate(r), isMovable(r));
     List<MovePlanner.Carrier> carriers = new ArrayList<>();
     for (int i = 0; i < leases.size(); i++) {
-      List<MovePlanner.Item> items = new ArrayList<>();
-      for (Region region : state.regions().ownedBy(leases.get(i).id())) {
-        double weight = busy ? 0.5 + weightPerRate * survey.rate(region) : 1;
-        items.add(new MovePlanner.Item(region.id(), region.group(), weight, isMovable(region)));
-      }
-      carriers.add(new MovePlanner.Carrier(leases.get(i).node().name(), trusted.get(i), items));
+      Lease lease = leases.get(i);
+      LoadSurvey.Summary load = survey.of(lease);
+      carriers.add(
+          new MovePlanner.Carrier(
+              lease.node().name(),
+              trusted.get(i),
+              presence * load.regions() + perRate * load.rate(),
+              () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
     int most = Math.max(FEWEST_MOVES_A_ROUND, leases.size() / 32);
     for (MovePlanner.Move move : MovePlanner.plan(carriers, most)) {

@@ -10,7 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Asks each storage node now and then how busy its regions are. */
+/**
+ * Asks each storage node now and then how busy its regions are. Sums are kept up as the answers
+ * come in, so that no round has to walk all regions.
+ */
 final class LoadSurvey {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -20,11 +23,22 @@ final class LoadSurvey {
   /** The share of a rate that the latest interval decides, so that one burst moves nothing. */
   private static final double SMOOTHING = 0.3;
 
+  /** Dropped regions are forgotten once their readings are this share of all. */
+  private static final double STALE_SHARE = 0.2;
+
   private record Reading(RegionRequest.RegionLoad counters, long at, double rate) {}
+
+  /**
+   * One lease's regions, taken together.
+   *
+   * @param rate their work, in bytes a second
+   */
+  record Summary(int regions, double rate, double highestRate, long mostStoredBytes) {}
 
   private final Term term;
   private final ClusterState state;
   private final Map<Long, Reading> readings = new HashMap<>();
+  private final Map<Long, Summary> summaries = new HashMap<>();
 
   LoadSurvey(Term term, ClusterState state) {
     this.term = term;
@@ -33,10 +47,22 @@ final class LoadSurvey {
 
   /** Asks every lease once, at moments spread over the period. */
   void refresh(List<Lease> leases, Duration period) {
-    readings.keySet().removeIf(id -> state.regions().find(id) == null);
+    summaries.keySet().removeIf(id -> state.leases().findLive(id) == null);
+    if (readings.size() * (1 - STALE_SHARE) > state.regions().all().size()) {
+      readings.keySet().removeIf(id -> state.regions().find(id) == null);
+    }
     for (Lease lease : leases) {
       term.schedule(Duration.ofNanos(term.random().nextLong(period.toNanos())), () -> ask(lease));
     }
+  }
+
+  Summary of(Lease lease) {
+    Summary known = summaries.get(lease.id());
+    int regions = state.regions().countOwnedBy(lease.id());
+    if (known == null) {
+      return new Summary(regions, 0, 0, 0);
+    }
+    return known.regions() == regions ? known : summarize(lease);
   }
 
   /** The region's recent work, in bytes a second. */
@@ -58,8 +84,24 @@ final class LoadSurvey {
         (load, _) -> {
           if (load != null) {
             load.regions().forEach(this::note);
+            summarize(lease);
           }
         });
+  }
+
+  private Summary summarize(Lease lease) {
+    List<Region> regions = state.regions().ownedBy(lease.id());
+    double rate = 0;
+    double highestRate = 0;
+    long mostStoredBytes = 0;
+    for (Region region : regions) {
+      rate += rate(region);
+      highestRate = Math.max(highestRate, rate(region));
+      mostStoredBytes = Math.max(mostStoredBytes, storedBytes(region));
+    }
+    Summary summary = new Summary(regions.size(), rate, highestRate, mostStoredBytes);
+    summaries.put(lease.id(), summary);
+    return summary;
   }
 
   private void note(RegionRequest.RegionLoad now) {

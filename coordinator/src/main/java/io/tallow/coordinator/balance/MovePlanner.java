@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Works out one round of moves. Each makes two nodes more alike, so none is ever undone. */
@@ -20,12 +21,8 @@ final class MovePlanner {
   /** A region, weighed so that the average one weighs 1. */
   record Item(long regionId, Region.Group group, double weight, boolean movable) {}
 
-  /** A storage node and what it carries. */
-  record Carrier(String node, boolean mayReceive, List<Item> items, double weight) {
-    Carrier(String node, boolean mayReceive, List<Item> items) {
-      this(node, mayReceive, items, items.stream().mapToDouble(Item::weight).sum());
-    }
-  }
+  /** A storage node. Its regions are listed only if some may have to leave it. */
+  record Carrier(String node, boolean mayReceive, double weight, Supplier<List<Item>> items) {}
 
   record Move(long regionId, String target) {}
 
@@ -59,7 +56,7 @@ final class MovePlanner {
 
   /** Takes regions up to a total weight: whole groups if any fits, else the heaviest regions. */
   private static List<Item> choose(Carrier from, double budget) {
-    List<Item> movable = from.items().stream().filter(Item::movable).toList();
+    List<Item> movable = from.items().get().stream().filter(Item::movable).toList();
     Collection<List<Item>> groups =
         movable.stream()
             .collect(Collectors.groupingBy(Item::group, LinkedHashMap::new, Collectors.toList()))

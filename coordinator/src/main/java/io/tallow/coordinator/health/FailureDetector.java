@@ -79,8 +79,8 @@ public final class FailureDetector {
 
   private @Nullable String judge(
       Lease lease, NodeWatch watch, Set<String> shunned, long now, Duration limit) {
-    if (now - watch.heardAt > limit.toNanos()) {
-      return "silent for " + Duration.ofNanos(now - watch.heardAt).toMillis() + " ms";
+    if (watch.silence(now) > limit.toNanos()) {
+      return "silent for " + Duration.ofNanos(watch.silence(now)).toMillis() + " ms";
     }
     boolean unhealthy = watch.reply != null && !watch.reply.healthy();
     if (!unhealthy && !shunned.contains(lease.node().name())) {

@@ -42,7 +42,7 @@ public final class Liveness {
   /** Whether the node answers probes on time. */
   public boolean isUp(String node) {
     NodeWatch watch = watches.get(node);
-    return watch != null && !watch.gone && clock.now() - watch.heardAt < SUSPICION.toNanos();
+    return watch != null && !watch.gone && watch.silence(clock.now()) < SUSPICION.toNanos();
   }
 
   /** Whether the node is up and reports no trouble. */
@@ -59,7 +59,7 @@ public final class Liveness {
   /** How long this leader has not heard from the node. */
   public Duration silence(String node) {
     NodeWatch watch = watches.get(node);
-    return Duration.ofNanos(clock.now() - (watch == null ? termStart : watch.heardAt));
+    return Duration.ofNanos(watch == null ? clock.now() - termStart : watch.silence(clock.now()));
   }
 
   /** Whether a lease could serve a region if it were given one now. */

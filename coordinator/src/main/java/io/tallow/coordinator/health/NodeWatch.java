@@ -15,10 +15,17 @@ final class NodeWatch {
   /** Whether the last probe found that nothing listens at the node's address. */
   boolean gone;
 
+  /** Whether a new leader has yet to send its first probe, so that silence means nothing. */
+  boolean unasked;
+
   int failuresInARow;
 
   /** Since when a storage node has answered but been of no use, or {@link #NEVER}. */
   long uselessSince = NEVER;
+
+  long silence(long now) {
+    return unasked ? 0 : now - heardAt;
+  }
 
   NodeWatch(long now) {
     heardAt = now;

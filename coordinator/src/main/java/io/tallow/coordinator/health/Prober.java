@@ -10,6 +10,8 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.CallFailure;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,8 @@ public final class Prober {
   private static final int HOLD_MILLIS = 250;
   private static final Duration QUICK_RETRY = Duration.ofMillis(2);
   private static final Duration SHORTEST_GRACE = Duration.ofMillis(600);
+  private static final int CONNECTIONS_AT_ONCE = 128;
+  private static final Duration CONNECTION_PAUSE = Duration.ofMillis(10);
   private static final int QUICK_RETRIES = 5;
 
   private final Term term;
@@ -59,9 +63,29 @@ public final class Prober {
     long since =
         predecessor == null ? now : Math.max(predecessor.heardAt(), Math.min(earliest, now));
     neighbours.forEach(node -> watch(node.name(), since));
-    committed.nodes().stream()
-        .filter(node -> !liveness.watches.containsKey(node.name()))
-        .forEach(node -> watch(node.name()));
+    Deque<Runnable> firstProbes = new ArrayDeque<>();
+    for (Node node : committed.nodes()) {
+      NodeWatch watch = new NodeWatch(now);
+      if (liveness.watches.putIfAbsent(node.name(), watch) == null) {
+        watch.unasked = true;
+        firstProbes.add(() -> {
+          watch.unasked = false;
+          watch.heardAt = liveness.clock.now();
+          probe(node.name(), watch, 0);
+        });
+      }
+    }
+    connectGradually(firstProbes);
+  }
+
+  /** Opening thousands of connections at once would keep a new leader from all other work. */
+  private void connectGradually(Deque<Runnable> firstProbes) {
+    for (int i = 0; i < CONNECTIONS_AT_ONCE && !firstProbes.isEmpty(); i++) {
+      firstProbes.remove().run();
+    }
+    if (!firstProbes.isEmpty()) {
+      term.schedule(CONNECTION_PAUSE, () -> connectGradually(firstProbes));
+    }
   }
 
   /**

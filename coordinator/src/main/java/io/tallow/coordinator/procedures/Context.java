@@ -94,7 +94,7 @@ public final class Context {
   }
 
   public Outcome<Task, Change> done(List<Change> changes) {
-    return new Outcome.Done<>(changes, List.of());
+    return new Outcome.Done<>(changes);
   }
 
   /** Runs the step again when the region or lease with this id changes, and on a timer. */

@@ -25,6 +25,11 @@ class BalancingTest {
     return new Item(id, new Region.Group(1, group), weight, true);
   }
 
+  private static Carrier carrier(String node, boolean mayReceive, List<Item> items) {
+    return new Carrier(
+        node, mayReceive, items.stream().mapToDouble(Item::weight).sum(), () -> items);
+  }
+
   @Test
   void movesAWholeGroupToANodeThatMayReceive() {
     List<Item> items = List.of(item(1, 1, 1), item(2, 2, 1), item(3, 1, 1), item(4, 2, 1));
@@ -32,9 +37,9 @@ class BalancingTest {
     List<Move> moves =
         MovePlanner.plan(
             List.of(
-                new Carrier("full", true, items),
-                new Carrier("flapping", false, List.of()),
-                new Carrier("new", true, List.of())),
+                carrier("full", true, items),
+                carrier("flapping", false, List.of()),
+                carrier("new", true, List.of())),
             16);
 
     assertThat(moves).containsExactly(new Move(1, "new"), new Move(3, "new"));
@@ -57,9 +62,7 @@ class BalancingTest {
       int rounds = 0;
       do {
         carriers =
-            nodes.entrySet().stream()
-                .map(e -> new Carrier(e.getKey(), true, e.getValue()))
-                .toList();
+            nodes.entrySet().stream().map(e -> carrier(e.getKey(), true, e.getValue())).toList();
         moves = MovePlanner.plan(carriers, 16);
         for (Move move : moves) {
           nodes.values().forEach(held -> held.remove(items.get(move.regionId())));

@@ -4,8 +4,17 @@ import static io.tallow.simulation.Stage.DATABASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
@@ -19,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -98,6 +108,50 @@ final class CoordinationTest {
         .hasSize(4)
         .allSatisfy((_, count) -> assertThat(count).isBetween(8L, 12L));
     stage.settle();
+  }
+
+  @Test
+  void aHotRegionSplitsUntilItsTableCoversSeveralNodes() {
+    stage.stopLoad();
+    stage.await(
+        stage.change(
+            new SchemaChange.CreateDatabase(
+                "hot", new Database.Options(true, 0, 1, 0, 0, 0), false)));
+    var columns =
+        List.of(
+            new ColumnDefinition("farm", ColumnType.TEXT, ColumnRole.TAG),
+            new ColumnDefinition("note", ColumnType.TEXT, ColumnRole.FIELD));
+    stage.await(stage.change(new SchemaChange.EnsureTable("hot", "notes", columns)));
+    long databaseId = stage.state().catalog().database("hot").id();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    for (int second = 0; second < 60; second++) {
+      stage.cluster.onAnyGateway(this::writeTwoMegabytes);
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+
+    List<Region> regions = stage.state().regionsOf(databaseId);
+    assertThat(regions).hasSizeBetween(3, 8);
+    assertThat(regions.stream().map(Region::lease).distinct()).hasSizeGreaterThanOrEqualTo(3);
+    assertThat(stage.regions("fleet")).hasSize(3);
+  }
+
+  private void writeTwoMegabytes(Router router) {
+    TableView table = router.mirror().current().databases().get("hot").tables().get("notes");
+    TableSchema schema = table.schema();
+    Map<Long, RowBatchWriter> writers = new TreeMap<>();
+    RowBuilder row = new RowBuilder();
+    for (int farm = 0; farm < 64; farm++) {
+      row.clear();
+      row.tag(schema.firstTagId(), "farm-" + farm);
+      row.textField(schema.column("note").id(), "x".repeat(32 << 10));
+      long regionId = table.routes().get(table.indexOf(row.key(schema.firstTagId()))).regionId();
+      writers
+          .computeIfAbsent(regionId, _ -> new RowBatchWriter(schema.firstTagId(), 64))
+          .append(row, 1);
+    }
+    router.write(
+        RowClient.batches(schema, writers), Deadline.after(router.loop(), Router.PATIENCE));
   }
 
   @Test

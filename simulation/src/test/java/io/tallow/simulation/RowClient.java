@@ -85,6 +85,10 @@ final class RowClient {
           .computeIfAbsent(regionId, _ -> new RowBatchWriter(schema.firstTagId(), 64))
           .append(row, cell.time());
     }
+    return batches(schema, writers);
+  }
+
+  static List<RegionBatch> batches(TableSchema schema, Map<Long, RowBatchWriter> writers) {
     return writers.entrySet().stream()
         .map(batch ->
             new RegionBatch(

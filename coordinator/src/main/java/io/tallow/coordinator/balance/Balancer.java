@@ -28,6 +28,7 @@ public final class Balancer {
 
   private static final int FEWEST_MOVES_A_ROUND = 16;
   private static final int SPLITS_A_ROUND = 4;
+  private static final double PRESENCE = 0.25;
   private static final double GROWTH = 1.05;
 
   /** Below this much work for an average node, in bytes a second, only region counts matter. */
@@ -97,16 +98,21 @@ public final class Balancer {
     }
   }
 
-  /** A region that is busier than the average node cannot be balanced by moving it. */
+  /**
+   * A region that is busier than the average node cannot be balanced by moving it. Only writes
+   * count, since a query of the whole table would reach both halves.
+   */
   private void split(List<Lease> leases, double totalRate) {
     double hot =
         leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, totalRate / leases.size());
     List<Region> due =
         leases.stream()
             .filter(l ->
-                survey.of(l).highestRate() > hot || survey.of(l).mostStoredBytes() > LARGE_BYTES)
+                survey.of(l).highestWriteRate() > hot
+                    || survey.of(l).mostStoredBytes() > LARGE_BYTES)
             .flatMap(lease -> state.regions().ownedBy(lease.id()).stream())
-            .filter(region -> survey.rate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
+            .filter(region ->
+                survey.writeRate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
             .filter(region -> isMovable(region) && region.range().first() < region.range().last())
             .limit(SPLITS_A_ROUND)
             .toList();
@@ -114,10 +120,10 @@ public final class Balancer {
   }
 
   private void move(List<Lease> leases, List<Boolean> trusted, double totalRate) {
-    // Half of a region's weight is its mere presence: memory, flushes and work at a failover.
+    // Part of a region's weight is its mere presence: memory, flushes and work at a failover.
     boolean busy = totalRate > NEGLIGIBLE_RATE * leases.size();
-    double presence = busy ? 0.5 : 1;
-    double perRate = busy ? 0.5 * state.regions().all().size() / totalRate : 0;
+    double presence = busy ? PRESENCE : 1;
+    double perRate = busy ? (1 - PRESENCE) * state.regions().all().size() / totalRate : 0;
     Function<Region, MovePlanner.Item> weigh =
         r ->
             new MovePlanner.Item(

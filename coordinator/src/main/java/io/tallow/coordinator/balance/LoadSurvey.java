@@ -26,14 +26,15 @@ final class LoadSurvey {
   /** Dropped regions are forgotten once their readings are this share of all. */
   private static final double STALE_SHARE = 0.2;
 
-  private record Reading(RegionRequest.RegionLoad counters, long at, double rate) {}
+  private record Reading(
+      RegionRequest.RegionLoad counters, long at, double writeRate, double scanRate) {}
 
   /**
    * One lease's regions, taken together.
    *
    * @param rate their work, in bytes a second
    */
-  record Summary(int regions, double rate, double highestRate, long mostStoredBytes) {}
+  record Summary(int regions, double rate, double highestWriteRate, long mostStoredBytes) {}
 
   private final Term term;
   private final ClusterState state;
@@ -68,7 +69,12 @@ final class LoadSurvey {
   /** The region's recent work, in bytes a second. */
   double rate(Region region) {
     Reading reading = readings.get(region.id());
-    return reading == null ? 0 : reading.rate();
+    return reading == null ? 0 : reading.writeRate() + SCAN_BYTES * reading.scanRate();
+  }
+
+  double writeRate(Region region) {
+    Reading reading = readings.get(region.id());
+    return reading == null ? 0 : reading.writeRate();
   }
 
   long storedBytes(Region region) {
@@ -92,34 +98,34 @@ final class LoadSurvey {
   private Summary summarize(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
     double rate = 0;
-    double highestRate = 0;
+    double highestWriteRate = 0;
     long mostStoredBytes = 0;
     for (Region region : regions) {
       rate += rate(region);
-      highestRate = Math.max(highestRate, rate(region));
+      highestWriteRate = Math.max(highestWriteRate, writeRate(region));
       mostStoredBytes = Math.max(mostStoredBytes, storedBytes(region));
     }
-    Summary summary = new Summary(regions.size(), rate, highestRate, mostStoredBytes);
+    Summary summary = new Summary(regions.size(), rate, highestWriteRate, mostStoredBytes);
     summaries.put(lease.id(), summary);
     return summary;
   }
 
+  /** Rates follow a region to its next owner, whose counters start again. */
   private void note(RegionRequest.RegionLoad now) {
-    Reading last = readings.get(now.regionId());
-    double rate = last == null ? 0 : last.rate();
     long at = term.nanoTime();
-    if (last != null && last.counters().epoch() == now.epoch()) {
+    Reading last = readings.getOrDefault(now.regionId(), new Reading(now, at, 0, 0));
+    double writeRate = last.writeRate();
+    double scanRate = last.scanRate();
+    RegionRequest.RegionLoad before = last.counters();
+    if (before.epoch() == now.epoch() && at > last.at()) {
       // Two readings can come close together, and a short interval would exaggerate a burst.
       double seconds = (at - last.at()) / 1e9;
-      if (seconds < 1 || work(now) < work(last.counters())) {
+      if (seconds < 1 || now.writtenBytes() < before.writtenBytes()) {
         return;
       }
-      rate += SMOOTHING * ((work(now) - work(last.counters())) / seconds - rate);
+      writeRate += SMOOTHING * ((now.writtenBytes() - before.writtenBytes()) / seconds - writeRate);
+      scanRate += SMOOTHING * ((now.scans() - before.scans()) / seconds - scanRate);
     }
-    readings.put(now.regionId(), new Reading(now, at, rate));
-  }
-
-  private static long work(RegionRequest.RegionLoad load) {
-    return load.writtenBytes() + SCAN_BYTES * load.scans();
+    readings.put(now.regionId(), new Reading(now, at, writeRate, scanRate));
   }
 }

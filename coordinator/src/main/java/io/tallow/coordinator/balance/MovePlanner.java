@@ -16,6 +16,7 @@ final class MovePlanner {
   private static final double HEAVY = 1.25;
 
   private static final double LIGHT = 0.75;
+  private static final double OVERSHOOT = 0.8;
   private static final int MOVES_PER_NODE = 8;
 
   /** A region, weighed so that the average one weighs 1. */
@@ -43,7 +44,7 @@ final class MovePlanner {
           || (heavy.weight() < HEAVY * average && light.weight() > LIGHT * average)) {
         break;
       }
-      List<Item> chosen = choose(heavy, (heavy.weight() - light.weight()) / 2);
+      List<Item> chosen = choose(heavy, heavy.weight() - light.weight());
       for (Item item : chosen) {
         moves.add(new Move(item.regionId(), light.node()));
       }
@@ -54,15 +55,23 @@ final class MovePlanner {
     return moves;
   }
 
-  /** Takes regions up to a total weight: whole groups if any fits, else the heaviest regions. */
-  private static List<Item> choose(Carrier from, double budget) {
+  /**
+   * Takes up to half of the gap, in whole groups if any fits and else in regions. Failing that, one
+   * region that overshoots still narrows the gap, and lighter ones can then come the other way.
+   */
+  private static List<Item> choose(Carrier from, double gap) {
     List<Item> movable = from.items().get().stream().filter(Item::movable).toList();
     Collection<List<Item>> groups =
         movable.stream()
             .collect(Collectors.groupingBy(Item::group, LinkedHashMap::new, Collectors.toList()))
             .values();
-    List<Item> whole = fill(groups, budget);
-    return whole.isEmpty() ? fill(movable.stream().map(List::of).toList(), budget) : whole;
+    List<Item> chosen = fill(groups, gap / 2);
+    if (chosen.isEmpty()) {
+      chosen = fill(movable.stream().map(List::of).toList(), gap / 2);
+    }
+    return chosen.isEmpty()
+        ? movable.stream().filter(item -> item.weight() < OVERSHOOT * gap).limit(1).toList()
+        : chosen;
   }
 
   private static List<Item> fill(Collection<List<Item>> lots, double budget) {

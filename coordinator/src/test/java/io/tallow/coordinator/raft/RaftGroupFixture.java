@@ -63,6 +63,11 @@ final class RaftGroupFixture implements AutoCloseable {
     }
   }
 
+  /** Returns whether a member has asked to be stopped since the last call. */
+  boolean takeFailure() {
+    return failures.removeIf(_ -> true);
+  }
+
   List<Node> followersOf(Node leader) {
     return nodes.stream().filter(node -> !node.equals(leader)).toList();
   }
@@ -149,6 +154,10 @@ final class RaftGroupFixture implements AutoCloseable {
 
     void handOverTo(Node other) {
       loop.execute(() -> consensus.handOver(other.peer.name()));
+    }
+
+    void proposeWithoutWaiting(String word) {
+      loop.execute(() -> consensus.propose(0, word.getBytes(UTF_8)));
     }
 
     boolean tryCommit(String word) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,24 @@ class RatisConsensusTest {
 
       second.stop();
       assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  /** HBASE-29251. The loss shows when the log needs its next file. */
+  @Test
+  void aLeaderWhoseDiskFailsAsksToBeStopped() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 5);
+      Node leader = group.settle();
+
+      leader.wipe();
+      IntStream.range(0, 8).forEach(_ -> leader.proposeWithoutWaiting("x".repeat(512 << 10)));
+      await(group::takeFailure);
+      leader.stop();
+      group.takeFailure();
+
+      group.commit("later", 1);
+      assertThat(group.settle().words).containsAll(words).contains("later0");
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.postgresql.PGConnection;
 
 @ExtendWith(SqlCluster.Provider.class)
 class PgjdbcTest {
@@ -174,7 +175,8 @@ class PgjdbcTest {
   @Test
   void cancellingStopsTheQueryAndKeepsTheConnection() throws Exception {
     storeRows(20_000);
-    // Hundreds of megabytes, so the query is still running when the cancellation arrives.
+    // A cancellation that comes too early does nothing, so it is repeated all through a huge
+    // result.
     String huge = "SELECT " + "time, ".repeat(1000) + "status FROM t";
     try (var statement = connection.createStatement()) {
       CompletableFuture<?> ended = new CompletableFuture<>();
@@ -182,7 +184,7 @@ class PgjdbcTest {
           CompletableFuture.runAsync(() -> {
             while (!ended.isDone()) {
               try {
-                statement.cancel();
+                connection.unwrap(PGConnection.class).cancelQuery();
               } catch (SQLException failure) {
                 throw new CompletionException(failure);
               }

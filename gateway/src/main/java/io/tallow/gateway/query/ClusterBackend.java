@@ -141,26 +141,11 @@ final class ClusterBackend implements Backend {
 
   private static long valuesIn(ScanResult result) {
     return switch (result) {
-      case ScanResult.Page page ->
-          page.columns().stream().mapToLong(ClusterBackend::valuesIn).sum();
+      case ScanResult.Page page -> page.columns().stream().mapToLong(Vector::weight).sum();
       case ScanResult.Partial partial ->
           (long) partial.keyCount() * partial.keys().size()
               + partial.states().stream().mapToLong(state -> state.cells().length).sum();
     };
-  }
-
-  /** A long text counts as several values, unless it repeats the one before, as a tag does. */
-  private static long valuesIn(Vector column) {
-    long characters = 0;
-    if (column instanceof Vector.Texts texts) {
-      String previous = null;
-      for (int row = 0; row < texts.size(); row++) {
-        String text = texts.values()[row];
-        characters += text == null || text.equals(previous) ? 0 : text.length();
-        previous = text;
-      }
-    }
-    return column.size() + 2 * characters / BYTES_PER_VALUE;
   }
 
   @Override

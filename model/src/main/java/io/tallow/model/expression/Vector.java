@@ -20,6 +20,11 @@ public sealed interface Vector {
   /** Null flags by row, or null when no row is null. */
   boolean @Nullable [] nulls();
 
+  /** How many values this counts as against a memory limit. */
+  default long weight() {
+    return size();
+  }
+
   /** Integers, booleans, times and intervals. */
   record Longs(long[] values, boolean @Nullable [] nulls, int size) implements Vector {
     @Override
@@ -59,6 +64,19 @@ public sealed interface Vector {
     @Override
     public boolean isNull(int row) {
       return values[row] == null;
+    }
+
+    /** Each 16 characters count as one more, unless the text repeats the one before, as tags do. */
+    @Override
+    public long weight() {
+      long characters = 0;
+      String previous = null;
+      for (int row = 0; row < size; row++) {
+        String text = values[row];
+        characters += text == null || text.equals(previous) ? 0 : text.length();
+        previous = text;
+      }
+      return size + characters / 16;
     }
 
     /** The text of a row that is not null. */

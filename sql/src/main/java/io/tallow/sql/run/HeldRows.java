@@ -9,8 +9,6 @@ import java.util.List;
 
 /** Pages gathered for a step that needs them all, within the statement's memory limit. */
 final class HeldRows {
-  /** Text counts as one value more for each this many characters. */
-  private static final int CHARACTERS_IN_VALUE = 16;
 
   private final Execution execution;
   private final List<ValueType> types;
@@ -27,10 +25,7 @@ final class HeldRows {
   int add(Page page) {
     pages.add(page);
     rows += page.size();
-    values += (long) page.size() * Math.max(1, types.size());
-    if (!page.last()) {
-      page.columns().forEach(column -> values += characters(column) / CHARACTERS_IN_VALUE);
-    }
+    values += Math.max(page.size(), page.columns().stream().mapToLong(Vector::weight).sum());
     execution.hold(values);
     return rows;
   }
@@ -59,19 +54,5 @@ final class HeldRows {
       columns.add(column.build());
     }
     return columns;
-  }
-
-  /** A tag's text is shared by the rows of its series, so a repeat costs nothing. */
-  private static long characters(Vector column) {
-    long characters = 0;
-    if (column instanceof Vector.Texts texts) {
-      String previous = null;
-      for (int row = 0; row < texts.size(); row++) {
-        String text = texts.values()[row];
-        characters += text == null || text.equals(previous) ? 0 : text.length();
-        previous = text;
-      }
-    }
-    return characters;
   }
 }

@@ -40,6 +40,10 @@ class DiskRepairTest {
       cluster.destroy(victim);
       cluster.addDisk("new-" + i, "host-" + (i + 1));
       world.runFor(Duration.ofSeconds(1));
+      assertThat(ask(new AdminRequest.ListNodes()).nodes())
+          .filteredOn(node -> node.missingCopies() > 0)
+          .extracting(Reports.Node::node)
+          .containsExactly(nameOf(victim));
       if (i % 2 == 0) {
         // Nobody asks for this repair.
         await("the repair", () -> state().regions().countPlacedOn(nameOf(victim)) == 0);

@@ -16,6 +16,8 @@ public final class Reports {
    * @param state up, catching_up, unhealthy, draining, drained or down
    * @param regions those that a storage node owns, or that a disk node holds
    * @param lease a storage node's live lease, or 0
+   * @param missingCopies the objects and segments that a disk node lacks; if it is down, its
+   *     regions
    */
   public record Node(
       String node,
@@ -26,7 +28,8 @@ public final class Reports {
       boolean isLeader,
       int regions,
       long lease,
-      long silentMillis) {}
+      long silentMillis,
+      int missingCopies) {}
 
   public record Regions(List<Region> regions) implements SharedReply {}
 

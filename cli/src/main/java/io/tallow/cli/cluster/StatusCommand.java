@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.Output;
+import io.tallow.cli.server.SharedOptions;
 import io.tallow.wire.Reports;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +34,7 @@ final class StatusCommand implements Callable<Integer> {
       List<Reports.Region> regions = health.regions();
       long open = regions.stream().filter(region -> region.state().equals("open")).count();
       remarks.add("Regions: %d of %d serving".formatted(open, regions.size()));
+      remarks.addAll(shortages(layout, regions, reports));
     } catch (IOException unreachable) {
       remarks.add("No leader: " + unreachable.getMessage());
     }
@@ -44,6 +47,32 @@ final class StatusCommand implements Callable<Integer> {
     remarks.forEach(output::remark);
     output.remark("HTTP: " + String.join(" ", layout.http()));
     return 0;
+  }
+
+  private static List<String> shortages(
+      Layout layout, List<Reports.Region> regions, Map<String, Reports.Node> reports) {
+    int copies = SharedOptions.parse(layout.options()).copies();
+    Predicate<String> answers =
+        disk -> reports.containsKey(disk) && !reports.get(disk).state().equals("down");
+    long weak =
+        regions.stream()
+            .filter(region -> region.disks().stream().filter(answers).count() < copies)
+            .count();
+    List<String> lines = new ArrayList<>();
+    if (weak > 0) {
+      lines.add(
+          "Short of copies: %d regions have fewer than %d working disk nodes"
+              .formatted(weak, copies));
+    }
+    for (Member node : layout.nodes()) {
+      Reports.Node report = reports.get(node.name());
+      if (report != null && answers.test(node.name()) && report.missingCopies() > 0) {
+        lines.add(
+            "Short of copies: %s lacks %d objects or log segments"
+                .formatted(node.name(), report.missingCopies()));
+      }
+    }
+    return lines;
   }
 
   private static List<@Nullable Object> row(Member node, Optional<Reports.Node> report) {

@@ -1,9 +1,7 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.wire.Metric;
-import io.tallow.wire.Probe;
 import io.tallow.wire.Reports;
-import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,12 +29,7 @@ final class ClusterMetrics {
     for (Reports.Node node : reporter.nodes().nodes()) {
       String role = node.role().name().toLowerCase(Locale.ROOT);
       nodes.merge(Map.of("role", role, "state", node.state()), 1, Integer::sum);
-      Probe.Reply reply = workspace.liveness().lastReply(node.node());
-      if (node.role() == Role.DISK && node.state().equals("down")) {
-        missingCopies += node.regions();
-      } else if (reply != null && reply.disk() != null) {
-        missingCopies += reply.disk().missingCopies();
-      }
+      missingCopies += node.missingCopies();
     }
     nodes.forEach(
         (labels, count) -> metrics.add(new Metric("tallow_nodes", "Nodes", labels, count)));

@@ -119,7 +119,16 @@ final class Reporter {
         node.name().equals(workspace.config().self().name()),
         regions,
         lease == null ? 0 : lease.id(),
-        liveness.silence(node.name()).toMillis());
+        liveness.silence(node.name()).toMillis(),
+        node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0);
+  }
+
+  private int missingCopies(String disk, int regions) {
+    Probe.Reply reply = liveness.lastReply(disk);
+    if (!liveness.isUp(disk)) {
+      return regions;
+    }
+    return reply == null || reply.disk() == null ? 0 : reply.disk().missingCopies();
   }
 
   private String stateOf(Node node, @Nullable Lease lease, int regions) {

@@ -39,7 +39,8 @@ final class SystemTables {
           new Field<>("address", TEXT, node -> node.address().toString()),
           new Field<>("regions", BIGINT, Node::regions),
           new Field<>("lease", BIGINT, Node::lease),
-          new Field<>("silent_ms", BIGINT, Node::silentMillis));
+          new Field<>("silent_ms", BIGINT, Node::silentMillis),
+          new Field<>("missing_copies", BIGINT, Node::missingCopies));
 
   private static final List<Field<Region>> REGIONS =
       List.of(

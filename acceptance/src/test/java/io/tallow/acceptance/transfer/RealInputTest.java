@@ -89,9 +89,11 @@ class RealInputTest {
         values.accept(Double.parseDouble(row[signal]));
       }
     }
-    String query =
-        "SELECT TurbineName, date_bin(INTERVAL '1 hour', time), avg(%s) FROM marge GROUP BY 1, 2";
-    Rows answer = gateway.execute("north", query.formatted(header[signal]));
+    Rows answer =
+        gateway.execute(
+            "north",
+            "SELECT TurbineName, date_bin(INTERVAL '1 hour', time), avg(%s) FROM marge GROUP BY 1, 2"
+                .formatted(header[signal]));
     for (int row = 0; row < answer.size(); row++) {
       DoubleSummaryStatistics values = expected.remove(answer.text(row, 0) + answer.time(row, 1));
       assertThat(values).as("%s", answer.rows().get(row)).isNotNull();
@@ -110,8 +112,10 @@ class RealInputTest {
       expected.put(
           row[0], row[signal].isEmpty() ? expected.get(row[0]) : Double.valueOf(row[signal]));
     }
-    String query = "SELECT TurbineName, last(%s, time) FROM marge GROUP BY 1";
-    Rows answer = gateway.execute("north", query.formatted(header[signal]));
+    Rows answer =
+        gateway.execute(
+            "north",
+            "SELECT TurbineName, last(%s, time) FROM marge GROUP BY 1".formatted(header[signal]));
     Map<String, Double> actual = new HashMap<>();
     for (int row = 0; row < answer.size(); row++) {
       actual.put(answer.text(row, 0), answer.cell(row, 1) == null ? null : answer.real(row, 1));

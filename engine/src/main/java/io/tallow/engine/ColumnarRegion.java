@@ -104,6 +104,11 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
+  public int activeSeries() {
+    return active.knownSeries();
+  }
+
+  @Override
   public Rewrite flush(TableSchema schema, long nowNanos) {
     if (!active.isEmpty()) {
       frozen.add(active);

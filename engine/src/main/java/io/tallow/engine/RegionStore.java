@@ -42,6 +42,9 @@ public interface RegionStore {
   /** Returns a few keys, in no order, that show where in the range the series lie. No I/O. */
   long[] sampleKeys();
 
+  /** Returns about how many series have been written lately. A flush has a cost for each. */
+  int activeSeries();
+
   /** Starts to flush exactly the batches applied so far. */
   Rewrite flush(TableSchema schema, long nowNanos);
 

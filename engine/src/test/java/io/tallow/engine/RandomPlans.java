@@ -92,12 +92,13 @@ final class RandomPlans {
   }
 
   private ScanPlan.RawRows rawRows(List<Expression.Column> columns) {
-    Expression.Column key = random.nextBoolean() ? TIME : one(columns);
-    var order =
-        random.nextInt(3) == 0
-            ? null
-            : new ScanPlan.RowOrder(key, random.nextBoolean(), random.nextBoolean());
-    List<Expression.Column> wanted = new ArrayList<>(List.of(key));
+    List<Expression.Column> wanted =
+        new ArrayList<>(List.of(random.nextBoolean() ? TIME : one(columns), one(columns)));
+    List<ScanPlan.RowOrder> order =
+        wanted.stream()
+            .limit(random.nextInt(3))
+            .map(key -> new ScanPlan.RowOrder(key, random.nextBoolean(), random.nextBoolean()))
+            .toList();
     wanted.addAll(some(columns));
     long limit = random.nextBoolean() ? ScanPlan.RawRows.NO_LIMIT : random.nextInt(40);
     return new ScanPlan.RawRows(wanted, order, limit, one(List.of(30, 700, 100_000)));

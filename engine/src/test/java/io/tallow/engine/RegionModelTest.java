@@ -184,16 +184,22 @@ class RegionModelTest {
     }
   }
 
-  /** The first column is the one to order by. */
-  private static List<Object> topKeys(ScanPlan.RawRows plan, List<List<Object>> rows) {
-    ScanPlan.RowOrder order = plan.order();
-    if (order == null) {
-      return List.of();
+  /** The first columns are those to order by. */
+  private static List<List<Object>> topKeys(ScanPlan.RawRows plan, List<List<Object>> rows) {
+    Comparator<List<Object>> byKeys = (_, _) -> 0;
+    for (int i = 0; i < plan.order().size(); i++) {
+      int column = i;
+      ScanPlan.RowOrder order = plan.order().get(i);
+      Comparator<Object> values = ReferenceTable::compare;
+      values = order.descending() ? values.reversed() : values;
+      values = order.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values);
+      byKeys = byKeys.thenComparing(row -> row.get(column), values);
     }
-    Comparator<Object> values = ReferenceTable::compare;
-    values = order.descending() ? values.reversed() : values;
-    values = order.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values);
-    return rows.stream().map(List::getFirst).sorted(values).limit(plan.limit()).toList();
+    return rows.stream()
+        .map(row -> row.subList(0, plan.order().size()))
+        .sorted(byKeys)
+        .limit(plan.limit())
+        .toList();
   }
 
   private static Map<List<Object>, Long> counted(List<List<Object>> rows) {

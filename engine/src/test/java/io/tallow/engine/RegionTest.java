@@ -148,7 +148,8 @@ class RegionTest {
     assertThat(region.folder.bytesRead.get()).isLessThan(1000);
 
     var newest =
-        new ScanPlan.RawRows(List.of(TIME), new ScanPlan.RowOrder(TIME, true, true), 1, 10);
+        new ScanPlan.RawRows(
+            List.of(TIME), List.of(new ScanPlan.RowOrder(TIME, true, true)), 1, 10);
     assertThat(region.query(Turbines.plan(newest))).containsOnly(List.of(10 * HOUR - SECOND));
     assertThat(region.folder.bytesRead.get()).isLessThan(stored / 8);
 

@@ -57,7 +57,8 @@ final class Turbines {
   }
 
   static ScanPlan rows(Expression.Column... columns) {
-    return plan(new ScanPlan.RawRows(List.of(columns), null, ScanPlan.RawRows.NO_LIMIT, 10_000));
+    return plan(
+        new ScanPlan.RawRows(List.of(columns), List.of(), ScanPlan.RawRows.NO_LIMIT, 10_000));
   }
 
   static Aggregate aggregate(Aggregate.Function function, Expression input) {

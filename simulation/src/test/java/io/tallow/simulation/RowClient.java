@@ -128,7 +128,7 @@ final class RowClient {
                 : List.of(new ScanPlan.TagFilter(schema.firstTagId(), List.of(farm))),
             null,
             null,
-            new ScanPlan.RawRows(columns, null, ScanPlan.RawRows.NO_LIMIT, 100_000));
+            new ScanPlan.RawRows(columns, List.of(), ScanPlan.RawRows.NO_LIMIT, 100_000));
     return router
         .scan(schema, table.routesOf(plan.keyRanges(KeyRange.ALL)), plan, Router.PATIENCE)
         .thenApply(

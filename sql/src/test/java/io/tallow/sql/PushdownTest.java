@@ -66,14 +66,15 @@ class PushdownTest {
   }
 
   @Test
-  void onlyAnOrderByOneKeyLetsTheScanCutRows() {
-    assertThat(scanOf("SELECT power FROM fleet ORDER BY time DESC LIMIT 5 OFFSET 2").output())
-        .hasFieldOrPropertyWithValue("order.descending", true)
-        .hasFieldOrPropertyWithValue("limit", 7L);
-    assertThat(scanOf("SELECT power FROM fleet ORDER BY power LIMIT 5").output())
-        .hasFieldOrPropertyWithValue("order.nullsFirst", false)
-        .hasFieldOrPropertyWithValue("limit", 5L);
-    assertThat(scanOf("SELECT power FROM fleet ORDER BY power, time LIMIT 5").output())
+  void anOrderWithALimitLetsTheScanCutRows() {
+    var rows =
+        (ScanPlan.RawRows)
+            scanOf("SELECT power FROM fleet ORDER BY time DESC, power LIMIT 5 OFFSET 2").output();
+    assertThat(rows.orderToCutBy())
+        .extracting(ScanPlan.RowOrder::descending)
+        .containsExactly(true, false);
+    assertThat(rows.limit()).isEqualTo(7);
+    assertThat(scanOf("SELECT power FROM fleet ORDER BY power").output())
         .hasFieldOrPropertyWithValue("limit", ScanPlan.RawRows.NO_LIMIT);
   }
 

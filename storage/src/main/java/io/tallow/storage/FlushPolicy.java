@@ -5,6 +5,9 @@ final class FlushPolicy {
   /** A log that is longer than this makes its regions flush sooner, to keep failovers short. */
   private static final double SHORT_LOG_BYTES = 64 << 20;
 
+  /** Several narrow rows. With fewer, a flush writes little but the series' tags. */
+  private static final long LOG_BYTES_PER_SERIES = 256;
+
   private static final double LEAST_SHARE_OF_AGE = 1 / 12.0;
   private static final double INHERITED_SHARE_OF_AGE = 1 / 6.0;
 
@@ -39,16 +42,19 @@ final class FlushPolicy {
   }
 
   /** Returns true if memory is short, or the region's tail is long or pins a long log. */
-  boolean isUrgent(LogTail tail) {
+  boolean isUrgent(Region region) {
+    LogTail tail = region.tail();
     long budget = config.unflushedLimit() / 2;
     LogPosition first = tail.firstNeeded();
     return unflushedBytes > budget
-        || tail.bytes() > config.flushBytes()
+        || (tail.bytes() > config.flushBytes()
+            && tail.bytes() > region.store().activeSeries() * LOG_BYTES_PER_SERIES)
         || (first != null && regions.logEnd().offset() - first.offset() > budget);
   }
 
-  boolean isDue(LogTail tail, double dirtyNanos) {
+  boolean isDue(Region region, double dirtyNanos) {
+    LogTail tail = region.tail();
     double share = tail.isInherited() ? Math.min(shareOfAge, INHERITED_SHARE_OF_AGE) : shareOfAge;
-    return isUrgent(tail) || dirtyNanos > config.flushAge().toNanos() * share;
+    return isUrgent(region) || dirtyNanos > config.flushAge().toNanos() * share;
   }
 }

@@ -79,7 +79,7 @@ final class Housekeeper {
   void grew(Region region, int bytes) {
     policy.grew(bytes);
     if (rewrites < config.parallelRewrites()
-        && policy.isUrgent(region.tail())
+        && policy.isUrgent(region)
         && !rewriterOf(region).isBusy()) {
       roundSoon();
     }
@@ -161,7 +161,7 @@ final class Housekeeper {
       LogTail tail = due.region.tail();
       if (rewrites < config.parallelRewrites()
           && tail.isDirty()
-          && policy.isDue(tail, (now - due.dirtySince) / due.patience)) {
+          && policy.isDue(due.region, (now - due.dirtySince) / due.patience)) {
         watch(
             due,
             due.rewriter

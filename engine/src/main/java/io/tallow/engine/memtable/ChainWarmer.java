@@ -13,6 +13,7 @@ final class ChainWarmer {
   static final int DEEPEST = 256;
 
   private static final int CACHE_LINE = 64;
+  private static final int MOST_BYTES_A_ROW = 512;
 
   private final MemtableView view;
   private final int[] addresses = new int[SERIES];
@@ -34,6 +35,7 @@ final class ChainWarmer {
 
   /** Touches the added series' newest rows, up to a depth or back to a time. */
   void warm(int depth, long minTime, boolean wholeRows) {
+    int reach = wholeRows ? Math.min(view.meanRowBytes(), MOST_BYTES_A_ROW) : RowArena.CELLS + 1;
     int sum = 0;
     for (int level = 0; level < depth && count > 0; level++) {
       int kept = 0;
@@ -41,7 +43,9 @@ final class ChainWarmer {
         byte[] page = view.page(addresses[i]);
         int row = RowArena.offset(addresses[i]);
         int previous = RowArena.previous(page, row);
-        sum += page[Math.min(row + (wholeRows ? CACHE_LINE : RowArena.CELLS), page.length - 1)];
+        for (int at = Math.min(row + reach, page.length) - 1; at > row; at -= CACHE_LINE) {
+          sum += page[at];
+        }
         addresses[kept] = previous;
         kept += previous != RowArena.NONE && RowArena.time(page, row) >= minTime ? 1 : 0;
       }

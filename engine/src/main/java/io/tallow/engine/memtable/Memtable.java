@@ -86,6 +86,10 @@ public final class Memtable {
     return dictionary.sampleKeys(count);
   }
 
+  public int knownSeries() {
+    return dictionary.size();
+  }
+
   public boolean isEmpty() {
     return rowCount == 0;
   }

@@ -67,7 +67,8 @@ final class MemtableCursor extends SeriesSource {
   }
 
   private void warm(int depth, long minTime) {
-    if (position < warmedUntil) {
+    // With a tag filter, looking ahead would check each series twice to find a few.
+    if (position < warmedUntil || selection.tags().isSelective()) {
       return;
     }
     int next = position;

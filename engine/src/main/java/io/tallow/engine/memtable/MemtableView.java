@@ -22,6 +22,7 @@ public final class MemtableView {
   private final int[] heads;
   private final SeriesDictionary.View series;
   private final Extent extent;
+  private final int meanRowBytes;
 
   MemtableView(
       RowArena arena,
@@ -38,6 +39,7 @@ public final class MemtableView {
     this.tagSets = series.tagSets();
     this.shapes = shapes;
     this.extent = extent;
+    this.meanRowBytes = (int) (arena.rowBytes() / Math.max(1, extent.rowCount()));
   }
 
   public Extent extent() {
@@ -76,6 +78,10 @@ public final class MemtableView {
         fields.set(field);
       }
     }
+  }
+
+  int meanRowBytes() {
+    return meanRowBytes;
   }
 
   byte[] page(int address) {

@@ -64,6 +64,11 @@ final class RowArena {
     pages = all;
   }
 
+  /** Returns about the size of the rows alone. */
+  long rowBytes() {
+    return heapBytes - (page.length - used);
+  }
+
   long heapBytes() {
     return heapBytes;
   }

@@ -18,20 +18,21 @@ final class Frames {
 
   private Frames() {}
 
-  /** Opens a frame, and returns where it starts. */
-  static int open(ByteSink sink) {
+  /** Starts a frame in an empty sink. */
+  static ByteSink open(ByteSink sink) {
     sink.putByte(VERSION);
-    return sink.size() - CONTENTS;
+    return sink;
   }
 
-  static void close(ByteSink sink, int start) {
-    sink.putLong(checksum(sink.array(), start, sink.size() - start));
+  static byte[] close(ByteSink sink) {
+    sink.putLong(checksum(sink.array(), sink.size()));
+    return sink.toArray();
   }
 
   /** Returns the frame if it is whole and of a known version. */
   static byte[] checked(byte[] frame, ObjectName object) {
     int length = frame.length - TRAILER_BYTES;
-    if (length < CONTENTS || Bytes.getLong(frame, length) != checksum(frame, 0, length)) {
+    if (length < CONTENTS || Bytes.getLong(frame, length) != checksum(frame, length)) {
       throw new TallowException(ErrorCode.CORRUPT, "wrong checksum in " + object);
     }
     if (frame[0] != VERSION) {
@@ -41,9 +42,9 @@ final class Frames {
     return frame;
   }
 
-  private static long checksum(byte[] bytes, int offset, int length) {
+  private static long checksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
+    checksum.update(bytes, 0, length);
     return checksum.getValue();
   }
 }

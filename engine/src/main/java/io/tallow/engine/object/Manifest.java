@@ -12,8 +12,7 @@ public final class Manifest {
   private Manifest() {}
 
   public static byte[] encode(List<Run> runs) {
-    ByteSink sink = new ByteSink(256);
-    int start = Frames.open(sink);
+    ByteSink sink = Frames.open(new ByteSink(256));
     sink.putUnsigned(runs.size());
     for (Run run : runs) {
       sink.putLong(run.firstFlush());
@@ -25,8 +24,7 @@ public final class Manifest {
         object.summary().writeTo(sink);
       }
     }
-    Frames.close(sink, start);
-    return sink.toArray();
+    return Frames.close(sink);
   }
 
   public static List<Run> decode(

@@ -8,33 +8,36 @@ import java.util.List;
 
 /** Lays stripes out in pages, and ends them with an {@link ObjectIndex}. */
 public final class ObjectBuilder {
-  private static final int NO_PAGE = -1;
-
-  private final ByteSink sink = new ByteSink(4096);
-  private final IntArrayList pageOffsets = new IntArrayList();
+  private final ByteSink page = new ByteSink(1024);
+  private final List<byte[]> pages = new ArrayList<>();
+  private final IntArrayList pageOffsets = IntArrayList.of(0);
   private final List<Stripe> stripes = new ArrayList<>();
-  private int pageStart = NO_PAGE;
   private long textBytes;
 
-  /** A whole object that has no name yet. */
-  public record Built(byte[] bytes, ObjectIndex index, ObjectSummary summary) {}
+  /** A whole object that has no name yet. Its frames are its pages and then its index. */
+  public record Built(List<byte[]> frames, ObjectIndex index, ObjectSummary summary) {
+    byte[] bytes() {
+      ByteSink all = new ByteSink(summary.bytes());
+      frames.forEach(frame -> all.put(frame, 0, frame.length));
+      return all.array();
+    }
+  }
 
   int size() {
-    return sink.size();
+    return pageOffsets.getInt(pages.size()) + page.size();
   }
 
   void addStripe(Extent extent, int[] fields, List<ByteSink> blocks, long stripeTextBytes) {
     int[] places = new int[fields.length * 3];
     for (int block = 0; block < fields.length; block++) {
-      if (pageStart == NO_PAGE) {
-        pageStart = Frames.open(sink);
-        pageOffsets.add(pageStart);
+      if (page.size() == 0) {
+        Frames.open(page);
       }
-      places[block * 3] = pageOffsets.size() - 1;
-      places[block * 3 + 1] = sink.size() - pageStart;
-      sink.put(blocks.get(block));
-      places[block * 3 + 2] = sink.size() - pageStart;
-      if (sink.size() - pageStart >= StoredObject.PAGE_BYTES) {
+      places[block * 3] = pages.size();
+      places[block * 3 + 1] = page.size();
+      page.put(blocks.get(block));
+      places[block * 3 + 2] = page.size();
+      if (page.size() >= StoredObject.PAGE_BYTES) {
         closePage();
       }
     }
@@ -43,21 +46,23 @@ public final class ObjectBuilder {
   }
 
   private void closePage() {
-    if (pageStart != NO_PAGE) {
-      Frames.close(sink, pageStart);
-      pageStart = NO_PAGE;
-    }
+    byte[] frame = Frames.close(page);
+    pageOffsets.add(size());
+    pages.add(frame);
+    page.clear();
   }
 
   /** Ends an object of at least one stripe. */
   Built build() {
-    closePage();
-    int indexOffset = sink.size();
-    pageOffsets.add(indexOffset);
+    if (page.size() > 0) {
+      closePage();
+    }
+    int indexOffset = size();
     ObjectIndex index = new ObjectIndex(pageOffsets.toIntArray(), stripes);
-    index.writeTo(sink);
+    List<byte[]> frames = new ArrayList<>(pages);
+    frames.add(index.encode());
     Extent extent = stripes.stream().map(Stripe::extent).reduce(Extent::followedBy).orElseThrow();
-    return new Built(
-        sink.toArray(), index, new ObjectSummary(extent, sink.size(), indexOffset, textBytes));
+    int bytes = indexOffset + frames.getLast().length;
+    return new Built(frames, index, new ObjectSummary(extent, bytes, indexOffset, textBytes));
   }
 }

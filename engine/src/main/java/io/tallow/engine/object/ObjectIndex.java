@@ -60,15 +60,15 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     }
   }
 
-  void writeTo(ByteSink sink) {
-    int start = Frames.open(sink);
+  byte[] encode() {
+    ByteSink sink = Frames.open(new ByteSink(256));
     sink.putUnsigned(pageCount());
     for (int page = 0; page < pageCount(); page++) {
       sink.putUnsigned((long) pageOffsets[page + 1] - pageOffsets[page]);
     }
     sink.putUnsigned(stripes.size());
     stripes.forEach(stripe -> stripe.writeTo(sink));
-    Frames.close(sink, start);
+    return Frames.close(sink);
   }
 
   static ObjectIndex decode(byte[] frame) {

@@ -7,7 +7,6 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.ObjectName;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,17 +34,13 @@ public final class StoredObject {
   /** Stores a new object. With {@code keep}, it also enters the cache. */
   public static CompletableFuture<StoredObject> store(
       ObjectBuilder.Built built, RegionObjects folder, PageCache cache, boolean keep) {
-    int[] offsets = built.index().pageOffsets();
-    byte[][] pages = new byte[keep ? built.index().pageCount() : 0][];
-    Arrays.setAll(
-        pages, page -> Arrays.copyOfRange(built.bytes(), offsets[page], offsets[page + 1]));
     return folder
         .write(built.bytes())
         .thenApply(name -> {
           StoredObject object = new StoredObject(name, built.summary(), folder, cache);
           cache.put(object.indexKey, built.index());
-          for (int page = 0; page < pages.length; page++) {
-            cache.put(object.pageKey(page), pages[page]);
+          for (int page = 0; keep && page < built.index().pageCount(); page++) {
+            cache.put(object.pageKey(page), built.frames().get(page));
           }
           return object;
         });

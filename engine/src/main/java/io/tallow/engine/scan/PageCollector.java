@@ -31,7 +31,7 @@ final class PageCollector extends SeriesCollector {
       long pageBytes) {
     super(columns, account);
     page = new RowBuffer(plan.columns());
-    limit = plan.order() == null ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
+    limit = plan.order().isEmpty() ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
     long fitting = pageBytes / Long.BYTES / Math.max(1, plan.columns().size());
     this.pageRows = Math.min(limit, Math.max(1, Math.min(pageRows, fitting)));
     this.pageBytes = pageBytes;

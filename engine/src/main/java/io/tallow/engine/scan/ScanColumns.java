@@ -32,8 +32,7 @@ final class ScanColumns {
     switch (plan.output()) {
       case ScanPlan.RawRows rows -> {
         rows.columns().forEach(column -> collectFields(column, types));
-        ScanPlan.RowOrder order = rows.orderToCutBy();
-        collectFields(order == null ? null : order.key(), types);
+        rows.orderToCutBy().forEach(order -> collectFields(order.key(), types));
       }
       case ScanPlan.Groups groups -> {
         groups.keys().forEach(key -> collectFields(key, types));

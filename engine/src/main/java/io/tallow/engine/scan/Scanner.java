@@ -52,7 +52,8 @@ public final class Scanner {
   private CompletableFuture<ScanResult> widen(
       ScanPlan plan, List<RegionView> views, ScanLimits.Account account) {
     if (plan.output() instanceof ScanPlan.RawRows rows
-        && rows.orderToCutBy()
+        && !rows.orderToCutBy().isEmpty()
+        && rows.order().getFirst()
             instanceof ScanPlan.RowOrder(Expression.Column key, boolean newest, _)
         && key.id() == plan.table().timeColumnId()) {
       return new WideningScan(plan, newest, views, narrow -> scan(narrow, views, account)).start();
@@ -63,7 +64,7 @@ public final class Scanner {
   private CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionView> views, ScanLimits.Account account) {
     ScanColumns columns = new ScanColumns(plan);
-    TagMatcher tags = new TagMatcher(plan.tagFilters());
+    TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
 
     List<CompletableFuture<List<Slice>>> regions = new ArrayList<>();
     for (RegionView view : views) {
@@ -137,13 +138,10 @@ public final class Scanner {
       case ScanPlan.Groups groups when columns.needsOnlyLast() ->
           new LatestCollector(columns, account, groups, latest);
       case ScanPlan.Groups groups -> new GroupCollector(columns, account, groups, summaries);
-      case ScanPlan.RawRows rows -> {
-        ScanPlan.RowOrder order = rows.orderToCutBy();
-        yield order != null
-            ? new TopRowsCollector(columns, account, rows, order)
-            : new PageCollector(
-                columns, account, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
-      }
+      case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() ->
+          new PageCollector(
+              columns, account, rows, rows.pageRows() / partCount, PAGE_BYTES / partCount);
+      case ScanPlan.RawRows rows -> new TopRowsCollector(columns, account, rows);
     };
   }
 }

@@ -3,8 +3,6 @@ package io.tallow.engine.scan;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Rows;
-import io.tallow.model.expression.ValueOrder;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.ScanPlan;
@@ -14,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +20,45 @@ import org.jspecify.annotations.Nullable;
 final class TopRowsCollector extends SeriesCollector {
 
   private final ScanPlan.RawRows plan;
-  private final ScanPlan.RowOrder order;
+  private final List<ScanPlan.RowOrder> order;
   private final boolean byTime;
+  private final boolean descending;
   private final int limit;
   private RowBuffer candidates;
-  private VectorBuilder candidateKeys;
+  private final VectorBuilder[] candidateKeys;
 
-  /** Once there are enough rows, the key of the last of them. Only rows before it can matter. */
-  private @Nullable Vector keyToBeat;
+  /** Once there are enough rows, the keys of the last of them. Only rows before it can matter. */
+  private Vector @Nullable [] keysToBeat;
 
-  TopRowsCollector(
-      ScanColumns columns,
-      ScanLimits.Account account,
-      ScanPlan.RawRows plan,
-      ScanPlan.RowOrder order) {
+  TopRowsCollector(ScanColumns columns, ScanLimits.Account account, ScanPlan.RawRows plan) {
     super(columns, account);
     this.plan = plan;
-    this.order = order;
-    byTime = columns.isTime(order.key());
+    order = plan.order();
+    byTime = columns.isTime(order.getFirst().key());
+    descending = order.getFirst().descending();
     limit = (int) plan.limit();
     candidates = new RowBuffer(plan.columns());
-    candidateKeys = new VectorBuilder(order.key().type(), 0);
+    candidateKeys = new VectorBuilder[order.size()];
+    Arrays.setAll(candidateKeys, this::newKeys);
+  }
+
+  private VectorBuilder newKeys(int key) {
+    return new VectorBuilder(order.get(key).key().type(), 0);
+  }
+
+  private Vector[] forEachKey(IntFunction<Vector> values) {
+    Vector[] keys = new Vector[order.size()];
+    Arrays.setAll(keys, values);
+    return keys;
   }
 
   @Override
   boolean addSeries(SeriesMerger series) {
-    if (byTime && keyToBeat instanceof Vector.Longs times) {
-      long time = times.values()[0];
+    if (byTime && keysToBeat != null) {
+      long time = ((Vector.Longs) keysToBeat[0]).values()[0];
       series.restrictTo(
-          order.descending() ? time : Long.MIN_VALUE,
-          order.descending() ? series.selection().maxTime() : time,
+          descending ? time : Long.MIN_VALUE,
+          descending ? series.selection().maxTime() : time,
           SeriesMerger.Sources.ALL);
     }
     while (series.nextWindow()) {
@@ -60,51 +68,50 @@ final class TopRowsCollector extends SeriesCollector {
   }
 
   private void add(Rows rows) {
-    Vector keys = Evaluator.evaluate(order.key(), rows);
+    Vector[] keys = forEachKey(key -> Evaluator.evaluate(order.get(key).key(), rows));
     // A window is in order of time, so by time its best rows are at one end.
     int count = byTime ? Math.min(limit, rows.size()) : rows.size();
-    int from = order.descending() ? rows.size() - count : 0;
+    int from = descending ? rows.size() - count : 0;
     IntArrayList better = new IntArrayList();
     for (int row = from; row < from + count; row++) {
-      if (keyToBeat == null || compare(keys, row, keyToBeat, 0) < 0) {
+      if (keysToBeat == null || compare(keys, row, keysToBeat, 0) < 0) {
         better.add(row);
       }
     }
     if (!better.isEmpty()) {
       keep(rows, keys, better.toIntArray());
     }
-    if (candidates.size() >= (keyToBeat == null ? limit : 2 * limit)) {
+    if (candidates.size() >= (keysToBeat == null ? limit : 2 * limit)) {
       cutToLimit();
     }
     account();
   }
 
-  private void keep(Rows rows, Vector keys, int[] chosen) {
+  private void keep(Rows rows, Vector[] keys, int[] chosen) {
     candidates.add(rows.subset(chosen));
-    candidateKeys.addAll(keys.take(chosen));
+    for (int key = 0; key < keys.length; key++) {
+      candidateKeys[key].addAll(keys[key].take(chosen));
+    }
   }
 
-  private int compare(Vector left, int leftRow, Vector right, int rightRow) {
-    if (left.isNull(leftRow) || right.isNull(rightRow)) {
-      int nullsLast = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
-      return order.nullsFirst() ? -nullsLast : nullsLast;
+  private int compare(Vector[] left, int leftRow, Vector[] right, int rightRow) {
+    int result = 0;
+    for (int key = 0; result == 0 && key < left.length; key++) {
+      result = order.get(key).compare(left[key], leftRow, right[key], rightRow);
     }
-    ValueType type = order.key().type();
-    return order.descending()
-        ? ValueOrder.compare(type, right, rightRow, left, leftRow)
-        : ValueOrder.compare(type, left, leftRow, right, rightRow);
+    return result;
   }
 
   private void cutToLimit() {
     Rows rows = candidates.rows();
-    Vector keys = candidateKeys.build();
+    Vector[] keys = forEachKey(key -> candidateKeys[key].build());
     int[] sorted = IntStream.range(0, rows.size()).toArray();
     IntArrays.stableSort(sorted, (one, other) -> compare(keys, one, keys, other));
-    keyToBeat = keys.take(new int[] {sorted[limit - 1]});
+    keysToBeat = forEachKey(key -> keys[key].take(new int[] {sorted[limit - 1]}));
     int[] winners = Arrays.copyOf(sorted, limit);
     Arrays.sort(winners);
     candidates = new RowBuffer(plan.columns());
-    candidateKeys = new VectorBuilder(order.key().type(), limit);
+    Arrays.setAll(candidateKeys, this::newKeys);
     keep(rows, keys, winners);
   }
 

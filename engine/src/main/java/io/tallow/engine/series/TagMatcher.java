@@ -2,30 +2,43 @@ package io.tallow.engine.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.model.TableSchema;
 import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** Checks a plan's tag filters on encoded tag sets, before any merging or decoding. */
 public final class TagMatcher {
-  public static final TagMatcher ANY = new TagMatcher(List.of());
+  public static final TagMatcher ANY = new TagMatcher(List.of(), TableSchema.NO_TAG);
 
   private final int[] columnIds;
   private final byte[][][] sortedValues;
+  private final boolean selective;
 
-  public TagMatcher(List<ScanPlan.TagFilter> filters) {
-    columnIds = new int[filters.size()];
-    sortedValues = new byte[filters.size()][][];
+  public TagMatcher(List<ScanPlan.TagFilter> filters, int firstTagId) {
+    // The first tag comes last, because a series in the wanted keys nearly always passes it.
+    List<ScanPlan.TagFilter> ordered = new ArrayList<>(filters);
+    ordered.sort(Comparator.comparing(filter -> filter.columnId() == firstTagId));
+    selective = !ordered.isEmpty() && ordered.getFirst().columnId() != firstTagId;
+    columnIds = new int[ordered.size()];
+    sortedValues = new byte[ordered.size()][][];
     for (int i = 0; i < columnIds.length; i++) {
-      List<String> texts = filters.get(i).values();
-      columnIds[i] = filters.get(i).columnId();
+      List<String> texts = ordered.get(i).values();
+      columnIds[i] = ordered.get(i).columnId();
       sortedValues[i] = new byte[texts.size()][];
       Arrays.setAll(sortedValues[i], value -> texts.get(value).getBytes(UTF_8));
       Arrays.sort(sortedValues[i], Arrays::compare);
     }
+  }
+
+  /** Tells whether it is likely to refuse most series in the wanted keys. */
+  public boolean isSelective() {
+    return selective;
   }
 
   public boolean matches(ByteInterner.Strings tagSets, int number) {
@@ -45,6 +58,9 @@ public final class TagMatcher {
   }
 
   private static boolean contains(byte[][] values, byte[] bytes, int offset, int length) {
+    if (values.length == 1) {
+      return Arrays.equals(values[0], 0, values[0].length, bytes, offset, offset + length);
+    }
     int low = 0;
     int high = values.length - 1;
     while (low <= high) {

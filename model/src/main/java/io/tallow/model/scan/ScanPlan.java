@@ -7,6 +7,8 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueOrder;
+import io.tallow.model.expression.Vector;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -54,20 +56,31 @@ public record ScanPlan(
    * @param pageRows about the most rows that one node returns at once
    */
   public record RawRows(
-      List<Expression.Column> columns, @Nullable RowOrder order, long limit, int pageRows)
+      List<Expression.Column> columns, List<RowOrder> order, long limit, int pageRows)
       implements Output {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 
     /**
-     * Returns the order if regions can cut the rows by it, and null if they must return all or any.
+     * Returns the order if regions can cut the rows by it, and none if they must return all or any.
      */
-    public @Nullable RowOrder orderToCutBy() {
-      return limit > 0 && limit <= pageRows ? order : null;
+    public List<RowOrder> orderToCutBy() {
+      return limit > 0 && limit <= pageRows ? order : List.of();
     }
   }
 
-  /** Which rows a limit keeps. Among equal keys it keeps any. */
-  public record RowOrder(Expression key, boolean descending, boolean nullsFirst) {}
+  /** One key of the order that says which rows a limit keeps. Among equal rows it keeps any. */
+  public record RowOrder(Expression key, boolean descending, boolean nullsFirst) {
+    /** Compares two values of the key. */
+    public int compare(Vector left, int leftRow, Vector right, int rightRow) {
+      if (left.isNull(leftRow) || right.isNull(rightRow)) {
+        int nullsLast = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
+        return nullsFirst ? -nullsLast : nullsLast;
+      }
+      return descending
+          ? ValueOrder.compare(key.type(), right, rightRow, left, leftRow)
+          : ValueOrder.compare(key.type(), left, leftRow, right, rightRow);
+    }
+  }
 
   /** One row for each distinct value of the keys. More than {@code maxGroups} is an error. */
   public record Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups)

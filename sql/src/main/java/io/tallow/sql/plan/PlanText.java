@@ -87,11 +87,11 @@ public final class PlanText {
       case ScanPlan.RawRows rows -> {
         detail.accept("Columns: " + texts(rows.columns(), names));
         if (rows.limit() != ScanPlan.RawRows.NO_LIMIT) {
-          ScanPlan.RowOrder order = rows.order();
-          String which =
-              order != null
-                  ? "by " + text(order.key(), names) + (order.descending() ? " DESC" : "")
-                  : "any";
+          List<String> keys =
+              rows.order().stream()
+                  .map(order -> text(order.key(), names) + (order.descending() ? " DESC" : ""))
+                  .toList();
+          String which = keys.isEmpty() ? "any" : "by " + String.join(", ", keys);
           detail.accept("Keep: " + rows.limit() + " rows, " + which);
         }
       }

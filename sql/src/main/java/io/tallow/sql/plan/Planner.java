@@ -34,7 +34,7 @@ public final class Planner {
 
   /** A scan that reads nothing, by which one region confirms the table's version (S5). */
   public static ScanPlan probe(TableSchema table) {
-    var nothing = new ScanPlan.RawRows(List.of(), null, NO_LIMIT, 1);
+    var nothing = new ScanPlan.RawRows(List.of(), List.of(), NO_LIMIT, 1);
     return ScanPlan.of(
         table, TimeRange.NONE.first(), TimeRange.NONE.last(), List.of(), null, null, nothing);
   }
@@ -52,13 +52,13 @@ public final class Planner {
     }
     Source.Stored stored = (Source.Stored) source.origin();
     Pushdown pushdown = new Pushdown(stored.table(), source.conditions());
-    ScanPlan.RowOrder rowOrder = null;
-    if (order.size() == 1 && needed != NO_LIMIT) {
-      Plan.SortKey key = order.getFirst();
-      rowOrder =
-          new ScanPlan.RowOrder(outputs.get(key.column()), key.descending(), key.nullsFirst());
-    }
-    long limit = order.size() <= 1 ? Math.max(1, needed) : NO_LIMIT;
+    List<ScanPlan.RowOrder> rowOrder =
+        order.stream()
+            .map(key ->
+                new ScanPlan.RowOrder(
+                    outputs.get(key.column()), key.descending(), key.nullsFirst()))
+            .toList();
+    long limit = Math.max(1, needed);
 
     Map<Expression.Column, Integer> read = new LinkedHashMap<>();
     List<Expression> overRead = outputs.stream().map(output -> renumber(output, read)).toList();

@@ -31,9 +31,10 @@ public final class Injector {
     private final String kind;
     private final List<Node> victims;
     private final Undo undo;
-    private final long start = RunClock.now();
+    private final long start;
 
-    private Active(String kind, List<Node> victims, Undo undo) {
+    private Active(String kind, List<Node> victims, long start, Undo undo) {
+      this.start = start;
       this.kind = kind;
       this.victims = victims;
       this.undo = undo;
@@ -75,12 +76,14 @@ public final class Injector {
 
   /** For {@link FaultKind#OLD_DISK}, the victims' disks must have been copied before. */
   public Active begin(FaultKind kind, List<Node> victims) throws IOException {
-    return track(new Active(kind.label(), victims, strike(kind, victims)));
+    // Taken first, since a process stops serving well before it has ended.
+    long start = RunClock.now();
+    return track(new Active(kind.label(), victims, start, strike(kind, victims)));
   }
 
   /** Records a fault that the caller causes in its own way. */
   public Active declare(String kind, List<Node> victims) {
-    return track(new Active(kind, victims, () -> {}));
+    return track(new Active(kind, victims, RunClock.now(), () -> {}));
   }
 
   /** Records the faults that a failed run left in force. */

@@ -9,6 +9,7 @@ import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Node.Role;
 import io.tallow.check.faults.Testbed;
+import io.tallow.check.promises.history.Fault;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.LoadProfile;
@@ -56,14 +57,14 @@ final class StalledNode extends Scenario {
     Pause.sleep(Duration.ofMillis(19_800));
     run.workload().burst(STALE_GATEWAY, BURST);
     Pause.sleep(Duration.ofMillis(200));
-    long woken = stall.end().end();
+    Fault stalled = stall.end();
     if (cut) {
       run.workload().burst(STALE_GATEWAY, BURST);
       run.waitSeconds(3);
     }
     ignorance.end();
     run.awaitHealth();
-    double rejoined = RunClock.seconds(RunClock.now() - woken);
+    double rejoined = RunClock.seconds(RunClock.now() - stalled.end());
 
     long region =
         run.admin().owners().stream()
@@ -77,8 +78,6 @@ final class StalledNode extends Scenario {
         victim.name() + " took no region after it woke");
     return (verdict, _) ->
         "service resumed %.2f s into the stall, and the node had rejoined %.1f s after it"
-            .formatted(
-                RunClock.seconds(verdict.service().servingAfter(stall.start()) - stall.start()),
-                rejoined);
+            .formatted(RunClock.seconds(verdict.service().blindTime(stalled)), rejoined);
   }
 }

@@ -3,7 +3,7 @@ package io.tallow.check.promises.history;
 import java.util.List;
 
 /**
- * A fault, from when it was in force until it was undone.
+ * A fault, from just before it was caused until it was undone.
  *
  * @param hosts the hosts that count as failed meanwhile
  * @param nodes the nodes struck; empty if unknown

@@ -27,11 +27,14 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -223,6 +226,38 @@ class GatewayHttpTest {
           .contains(" 204 ", "connection: close");
       drained.get(30, TimeUnit.SECONDS);
     }
+  }
+
+  @Test
+  void aBusyLoopAcceptsAllWaitingConnectionsAtOnce() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    Semaphore turns = new Semaphore(0);
+    Semaphore stalled = new Semaphore(0);
+    loop.execute(() -> stallEachTurn(turns, stalled));
+    stalled.acquire();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int i = 0; i < 100; i++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        sockets.getLast().setSoTimeout(20_000);
+        sockets.getLast().getOutputStream().write("GET /ping HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      }
+      turns.release(10);
+
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo('H');
+    } finally {
+      turns.release(Integer.MAX_VALUE / 2);
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private void stallEachTurn(Semaphore turns, Semaphore stalled) {
+    stalled.release();
+    turns.acquireUninterruptibly();
+
+    loop.schedule(Duration.ZERO, () -> stallEachTurn(turns, stalled));
   }
 
   @Test

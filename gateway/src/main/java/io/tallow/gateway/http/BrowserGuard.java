@@ -24,9 +24,11 @@ public final class BrowserGuard {
     if (localOnly && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
       throw forbid("without tokens, this server answers only as localhost or 127.0.0.1");
     }
+    // A proxy may change Host, but the browser's own word on the origin still holds.
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     boolean foreign =
         origin != null
+            && !"same-origin".equals(headers.get("Sec-Fetch-Site"))
             && !origin.equalsIgnoreCase("http://" + host)
             && !origin.equalsIgnoreCase("https://" + host);
     if (foreign || isEmbeddedElsewhere(headers)) {

@@ -3,6 +3,7 @@ package io.tallow.gateway.ingest;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Line;
 import io.tallow.gateway.lineprotocol.LineParser;
+import io.tallow.gateway.lineprotocol.Name;
 import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
@@ -31,9 +32,14 @@ public final class LineEncoder implements LineParser.Sink {
     }
   }
 
+  /** What looking a name up in a table gave. Sparse lines change shape all the time. */
+  private record Found(Binding table, ColumnRole role, ColumnType type, Column column) {}
+
   private final WritePlan plan;
   private final RowBuilder row = new RowBuilder();
   private @Nullable Binding[] bindings = new Binding[16];
+
+  private @Nullable Found[] foundByName = new Found[64];
 
   private LineEncoder(WritePlan plan) {
     this.plan = plan;
@@ -112,7 +118,24 @@ public final class LineEncoder implements LineParser.Sink {
     return binding;
   }
 
-  private static void bind(Line line, Binding binding) {
+  private @Nullable Column find(Binding binding, Name name, ColumnRole role, ColumnType type) {
+    int number = name.number();
+    if (number >= foundByName.length) {
+      foundByName = Arrays.copyOf(foundByName, 2 * number);
+    }
+    Found found = foundByName[number];
+    if (found != null
+        && found.table().equals(binding)
+        && found.role() == role
+        && found.type() == type) {
+      return found.column();
+    }
+    Column column = binding.table.find(name.text(), role, type);
+    foundByName[number] = column == null ? null : new Found(binding, role, type, column);
+    return column;
+  }
+
+  private void bind(Line line, Binding binding) {
     if (binding.ids.length < line.count()) {
       binding.ids = new int[line.count()];
       binding.columns = new Column[line.count()];
@@ -120,11 +143,11 @@ public final class LineEncoder implements LineParser.Sink {
     List<ColumnDefinition> missing = new ArrayList<>();
     binding.allFloats = true;
     for (int slot = 0; slot < line.count(); slot++) {
-      String name = line.name(slot).text();
+      Name name = line.name(slot);
       ColumnRole role = slot < line.tagCount() ? ColumnRole.TAG : ColumnRole.FIELD;
-      Column column = binding.table.find(name, role, line.type(slot));
+      Column column = find(binding, name, role, line.type(slot));
       if (column == null) {
-        missing.add(new ColumnDefinition(name, line.type(slot), role));
+        missing.add(new ColumnDefinition(name.text(), line.type(slot), role));
       } else {
         binding.columns[slot] = column;
         binding.ids[slot] = column.id();

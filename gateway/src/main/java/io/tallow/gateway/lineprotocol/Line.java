@@ -33,6 +33,9 @@ public final class Line {
   private long time;
   private boolean reshaped = true;
 
+  /** The tags in this many first slots are known to differ. */
+  private int distinctTags;
+
   Line(Name table, int tableNumber, Body body, Unescaped unescaped) {
     this.table = table;
     this.tableNumber = tableNumber;
@@ -137,6 +140,7 @@ public final class Line {
 
   void rename(int slot, Name name) {
     names[slot] = name;
+    distinctTags = Math.min(distinctTags, slot);
     reshaped = true;
   }
 
@@ -152,8 +156,9 @@ public final class Line {
     tagCount = newTagCount;
     count = newCount;
     time = newTime;
-    if (reshaped && tagCount > 1) {
+    if (tagCount > Math.max(1, distinctTags)) {
       requireDistinctTags();
+      distinctTags = tagCount;
     }
   }
 

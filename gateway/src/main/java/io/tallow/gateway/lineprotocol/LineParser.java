@@ -231,12 +231,17 @@ public final class LineParser {
   }
 
   private int readString(Line line, int slot, int start) {
-    int end = text.closingQuote(start);
+    int plainEnd = text.endOfPlainString(start);
+    int end = text.closingQuote(plainEnd);
     if (end < 0) {
       throw new BadLine("the string is not closed, or has a quote without a backslash");
     }
-    text.requireUtf8(start, end);
-    line.values[slot] = unescaped.add(text, start, end, "\"\\");
+    if (end == plainEnd) {
+      line.values[slot] = Line.text(false, start, end - start);
+    } else {
+      text.requireUtf8(start, end);
+      line.values[slot] = unescaped.add(text, start, end, "\"\\");
+    }
     if (line.textLength(slot) > MAX_STRING_BYTES) {
       throw new BadLine("the string is longer than " + MAX_STRING_BYTES + " bytes");
     }

@@ -7,10 +7,11 @@ public final class Name {
   private static final int HEAD_BYTES = 2 * Long.BYTES;
 
   /** Matches nothing. */
-  static final Name UNSEEN = new Name("", new byte[0]);
+  static final Name UNSEEN = new Name("", new byte[0], -1);
 
   private final String text;
   private final byte[] written;
+  private final int number;
   private final int length;
   private final long firstWord;
   private final long firstMask;
@@ -18,7 +19,8 @@ public final class Name {
   private final long secondMask;
 
   /** {@code written} is the name with its escapes, and for a key with its equals sign. */
-  Name(String text, byte[] written) {
+  Name(String text, byte[] written, int number) {
+    this.number = number;
     this.text = text;
     this.written = written;
     this.length = written.length;
@@ -35,6 +37,11 @@ public final class Name {
 
   public String text() {
     return text;
+  }
+
+  /** Tells the keys of one request apart. They are numbered from 0. */
+  public int number() {
+    return number;
   }
 
   int writtenLength() {

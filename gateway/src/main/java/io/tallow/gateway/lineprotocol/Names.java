@@ -2,10 +2,12 @@ package io.tallow.gateway.lineprotocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
+import io.tallow.model.bytes.ByteInterner;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the names that the parser could not predict. Equal names come back as one object. */
 final class Names {
@@ -14,14 +16,22 @@ final class Names {
 
   private final byte[] bytes;
   private final TextScanner text;
-  private final ByteBuffer probe;
-  private final Map<ByteBuffer, Name> tables = new HashMap<>();
-  private final Map<ByteBuffer, Name> keys = new HashMap<>();
+  private final Known tables = new Known();
+  private final Known keys = new Known();
+
+  /**
+   * Names by their bytes. The seed keeps senders from choosing collisions, and changes no result.
+   */
+  private static final class Known {
+    final ByteInterner numbers = new ByteInterner(ThreadLocalRandom.current().nextLong());
+
+    /** Null where the bytes turned out not to be a valid name. */
+    final List<@Nullable Name> byNumber = new ArrayList<>();
+  }
 
   Names(Body body, TextScanner text) {
     this.bytes = body.bytes();
     this.text = text;
-    this.probe = ByteBuffer.wrap(bytes);
   }
 
   Name table(int start) {
@@ -44,15 +54,22 @@ final class Names {
     return intern(keys, start, end, end + 1);
   }
 
-  private Name intern(Map<ByteBuffer, Name> known, int start, int end, int writtenEnd) {
-    Name name = known.get(probe.limit(writtenEnd).position(start));
+  private Name intern(Known known, int start, int end, int writtenEnd) {
+    if (known.byNumber.size() > MAX_NAMES) {
+      throw new BadLine("the request has more than " + MAX_NAMES + " different names");
+    }
+    if (end - start > 2 * MAX_NAME_BYTES) {
+      throw tooLong(start, end);
+    }
+    int number = known.numbers.intern(bytes, start, writtenEnd - start);
+    if (number == known.byNumber.size()) {
+      known.byNumber.add(null);
+    }
+    Name name = known.byNumber.get(number);
     if (name == null) {
-      if (known.size() >= MAX_NAMES) {
-        throw new BadLine("the request has more than " + MAX_NAMES + " different names");
-      }
       byte[] written = Arrays.copyOfRange(bytes, start, writtenEnd);
-      name = new Name(decode(start, end, writtenEnd > end), written);
-      known.put(ByteBuffer.wrap(written), name);
+      name = new Name(decode(start, end, writtenEnd > end), written, number);
+      known.byNumber.set(number, name);
     }
     return name;
   }
@@ -67,9 +84,13 @@ final class Names {
     byte[] plain = new byte[end - start];
     int length = text.unescape(start, end, isKey ? ", =" : ", ", plain, 0);
     if (length > MAX_NAME_BYTES) {
-      throw new BadLine(
-          "the name " + text.quote(start, end) + " is longer than " + MAX_NAME_BYTES + " bytes");
+      throw tooLong(start, end);
     }
     return new String(plain, 0, length, UTF_8);
+  }
+
+  private BadLine tooLong(int start, int end) {
+    return new BadLine(
+        "the name " + text.quote(start, end) + " is longer than " + MAX_NAME_BYTES + " bytes");
   }
 }

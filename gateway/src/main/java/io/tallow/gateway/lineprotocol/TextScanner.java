@@ -31,11 +31,7 @@ final class TextScanner {
       long word = Body.word(bytes, position);
       // A byte that borrows in these subtractions can only mark later bytes, so the first is exact.
       long stops =
-          (word
-                  | (word - '-' * ONES)
-                  | ((word ^ '=' * ONES) - ONES)
-                  | ((word ^ '\\' * ONES) - ONES))
-              & HIGH_BITS;
+          (word | (word - '-' * ONES) | matches(word, '=') | matches(word, '\\')) & HIGH_BITS;
       if (stops != 0) {
         return position + (Long.numberOfTrailingZeros(stops) >>> 3);
       }
@@ -51,6 +47,23 @@ final class TextScanner {
         return position;
       }
     }
+  }
+
+  /** Skips the ASCII bytes of a string that are neither a quote, a backslash nor a newline. */
+  int endOfPlainString(int start) {
+    for (int position = start; ; position += Long.BYTES) {
+      long word = Body.word(bytes, position);
+      long stops =
+          (word | matches(word, '"') | matches(word, '\\') | matches(word, '\n')) & HIGH_BITS;
+      if (stops != 0) {
+        return position + (Long.numberOfTrailingZeros(stops) >>> 3);
+      }
+    }
+  }
+
+  /** Sets the high bit of the first byte that equals this one. */
+  private static long matches(long word, char wanted) {
+    return (word ^ (wanted * ONES)) - ONES;
   }
 
   /** Finds the quote that closes a string whose content begins at {@code start}, or gives -1. */

@@ -10,6 +10,7 @@ import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.TablePlan;
 import io.tallow.gateway.ingest.WritePlan;
+import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.Database;
@@ -114,6 +115,12 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    return scan(table, plan, null);
+  }
+
+  /** {@code retrying} bounds the tries that follow a first refusal. */
+  private CompletableFuture<List<ScanResult>> scan(
+      TableSchema table, ScanPlan plan, @Nullable Deadline retrying) {
     TableView view = router.mirror().table(table.id());
     if (view == null || view.schema().version() != table.version()) {
       return failedFuture(new StaleSchemaException());
@@ -131,7 +138,12 @@ final class ClusterBackend implements Backend {
         .scan(table, regions, plan, SqlLimits.DEFAULT.time())
         .whenComplete((_, _) -> slot.release())
         .thenCompose(results ->
-            results.isPresent() ? completedFuture(held(results.get())) : rescan(table, plan));
+            results.isPresent()
+                ? completedFuture(held(results.get()))
+                : rescan(
+                    table,
+                    plan,
+                    retrying != null ? retrying : Deadline.after(router.loop(), Router.PATIENCE)));
   }
 
   private List<ScanResult> held(List<ScanResult> results) {
@@ -168,12 +180,16 @@ final class ClusterBackend implements Backend {
   }
 
   /** After a split the version still stands, and the same plan goes to the new regions. */
-  private CompletableFuture<List<ScanResult>> rescan(TableSchema table, ScanPlan plan) {
+  private CompletableFuture<List<ScanResult>> rescan(
+      TableSchema table, ScanPlan plan, Deadline deadline) {
+    if (deadline.hasPassed()) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "the table's regions keep changing");
+    }
     return router
         .loop()
         .sleep(PAUSE_WHEN_STALE)
         .thenCompose(_ -> router.mirror().confirmed())
-        .thenCompose(_ -> scan(table, plan));
+        .thenCompose(_ -> scan(table, plan, deadline));
   }
 
   private Reservation admitScan(Database database) {

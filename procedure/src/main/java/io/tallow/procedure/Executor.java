@@ -310,7 +310,7 @@ public final class Executor<P extends Step<P>, C> {
 
   private void scheduleAging() {
     host.schedule(
-        limits.keepResults().dividedBy(Ledger.GENERATIONS_KEPT),
+        limits.keepResults().dividedBy(Ledger.GENERATIONS_KEPT).plusMillis(1),
         () -> {
           if (!ledger.results().isEmpty()) {
             host.record(new Event.Aged<>());

@@ -6,7 +6,7 @@ figures are from a busy shared machine.
 
 | Experiment | Result | Cause | Fix |
 |---|---|---|---|
-| One 27 MB body with 4.5 million short field names, 384 MB heap | Out of memory | Each 6 bytes of text made over 100 bytes of predictions and wanted columns | Caps on both, for each request (c5405cb) |
+| One 26 MB body with 4.5 million short field names, 384 MB heap | Out of memory | Each 6 bytes of text made over 100 bytes of predictions and wanted columns | Caps on both, for each request (c5405cb) |
 | 48 concurrent sorts of 1.2 million rows | Out of memory | Each was within its own limit, and nothing bounded their sum | A second budget, for the rows that queries hold (c5405cb) |
 | Three times the capacity, on one core | Stored 0.43 million samples/s, against 1.79 million before | The budget held more than 3.5 s of work, so each write was served just before its deadline and then missed it | Admission by recent throughput (058147a) |
 | A cold gateway short of processor time | No answer for over 10 s | Connections waited in the kernel's accept queue | Accepting all of them in each turn |

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 /** Real Ratis members with real files and sockets, whose state is a list of words. */
 final class RaftGroupFixture implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
-  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
     List<Peer> peers =
@@ -157,7 +157,8 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     void proposeWithoutWaiting(String word) {
-      loop.execute(() -> consensus.propose(0, word.getBytes(UTF_8)));
+      RatisConsensus running = consensus;
+      loop.execute(() -> running.propose(0, word.getBytes(UTF_8)));
     }
 
     boolean tryCommit(String word) {

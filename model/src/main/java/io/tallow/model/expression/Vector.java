@@ -1,6 +1,5 @@
 package io.tallow.model.expression;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  * One column of values. Arrays may be longer than the size and are never changed once wrapped. The
  * value at a null row is arbitrary.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Vector {
   int size();
 

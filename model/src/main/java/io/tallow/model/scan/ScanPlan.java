@@ -1,6 +1,5 @@
 package io.tallow.model.scan;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.KeyRange;
@@ -44,7 +43,6 @@ public record ScanPlan(
   public record TagFilter(int columnId, List<String> values) {}
 
   /** The shape of the answer. */
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Output {}
 
   /**

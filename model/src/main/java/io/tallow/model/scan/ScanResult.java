@@ -1,12 +1,10 @@
 package io.tallow.model.scan;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.expression.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer of some regions to a plan. {@link ScanResults} combines answers. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ScanResult {
   ScanStatistics statistics();
 

@@ -28,6 +28,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
    *
    * @param term the highest that it has seen
    * @param admitted whether it has applied an entry proposed after it started (S15)
+   * @param leaderLost whether the leader that it follows has stopped answering it
    */
   record Standing(
       long bootId,
@@ -36,7 +37,8 @@ public sealed interface RaftRequest<R> extends Request<R> {
       long lastIndex,
       long appliedIndex,
       boolean admitted,
-      boolean leading) {}
+      boolean leading,
+      boolean leaderLost) {}
 
   /** The operator's order to stop waiting for absent members, at the risk of losing entries. */
   record ForceStart() implements RaftRequest<Done> {}

@@ -57,7 +57,7 @@ final class LocalMember {
     return feed.isAdmitted();
   }
 
-  Standing standing() {
+  Standing standing(boolean leaderLost) {
     TermIndex last = lastEntry();
     return new Standing(
         feed.bootId(),
@@ -67,7 +67,8 @@ final class LocalMember {
         last.getIndex(),
         feed.getLastAppliedTermIndex().getIndex(),
         isAdmitted(),
-        info().isLeader());
+        info().isLeader(),
+        leaderLost);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */

@@ -2,10 +2,8 @@ package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
-import io.tallow.model.TallowException;
 import io.tallow.wire.RaftRequest.AskStanding;
 import io.tallow.wire.RaftRequest.Standing;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -13,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -21,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps asking the other members where they stand. The answers feed the guard, tell the leader whom
- * to admit, and tell a follower that the leader's process is gone.
+ * to admit, and tell a follower that the leader is gone.
  */
 final class PeerWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PeerWatch.class);
@@ -29,6 +26,9 @@ final class PeerWatch {
   private static final Duration PATIENCE = Duration.ofMillis(500);
   private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
   private static final long CAUGHT_UP_ENTRIES = 256;
+  private static final Comparator<Standing> RANK =
+      Comparator.comparing(OldDiskGuard::lastEntry, OldDiskGuard.LOG_ORDER)
+          .thenComparingLong(Standing::bootId);
 
   private final RaftConfig config;
   private final Loop loop;
@@ -59,8 +59,15 @@ final class PeerWatch {
     return present.containsKey(peer);
   }
 
+  Standing ownStanding() {
+    return self.standing(
+        self.leader()
+            .filter(leader -> !leader.equals(config.name()) && !isPresent(leader))
+            .isPresent());
+  }
+
   List<Member> members() {
-    Standing own = self.standing();
+    Standing own = ownStanding();
     List<Member> members = new ArrayList<>();
     for (Peer member : config.members()) {
       Standing standing = member.name().equals(config.name()) ? own : present.get(member.name());
@@ -95,14 +102,11 @@ final class PeerWatch {
           loop.schedule(PERIOD, () -> poll(peer));
           if (failure == null) {
             present.put(peer.name(), standing);
-            guard.reported(peer.name(), standing.term(), self.standing().term());
+            guard.reported(peer.name(), standing.term(), ownStanding().term());
             admitNewcomers();
+            considerSucceeding(standing);
           } else {
             present.remove(peer.name());
-            if (TallowException.unwrap(failure) instanceof CallFailure call
-                && call.kind() == CallFailure.Kind.REFUSED) {
-              considerSucceeding(peer.name());
-            }
           }
         });
   }
@@ -113,7 +117,7 @@ final class PeerWatch {
       return;
     }
     List<Standing> everyone = new ArrayList<>(present.values());
-    everyone.add(self.standing());
+    everyone.add(ownStanding());
     List<Long> newcomers =
         everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
     if (!newcomers.isEmpty()) {
@@ -124,25 +128,22 @@ final class PeerWatch {
     }
   }
 
-  /** The survivor with the better log stands at once, instead of after an election time-out. */
-  private void considerSucceeding(String gone) {
-    long term = self.info().getCurrentTerm();
-    if (!self.leader().equals(Optional.of(gone)) || term == lastSuccessionTerm) {
+  /**
+   * When both followers have lost the leader, the one with the better log stands at once. That is
+   * sooner than a random time-out, and cannot split the vote.
+   */
+  private void considerSucceeding(Standing rival) {
+    if (!rival.leaderLost()) {
       return;
     }
-    lastSuccessionTerm = term;
-    Comparator<Standing> rank =
-        Comparator.comparing(OldDiskGuard::lastEntry, OldDiskGuard.LOG_ORDER)
-            .thenComparingLong(Standing::bootId);
-    askAll()
-        .thenAccept(rivals -> {
-          Standing own = self.standing();
-          if (!rivals.isEmpty()
-              && rivals.stream()
-                  .allMatch(rival -> rival.term() == term && rank.compare(own, rival) > 0)) {
-            loop.offload(() -> self.succeed(gone));
-          }
-        });
+    Standing own = ownStanding();
+    if (own.leaderLost()
+        && own.term() == rival.term()
+        && own.term() > lastSuccessionTerm
+        && RANK.compare(own, rival) > 0) {
+      lastSuccessionTerm = own.term();
+      self.leader().ifPresent(leader -> loop.offload(() -> self.succeed(leader)));
+    }
   }
 
   private void explainWait() {

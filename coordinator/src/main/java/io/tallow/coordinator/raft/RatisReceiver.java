@@ -54,7 +54,7 @@ final class RatisReceiver implements Network.Handler {
     }
     try {
       return switch (raft) {
-        case RaftRequest.AskStanding _ -> completedFuture(self.standing());
+        case RaftRequest.AskStanding _ -> completedFuture(peers.ownStanding());
         case RaftRequest.ForceStart _ -> forceStart();
         case Deliver delivery -> deliver(delivery);
       };

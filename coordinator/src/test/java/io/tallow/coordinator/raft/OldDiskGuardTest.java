@@ -41,6 +41,6 @@ class OldDiskGuardTest {
   }
 
   private static Standing log(long lastTerm, long lastIndex) {
-    return new Standing(0, lastTerm, lastTerm, lastIndex, 0, true, false);
+    return new Standing(0, lastTerm, lastTerm, lastIndex, 0, true, false, false);
   }
 }

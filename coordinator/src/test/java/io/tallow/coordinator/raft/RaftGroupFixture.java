@@ -81,9 +81,16 @@ final class RaftGroupFixture implements AutoCloseable {
     return words;
   }
 
+  void stopAll() {
+    nodes.stream()
+        .map(node -> CompletableFuture.runAsync(node::stop, task -> new Thread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
   @Override
   public void close() {
-    nodes.forEach(Node::stop);
+    stopAll();
     assertThat(failures).isEmpty();
   }
 

@@ -150,7 +150,7 @@ class RatisConsensusTest {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       List<String> words = group.commit("word", 20);
       Node survivor = group.settle();
-      group.nodes.forEach(Node::stop);
+      group.stopAll();
       for (Node lost : group.followersOf(survivor)) {
         lost.wipe();
         lost.start();
@@ -167,7 +167,7 @@ class RatisConsensusTest {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       List<String> words = group.commit("word", 20);
       Node absent = group.followersOf(group.settle()).getFirst();
-      group.nodes.forEach(Node::stop);
+      group.stopAll();
 
       for (Node present : group.followersOf(absent)) {
         present.start();

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 /** Real Ratis members with real files and sockets, whose state is a list of words. */
 final class RaftGroupFixture implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
-  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
     List<Peer> peers =

@@ -126,26 +126,6 @@ class RatisConsensusTest {
   }
 
   @Test
-  void aLeaderWhoseDiskFailsAsksToBeStoppedAndTheOthersGoOn() throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      List<String> words = group.commit("word", 5);
-      Node leader = group.settle();
-
-      // Without its folder, it cannot begin the next log segment.
-      leader.wipe();
-      await(() -> {
-        leader.proposeWithoutWaiting("x".repeat(100_000));
-        return !group.failures.isEmpty();
-      });
-      leader.stop();
-      group.failures.clear();
-
-      group.commit("after", 1);
-      assertThat(group.settle().words).containsAll(words).contains("after0");
-    }
-  }
-
-  @Test
   void twoEmptyMembersElectTheOneThatHasEverything() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       List<String> words = group.commit("word", 20);

@@ -1,10 +1,14 @@
 package io.tallow.engine.codec;
 
 import io.tallow.model.bytes.ByteSource;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 
 /** Decodes what {@link DoubleEncoder} wrote, into raw bits. One thread uses it at a time. */
 public final class DoubleDecoder {
+  private static final int FEWEST_TO_DIVIDE_TOGETHER = 4;
+
   private final IntegerDecoder decoder;
+  private double[] quotients = {};
   private long[] exceptionPlaces = {};
   private long[] exceptionBits = {};
 
@@ -33,28 +37,29 @@ public final class DoubleDecoder {
     }
   }
 
-  /** The common forms have loops of their own, which can become vector instructions. */
-  private static void convert(int form, long[] bits, int from, int to) {
-    switch (DoubleForm.route(form)) {
-      case DoubleForm.DECIMAL -> divide(bits, from, to, DoubleForm.power(form));
-      case DoubleForm.FLOAT_DECIMAL -> divideAndNarrow(bits, from, to, DoubleForm.power(form));
-      default -> {
-        for (int i = from; i < to; i++) {
-          bits[i] = DoubleForm.toDouble(form, bits[i]);
-        }
+  private void convert(int form, long[] bits, int from, int to) {
+    int route = DoubleForm.route(form);
+    if (to - from >= FEWEST_TO_DIVIDE_TOGETHER && route <= DoubleForm.FLOAT_DECIMAL) {
+      divide(bits, from, to, DoubleForm.power(form), route == DoubleForm.FLOAT_DECIMAL);
+    } else {
+      for (int i = from; i < to; i++) {
+        bits[i] = DoubleForm.toDouble(form, bits[i]);
       }
     }
   }
 
-  private static void divideAndNarrow(long[] bits, int from, int to, double power) {
-    for (int i = from; i < to; i++) {
-      bits[i] = Double.doubleToRawLongBits((float) ((double) bits[i] / power));
+  /** The compiler makes vector instructions of the division only if it writes to doubles. */
+  private void divide(long[] bits, int from, int to, double power, boolean narrows) {
+    double[] decimals = DoubleArrays.grow(quotients, to - from, 0);
+    quotients = decimals;
+    for (int i = 0; i < to - from; i++) {
+      decimals[i] = (double) bits[from + i] / power;
     }
-  }
-
-  private static void divide(long[] bits, int from, int to, double power) {
-    for (int i = from; i < to; i++) {
-      bits[i] = Double.doubleToRawLongBits((double) bits[i] / power);
+    for (int i = 0; narrows && i < to - from; i++) {
+      decimals[i] = (float) decimals[i];
+    }
+    for (int i = 0; i < to - from; i++) {
+      bits[from + i] = Double.doubleToRawLongBits(decimals[i]);
     }
   }
 

@@ -42,68 +42,15 @@ final class CoordinationTest {
   private final Machine owner = stage.owner(region);
 
   @Test
-  void pausesOfASecondCauseNoFailover() {
-    for (int i = 0; i < 40; i++) {
-      Machine paused = i % 4 == 0 ? stage.leader() : owner;
-      paused.pause();
-      stage.world.runFor(Duration.ofSeconds(1));
-      paused.resume();
-      stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 700)));
-    }
-    assertThat(stage.results("failover")).isEmpty();
-  }
-
-  @Test
-  void aKilledProcessIsFailedOverWithoutWaitingForItsSilence() {
-    owner.kill();
-    stage.world.runFor(Duration.ofMillis(200));
-    assertThat(stage.now(region).epoch()).isEqualTo(region.epoch() + 1);
-  }
-
-  @Test
-  void aNodeThatReachesNoDiskLosesItsRegions() {
-    cut(List.of(owner), Role.DISK);
-    awaitAnotherOwner();
-  }
-
-  @Test
-  void aNodeThatNoGatewayReachesLosesItsRegions() {
-    cut(List.of(owner), Role.GATEWAY);
-    awaitAnotherOwner();
-  }
-
-  @Test
-  void aLeaderThatHearsNoStorageNodeHandsOverAndFencesNobody() {
-    Machine leader = stage.leader();
-    cut(List.of(leader), Role.STORAGE);
-    stage.world.runFor(Duration.ofSeconds(10));
-
-    assertThat(stage.leader()).isNotSameAs(leader);
-    assertThat(stage.results("failover")).isEmpty();
-  }
-
-  @Test
-  void afterAColdStartRegionsWaitForTheirOwnNodes() {
-    List<String> before = owners();
-    stage.cluster.machines().forEach(Machine::kill);
-    for (Machine machine : stage.cluster.machines()) {
-      stage.cluster.bootIfDown(machine);
-      stage.world.runFor(Duration.ofSeconds(1));
-    }
-    stage.settle();
-    assertThat(owners()).isEqualTo(before);
-  }
-
-  @Test
   void aNodeThatReturnsIsGivenRegionsAndThenNothingMoves() {
     stage.await(stage.change(Stage.createTable("wide", 33)));
     stage.stopLoad();
     stage.killForAWhile(owner, Duration.ofSeconds(1));
     stage.world.runFor(Duration.ofSeconds(60));
-    List<String> balanced = owners();
+    List<String> balanced = stage.owners();
     stage.world.runFor(Duration.ofMinutes(6));
 
-    assertThat(owners()).isEqualTo(balanced);
+    assertThat(stage.owners()).isEqualTo(balanced);
     assertThat(balanced.stream().collect(Collectors.groupingBy(n -> n, Collectors.counting())))
         .hasSize(4)
         .allSatisfy((_, count) -> assertThat(count).isBetween(8L, 12L));
@@ -257,23 +204,5 @@ final class CoordinationTest {
 
   private String failureOf(Operation operation) {
     return stage.run(operation).failure().message();
-  }
-
-  private List<String> owners() {
-    return stage.state().regions().all().stream().map(stage::ownerName).toList();
-  }
-
-  private void cut(List<Machine> machines, Role from) {
-    for (Machine one : machines) {
-      stage
-          .cluster
-          .machines(from)
-          .forEach(m -> stage.world.links().cutBothWays(one.address(), m.address()));
-    }
-  }
-
-  private void awaitAnotherOwner() {
-    stage.until("another node has it", () -> !stage.owner(stage.now(region)).equals(owner));
-    stage.settle();
   }
 }

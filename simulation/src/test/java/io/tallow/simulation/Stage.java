@@ -146,6 +146,11 @@ final class Stage {
     return world.machine(ownerName(region));
   }
 
+  /** The name of each region's owner. */
+  List<String> owners() {
+    return state().regions().all().stream().map(this::ownerName).toList();
+  }
+
   Machine leader() {
     return world.machine(consensus.leaderName().orElseThrow());
   }

@@ -20,6 +20,7 @@ public final class Liveness {
   /** A node this late with its heartbeat may be about to fail, and is given no new work. */
   static final Duration SUSPICION = Duration.ofMillis(750);
 
+  private static final Duration WARINESS = Duration.ofSeconds(15);
   private static final Duration COLD_START_QUIET = Duration.ofSeconds(10);
   private static final Duration COLD_START_LIMIT = Duration.ofSeconds(20);
 
@@ -69,8 +70,18 @@ public final class Liveness {
     return lease.isLive()
         && !lease.segments().isEmpty()
         && watch != null
+        && (watch.reply != null || lease.id() < firstIdOfTerm)
         && watch.uselessSince == NodeWatch.NEVER
         && isHealthy(node);
+  }
+
+  /** Whether the process lost a lease a moment ago, for a reason that may well still hold. */
+  public boolean hasJustRejoined(Lease lease) {
+    NodeWatch watch = watches.get(lease.node().name());
+    return lease.id() >= firstIdOfTerm
+        && state.node(lease.node().name()).attempt() > 0
+        && watch != null
+        && clock.now() - watch.startedAt < WARINESS.toNanos();
   }
 
   /** The nodes of a role that are healthy and not being drained. */

@@ -10,6 +10,7 @@ final class NodeWatch {
   /** The last good reply, or else the start of the watch: every node gets a full period. */
   long heardAt;
 
+  final long startedAt;
   Probe.@Nullable Reply reply;
 
   /** Whether the last probe found that nothing listens at the node's address. */
@@ -29,5 +30,6 @@ final class NodeWatch {
 
   NodeWatch(long now) {
     heardAt = now;
+    startedAt = now;
   }
 }

@@ -29,6 +29,7 @@ public final class Prober {
   }
 
   private static final int HOLD_MILLIS = 250;
+  private static final int FIRST_HOLD_MILLIS = 25;
   private static final Duration QUICK_RETRY = Duration.ofMillis(2);
   private static final Duration SHORTEST_GRACE = Duration.ofMillis(600);
   private static final int CONNECTIONS_AT_ONCE = 128;
@@ -140,7 +141,8 @@ public final class Prober {
           }
           if (reply != null) {
             answered(node, watch, probe, reply);
-            probe(name, watch, HOLD_MILLIS);
+            // A new lease is of no use until its node has confirmed it.
+            probe(name, watch, watch.reply == null ? FIRST_HOLD_MILLIS : HOLD_MILLIS);
           } else {
             failed(node, watch, failure);
           }
@@ -169,7 +171,7 @@ public final class Prober {
       // It has not yet heard of its lease, or has given it up.
       return;
     }
-    boolean wasHealthy = liveness.isHealthy(node.name());
+    boolean wasHealthy = watch.reply != null && liveness.isHealthy(node.name());
     watch.heardAt = liveness.clock.now();
     watch.reply = reply;
     watch.gone = false;

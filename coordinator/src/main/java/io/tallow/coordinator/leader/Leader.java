@@ -70,6 +70,7 @@ public final class Leader {
     membership.start(predecessor);
     lookout.start();
     reconciler.start();
+    new SlowOpenings(workspace).start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
     if (workspace.config().autoBalance()) {

@@ -46,10 +46,13 @@ final class Membership implements Prober.Listener {
   }
 
   CompletableFuture<Done> register(NodeIdentity identity) {
-    join(identity);
+    boolean isNews = join(identity);
     return workspace.answer(() -> {
-      prober.watch(identity.name());
-      becameUsable();
+      // Being able to call the leader is no sign of life: others may be unable to call it.
+      if (isNews) {
+        prober.watch(identity.name());
+        becameUsable();
+      }
       return Done.DONE;
     });
   }
@@ -115,15 +118,18 @@ final class Membership implements Prober.Listener {
     return workspace.answer(() -> new CoordinatorRequest.Lease(id, index));
   }
 
-  private void join(NodeIdentity identity) {
+  /** Returns false if this life of the node is already known. */
+  private boolean join(NodeIdentity identity) {
     Node known = state.findNode(identity.name());
     if (known != null && known.role() != identity.role()) {
       throw new TallowException(
           ErrorCode.DUPLICATE_OBJECT,
           "the name " + identity.name() + " belongs to a node with the role " + known.role());
     }
-    if (known == null || !known.identity().equals(identity)) {
+    boolean isNews = known == null || !known.identity().equals(identity);
+    if (isNews) {
       workspace.change(new Change.NodeJoined(identity));
     }
+    return isNews;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -65,17 +66,20 @@ public final class OwnerChooser {
 
   /**
    * Prepares to place {@code count} regions on leases that can serve and are wanted, or returns
-   * null if there are none. Draining nodes are used only when there are no others.
+   * null if there are none. Nodes that are draining, or have just lost a lease, are a last resort.
    */
   public static @Nullable OwnerChooser among(
       ClusterState state, Liveness liveness, Predicate<Lease> wanted, int count) {
     Predicate<Lease> able = wanted.and(liveness::canServe);
-    OwnerChooser willing = new OwnerChooser(state, able.and(l -> !state.isDraining(l)), count);
-    if (willing.seeAnother()) {
-      return willing;
+    Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
+    Predicate<Lease> steady = willing.and(lease -> !liveness.hasJustRejoined(lease));
+    for (Predicate<Lease> allowed : List.of(steady, willing, able)) {
+      OwnerChooser chooser = new OwnerChooser(state, allowed, count);
+      if (chooser.seeAnother()) {
+        return chooser;
+      }
     }
-    OwnerChooser any = new OwnerChooser(state, able, count);
-    return any.seeAnother() ? any : null;
+    return null;
   }
 
   public long choose(Region.Group group) {

@@ -9,6 +9,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.RegionSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,13 @@ public sealed interface MoveRegion extends Task {
     String subject = "region " + regionId + (target == null ? "" : " to " + target);
     Task first = new Flush(new Move(regionId, target));
     return Submission.system(TYPE, subject, Locks.region(regionId), first);
+  }
+
+  /** Moves a region that has not opened. It takes no lock, since a holder may be waiting for it. */
+  static Submission<Task> unopened(Region region) {
+    Task first = new Release(new Move(region.id(), null), region.epoch());
+    return Submission.system(
+        TYPE, "region " + region.id() + ", which does not open", List.of(), first);
   }
 
   /** A flush first leaves the next owner little to replay. */
@@ -111,7 +119,11 @@ public sealed interface MoveRegion extends Task {
   record AwaitOpen(long regionId) implements MoveRegion, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenConfirmed(context.regions().findAll(List.of(regionId)), context::done);
+      List<Region> region = context.regions().findAll(List.of(regionId));
+      // One that did not open is released again, and is not serving although that is confirmed.
+      return region.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE)
+          ? context.waitOn(regionId, "another owner for region " + regionId)
+          : context.whenConfirmed(region, context::done);
     }
   }
 

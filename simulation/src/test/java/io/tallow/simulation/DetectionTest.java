@@ -1,0 +1,134 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When the leader gives up on a node, and when it does not. All times are simulated. */
+final class DetectionTest {
+  private final Stage stage = new Stage(2);
+  private final Region region = stage.region();
+  private final Machine owner = stage.owner(region);
+
+  @Test
+  void pausesOfASecondCauseNoFailover() {
+    for (int i = 0; i < 40; i++) {
+      Machine paused = i % 4 == 0 ? stage.leader() : owner;
+      paused.pause();
+      stage.world.runFor(Duration.ofSeconds(1));
+      paused.resume();
+      stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 700)));
+    }
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void aKilledProcessIsFailedOverWithoutWaitingForItsSilence() {
+    owner.kill();
+    stage.world.runFor(Duration.ofMillis(200));
+    assertThat(stage.now(region).epoch()).isEqualTo(region.epoch() + 1);
+  }
+
+  @Test
+  void aNodeThatReachesNoDiskLosesItsRegions() {
+    cut(List.of(owner), Role.DISK);
+    awaitAnotherOwner();
+  }
+
+  @Test
+  void aNodeThatNoGatewayReachesLosesItsRegions() {
+    cut(List.of(owner), Role.GATEWAY);
+    awaitAnotherOwner();
+  }
+
+  @Test
+  void aLeaderThatHearsNoStorageNodeHandsOverAndFencesNobody() {
+    Machine leader = stage.leader();
+    cut(List.of(leader), Role.STORAGE);
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stage.leader()).isNotSameAs(leader);
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void afterAColdStartRegionsWaitForTheirOwnNodes() {
+    List<String> before = stage.owners();
+    stage.cluster.machines().forEach(Machine::kill);
+    for (Machine machine : stage.cluster.machines()) {
+      stage.cluster.bootIfDown(machine);
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+    stage.settle();
+    assertThat(stage.owners()).isEqualTo(before);
+  }
+
+  @Test
+  void nodesThatFailedWithTheLeaderGetNoWholeNewPeriod() {
+    Machine leader = stage.leader();
+    stage.cluster.sameHost(leader).forEach(Machine::losePower);
+    long start = stage.world.nanoTime();
+
+    stage.until("a lease is revoked", () -> stage.running("failover") != null);
+
+    assertThat(Duration.ofNanos(stage.world.nanoTime() - start))
+        .isBetween(Duration.ofMillis(1500), Duration.ofMillis(2100));
+  }
+
+  @Test
+  void aNodeThatHasJustLostItsLeaseIsPassedOverAlthoughItIsEmptiest() {
+    owner.pause();
+    stage.world.runFor(Duration.ofSeconds(3));
+    owner.resume();
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSize(4);
+
+    stage.world.machine(stage.bystander).kill();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.owners()).doesNotContain(stage.firstOwner, stage.bystander);
+  }
+
+  /** Six disk nodes are needed for a node to keep its log and reach none of a region's copies. */
+  @Test
+  void aRegionThatItsOwnerCannotOpenGoesToAnother() {
+    stage.cluster.addDisk("disk-5", "host-5");
+    stage.cluster.addDisk("disk-6", "host-6");
+    stage.stopLoad();
+    stage.world.runFor(Duration.ofSeconds(20));
+    Machine target = stage.world.machine(stage.bystander);
+    for (String disk : stage.now(region).contents().disks()) {
+      stage.world.links().cutBothWays(target.address(), stage.world.machine(disk).address());
+      stage.world.runFor(Duration.ofSeconds(5));
+    }
+    long epoch = stage.now(region).epoch();
+
+    stage.run(new Operation.MoveRegion(region.id(), stage.bystander));
+
+    assertThat(stage.now(region).epoch()).isEqualTo(epoch + 2);
+    assertThat(stage.ownerName(stage.now(region))).isNotEqualTo(stage.bystander);
+    assertThat(stage.now(region).tenure().isConfirmed()).isTrue();
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  private void cut(List<Machine> machines, Role from) {
+    for (Machine one : machines) {
+      stage
+          .cluster
+          .machines(from)
+          .forEach(m -> stage.world.links().cutBothWays(one.address(), m.address()));
+    }
+  }
+
+  private void awaitAnotherOwner() {
+    stage.until("another node has it", () -> !stage.owner(stage.now(region)).equals(owner));
+    stage.settle();
+  }
+}

@@ -12,3 +12,7 @@ Sizes are estimates, tripled for the copies made in growing, merging and sending
 
 The same review found that one series was never cut across objects, so a year of one fast series could have become one object
 larger than any message. A long series now goes on in the next object, and compaction stops at 32 MB a series.
+
+That repair was not enough. It cut between windows of 4,096 rows, and a review showed that one window of 60 KB texts, or of 3,000
+noisy fields, still made an object past the store's limit, after which the region could never flush again. An object can now end
+between any two fields or texts of a window. Readers needed no change, since they already merge objects field by field.

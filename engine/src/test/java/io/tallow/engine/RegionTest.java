@@ -19,6 +19,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +75,38 @@ class RegionTest {
         Turbines.rows(POWER, Turbines.ALARM),
         List.of(
             Arrays.asList(1.0, null), List.of(2.0, "x".repeat(200_000)), Arrays.asList(3.0, null)));
+  }
+
+  @Test
+  void noObjectIsMuchLargerThanItsLimitWhateverTheRows() {
+    int limit = 20_000;
+    TestRegion small = new TestRegion(Runnable::run, 1 << 26, limit);
+    Random random = new Random(1);
+    RowBatchWriter batch = new RowBatchWriter(FARM.id(), 0);
+    List<Expression.Column> columns = new ArrayList<>(List.of(TIME));
+    IntStream.range(10, 210)
+        .forEach(id ->
+            columns.add(new Expression.Column(id, id < 110 ? ValueType.TEXT : ValueType.DOUBLE)));
+    RowBuilder row = new RowBuilder();
+    // One long column of texts, one row of many texts, and many columns of noise.
+    for (int time = 0; time < 500; time++) {
+      row.clear();
+      for (int id = 10; id < (time == 250 ? 110 : 11); id++) {
+        row.textField(id, new BigInteger(5000, random).toString(36));
+      }
+      IntStream.range(110, 210).forEach(id -> row.doubleField(id, random.nextDouble()));
+      batch.append(row, time);
+    }
+    small.apply(batch.toBytes());
+    ScanPlan everything = Turbines.rows(columns.toArray(Expression.Column[]::new));
+    List<List<Object>> written = small.query(everything);
+
+    for (Runnable rewrite :
+        List.<Runnable>of(() -> small.flush(SCHEMA, 0), () -> small.compact(SCHEMA, 0, true))) {
+      rewrite.run();
+      assertThat(small.folder.objects.values()).allMatch(object -> object.length < limit * 1.5);
+      assertThat(small.query(everything)).hasSize(500).isEqualTo(written);
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ public final class Memtable {
   private final ByteInterner shapes;
   private long[] latestTimes = {};
   private int[] heads = {};
+  private int[] largestRows = {};
   private int[] shapeOfBatchShape = new int[4];
   private int lastAddress;
   private int seriesCount;
@@ -65,6 +66,10 @@ public final class Memtable {
       heads = Arrays.copyOf(heads, Math.max(dictionary.size(), heads.length * 2));
       latestTimes = Arrays.copyOf(latestTimes, heads.length);
     }
+    if (row.cellsLength() > MemtableView.ORDINARY_ROW_BYTES) {
+      largestRows = IntArrays.grow(largestRows, series + 1);
+      largestRows[series] = Math.max(largestRows[series], row.cellsLength());
+    }
     long time = row.time();
     int previous = heads[series];
     boolean isLatest = previous == RowArena.NONE || time > latestTimes[series];
@@ -104,6 +109,7 @@ public final class Memtable {
   public MemtableView view() {
     Extent extent =
         new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, seriesCount, rowCount);
-    return new MemtableView(arena, lastAddress, heads, dictionary.view(), shapes.strings(), extent);
+    return new MemtableView(
+        arena, lastAddress, heads, largestRows, dictionary.view(), shapes.strings(), extent);
   }
 }

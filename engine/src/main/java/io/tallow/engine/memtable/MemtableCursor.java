@@ -83,7 +83,7 @@ final class MemtableCursor extends SeriesSource {
   @Override
   public long windowEnd(long minTime) {
     Samples times = load(minTime);
-    int end = times.firstAtOrAfter(minTime) + WINDOW_ROWS;
+    int end = times.firstAtOrAfter(minTime) + view.rowsAsLargeAs(WINDOW_ROWS, series);
     return end < times.size ? times.times[end - 1] : Long.MAX_VALUE;
   }
 

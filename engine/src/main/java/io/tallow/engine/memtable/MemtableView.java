@@ -13,6 +13,9 @@ public final class MemtableView {
   /** The mark before any row. */
   public static final int START = RowArena.NONE;
 
+  /** A full window of rows of this size takes a few megabytes. */
+  static final int ORDINARY_ROW_BYTES = 2048;
+
   final ByteInterner.Strings tagSets;
   final ByteInterner.Strings shapes;
 
@@ -20,6 +23,7 @@ public final class MemtableView {
   private final byte[][] pages;
   private final int lastAddress;
   private final int[] heads;
+  private final int[] largestRows;
   private final SeriesDictionary.View series;
   private final Extent extent;
   private final int meanRowBytes;
@@ -28,6 +32,7 @@ public final class MemtableView {
       RowArena arena,
       int lastAddress,
       int[] heads,
+      int[] largestRows,
       SeriesDictionary.View series,
       ByteInterner.Strings shapes,
       Extent extent) {
@@ -35,6 +40,7 @@ public final class MemtableView {
     this.pages = arena.pages();
     this.lastAddress = lastAddress;
     this.heads = heads;
+    this.largestRows = largestRows;
     this.series = series;
     this.tagSets = series.tagSets();
     this.shapes = shapes;
@@ -78,6 +84,13 @@ public final class MemtableView {
         fields.set(field);
       }
     }
+  }
+
+  /** Returns how many of a series' rows take at most the memory of so many ordinary ones. */
+  int rowsAsLargeAs(int ordinaryRows, int number) {
+    int largest =
+        Math.max(ORDINARY_ROW_BYTES, number < largestRows.length ? largestRows[number] : 0);
+    return Math.max(1, ordinaryRows * ORDINARY_ROW_BYTES / largest);
   }
 
   int meanRowBytes() {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The output of one flush or compaction: objects that have no row in common.
+ * The output of one flush or compaction: objects that have no value in common.
  *
  * @param firstFlush the wall-clock time of the oldest flush merged into it
  * @param lastFlush that of the newest

@@ -26,6 +26,7 @@ public final class RunWriter {
   public static final int CHUNK_ROWS = 1024;
 
   private static final int SHORT_CHUNK_ROWS = 256;
+  private static final int SERIES_BYTES = 12;
   private static final int STRIPE_SERIES = 128;
   private static final int STRIPE_ROWS = 64 << 10;
   private static final int STRIPE_BYTES = 4 << 20;
@@ -46,6 +47,15 @@ public final class RunWriter {
   private int chunkCount;
   private long fieldBytes;
 
+  /** The object's bytes so far, and those of its texts before compression. */
+  private long weight;
+
+  /** Whether the object filled up within a window, which goes on from this field and sample. */
+  private boolean windowIsCut;
+
+  private int nextField;
+  private int nextSample;
+
   /** Takes the fields of the mergers that will be added, and the size at which an object ends. */
   public RunWriter(int[] fields, int objectBytes, Effort effort) {
     encoders = new FieldBlockWriter.Encoders(effort);
@@ -58,10 +68,10 @@ public final class RunWriter {
 
   public void addAll(SeriesMerger merger) {
     while (merger.nextSeries()) {
-      // A very long series goes on in further objects, each of which holds other times.
+      // A very large series goes on in further objects, each of which holds other values.
       do {
         addSeries(merger);
-      } while (merger.hasWindowsLeft());
+      } while (windowIsCut || merger.hasWindowsLeft());
     }
   }
 
@@ -71,7 +81,7 @@ public final class RunWriter {
     long maxTime = Long.MIN_VALUE;
     long rowCount = 0;
     chunks.clear();
-    while (fieldBytes + chunks.size() < objectBytes && merger.nextWindow()) {
+    while (!isFull() && (windowIsCut || merger.nextWindow())) {
       Samples rows = merger.rowTimes();
       minTime = Math.min(minTime, rows.times[0]);
       maxTime = rows.times[rows.size - 1];
@@ -86,11 +96,15 @@ public final class RunWriter {
     seriesBlock.putSized(series.tagBytes(), series.tagOffset(), series.tagLength());
     seriesBlock.putUnsigned((long) chunkCount - firstChunk);
     seriesBlock.putSized(chunks);
+    weight += series.tagLength() + SERIES_BYTES;
     Extent added = new Extent(series.key(), series.key(), minTime, maxTime, 1, rowCount);
     stripe = stripe == null ? added : stripe.followedBy(added);
-    if (stripe.seriesCount() == STRIPE_SERIES
+    if (isFull()) {
+      endStripe(stripe);
+      endObject();
+    } else if (stripe.seriesCount() == STRIPE_SERIES
         || stripe.rowCount() >= STRIPE_ROWS
-        || fieldBytes + seriesBlock.size() >= Math.min(STRIPE_BYTES, objectBytes)) {
+        || fieldBytes + seriesBlock.size() >= STRIPE_BYTES) {
       endStripe(stripe);
     }
   }
@@ -98,18 +112,54 @@ public final class RunWriter {
   private void addWindow(SeriesMerger merger, Samples rows) {
     int pieces = Math.ceilDiv(rows.size, chunkRows(rows));
     int pieceRows = Math.ceilDiv(rows.size, pieces);
-    for (int field = 0; field < fields.length; field++) {
-      Samples samples = FieldKind.of(fields[field]) == FieldKind.TEXT ? texts : numbers;
-      merger.read(field, samples);
-      int chunk = chunkCount;
-      for (int from = 0; from < rows.size && samples.size > 0; from += pieceRows) {
-        int to = Math.min(rows.size, from + pieceRows);
-        fieldBytes += fieldBlocks[field].add(chunk++, rows, from, to, samples);
-      }
+    while (nextField < fields.length && !isFull()) {
+      addField(merger, rows, pieceRows);
     }
+    windowIsCut = nextField < fields.length;
+    nextField = windowIsCut ? nextField : 0;
+    int before = chunks.size();
     for (int from = 0; from < rows.size; from += pieceRows) {
       addChunk(rows.times, from, Math.min(rows.size, from + pieceRows));
     }
+    weight += chunks.size() - before;
+  }
+
+  private boolean isFull() {
+    return weight >= objectBytes;
+  }
+
+  /** Adds the next field of the window, or as many of its texts as fill the object. */
+  private void addField(SeriesMerger merger, Samples rows, int pieceRows) {
+    int field = nextField++;
+    Samples samples = FieldKind.of(fields[field]) == FieldKind.TEXT ? texts : numbers;
+    merger.read(field, samples);
+    if (samples.holds == Samples.Holds.TEXTS) {
+      keepTextsThatFit();
+    }
+    int chunk = chunkCount;
+    for (int from = 0; from < rows.size && samples.size > 0; from += pieceRows) {
+      int bytes =
+          fieldBlocks[field].add(
+              chunk++, rows, from, Math.min(rows.size, from + pieceRows), samples);
+      fieldBytes += bytes;
+      weight += bytes;
+    }
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // Readers give one object for a repeated text, which is stored once.
+  private void keepTextsThatFit() {
+    int start = nextSample;
+    int end = start;
+    for (; end < texts.size && (end == start || !isFull()); end++) {
+      weight +=
+          end > start && texts.texts[end] == texts.texts[end - 1] ? 0 : texts.texts[end].length();
+    }
+    boolean isCut = end < texts.size;
+    nextField -= isCut ? 1 : 0;
+    nextSample = isCut ? end : 0;
+    texts.size = 0;
+    texts.append(texts, start, end);
   }
 
   /**
@@ -171,13 +221,11 @@ public final class RunWriter {
     stripe = null;
     chunkCount = 0;
     fieldBytes = 0;
-    if (object.size() >= objectBytes) {
-      endObject();
-    }
   }
 
   private void endObject() {
     finished.add(object.build());
+    weight = 0;
     object = new ObjectBuilder();
   }
 

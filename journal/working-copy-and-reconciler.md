@@ -8,10 +8,11 @@ step has to see the changes of the steps before it, and nothing uncommitted may 
 | Put commands in the log, and run steps on every replica | Steps could not read liveness or the clock, and a fixed bug would change how an old log replays |
 | Run steps on committed state, and let only independent ones share an entry | Every pair of steps needs a proof of independence; two creates already share the next id |
 | One state with undo, as in Kafka's timeline structures | Every collection must be versioned |
-| Two copies on the leader, committed and working | A copy at takeover, and each change applied twice |
+| Two copies on the leader, committed and working | Twice the memory, and each change applied twice |
 
-The last was chosen, and the only one built. Records are immutable, so the copy is of maps, not of their contents. It does make a
-takeover cost O(regions), and not only O(unfinished procedures). It does not grow with history.
+The last was chosen, and the only one built. At first a new leader made its copy when elected, on the guess that copying
+maps of immutable records is nearly free. With 75,000 regions, rebuilding the indexes took 500 to 830 ms of CPU (three tries on a
+busy machine), all of it blind time if the leader's host had failed. Followers now keep the second copy up to date.
 
 Each entry names its predecessor, and a replica skips one that does not follow. Repeated, late and wrong-term proposals are then
 harmless whatever the Raft library does. A leader that sees a foreign entry applied throws its working copy away. A linearizable

@@ -16,6 +16,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,12 +28,17 @@ import org.slf4j.LoggerFactory;
 /** A coordinator. It always applies the log, and runs a {@link Leader} while it leads. */
 public final class CoordinatorNode implements Replica, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+  private static final Duration SPARE_PERIOD = Duration.ofSeconds(3);
 
   private final Environment environment;
   private final CoordinatorConfig config;
   private final Consensus consensus;
   private final Presence presence;
   private Committed committed = new Committed();
+
+  /** A follower's second copy, kept up to date so that a takeover need not copy the state. */
+  private @Nullable Committed spare;
+
   private @Nullable Leader leader;
   private @Nullable Predecessor predecessor;
   private long term;
@@ -53,6 +59,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     environment.network().serve(this::handle);
     consensus.start(this);
     presence.register(config.self());
+    keepSpare();
   }
 
   /** What this coordinator has applied, for metrics and checks. Read it on the loop. */
@@ -82,6 +89,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Leader current = leader;
     if (current == null) {
       committed.apply(entry, _ -> {});
+      if (spare != null) {
+        spare.apply(entry, _ -> {});
+      }
     } else if (committed.apply(entry, current::touched) && !current.applied(entry)) {
       // A proposal of an earlier term got in first, so the working state is out of date.
       lead(term);
@@ -96,7 +106,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         "leading term {} with {} unfinished procedures",
         term,
         committed.ledger().unfinished().size());
-    Leader elected = new Leader(environment, config, consensus, term, committed, this::restart);
+    Committed copy = spare == null ? new Committed(committed.snapshot()) : spare;
+    spare = null;
+    Leader elected =
+        new Leader(environment, config, consensus, term, committed, copy, this::restart);
     leader = elected;
     elected.start(predecessor);
     predecessor = null;
@@ -117,6 +130,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   @Override
   public void restore(byte[] snapshot) {
     resign();
+    spare = null;
     committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
   }
 
@@ -124,6 +138,14 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void close() {
     environment.loop().execute(this::resign);
     consensus.close();
+  }
+
+  /** Checks on a timer, so that the replay of a cold start is not done twice. */
+  private void keepSpare() {
+    if (leader == null && leaderIsKnown && spare == null) {
+      spare = new Committed(committed.snapshot());
+    }
+    environment.loop().schedule(SPARE_PERIOD, this::keepSpare);
   }
 
   private void restart() {

@@ -34,16 +34,22 @@ public final class Leader {
   private final Balancer balancer;
   private final AdminRequests admin;
 
-  /** {@code restart} is called if the working state can no longer be trusted. */
+  /**
+   * Prepares to lead.
+   *
+   * @param copy equals {@code committed}, and becomes the working state
+   * @param restart called if the working state can no longer be trusted
+   */
   public Leader(
       Environment environment,
       CoordinatorConfig config,
       Consensus consensus,
       long termNumber,
       Committed committed,
+      Committed copy,
       Runnable restart) {
     term = new Term(environment, restart);
-    workspace = new Workspace(term, config, consensus, termNumber, committed);
+    workspace = new Workspace(term, config, consensus, termNumber, committed, copy);
     membership = new Membership(workspace);
     lookout = new Lookout(term, config, workspace.state(), workspace.liveness(), consensus);
     reconciler = new Reconciler(workspace, membership);

@@ -52,11 +52,12 @@ public final class Workspace implements Host<Task, Change> {
       CoordinatorConfig config,
       Consensus consensus,
       long termNumber,
-      Committed committed) {
+      Committed committed,
+      Committed copy) {
     this.term = term;
     this.committed = committed;
-    state = new ClusterState(committed.cluster().image());
-    ledger = new Ledger<>(committed.ledger().image());
+    state = copy.cluster();
+    ledger = copy.ledger();
     liveness = new Liveness(term, state);
     context = new Context(state, liveness, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());

@@ -121,9 +121,13 @@ final class RaftGroupFixture implements AutoCloseable {
       loop.execute(() -> consensus.start(this));
     }
 
+    void disconnect() {
+      peerLoop.close();
+    }
+
     void stop() {
       if (consensus != null) {
-        peerLoop.close();
+        disconnect();
         loop.execute(consensus::close);
         consensus.stopped().join();
         loop.close();

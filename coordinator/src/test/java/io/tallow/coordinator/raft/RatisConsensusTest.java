@@ -126,6 +126,31 @@ class RatisConsensusTest {
   }
 
   @Test
+  void anOldDiskWithAnAbandonedTailCatchesUpUnderTheSameLeader() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node deposed = group.settle();
+      group.followersOf(deposed).forEach(Node::disconnect);
+      IntStream.range(0, 3).forEach(i -> deposed.proposeWithoutWaiting("abandoned" + i));
+      await(() -> !deposed.leading);
+      group.stopAll();
+      Path old = deposed.backUp();
+      for (Node other : group.followersOf(deposed)) {
+        other.start();
+        other.forceStart();
+      }
+      List<String> words = group.commit("word", 20);
+      deposed.start();
+      group.settle();
+
+      deposed.stop();
+      deposed.rollBackTo(old);
+      deposed.start();
+
+      await(() -> deposed.words.equals(words));
+    }
+  }
+
+  @Test
   void twoEmptyMembersElectTheOneThatHasEverything() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       List<String> words = group.commit("word", 20);

@@ -1,12 +1,10 @@
 package io.tallow.gateway;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.console.ConsoleEndpoints;
@@ -47,8 +45,6 @@ public final class Gateway {
   private static final int HEAP_PER_BODY_BYTE = 4;
 
   private static final int HEAP_PER_QUERY_BYTE = 3;
-  private static final int BACKLOG = 4096;
-
   private final NettyLoop loop;
   private final GatewayConfig config;
   private final Router router;
@@ -123,17 +119,7 @@ public final class Gateway {
 
   private void listen(InetSocketAddress address, ChannelHandler initializer) throws IOException {
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop.eventLoop())
-            .channel(Sockets.serverChannel())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            // Netty would accept one a turn, and on a busy loop leave the rest waiting for seconds.
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator()
-                    .respectMaybeMoreData(false)
-                    .maxMessagesPerRead(BACKLOG))
+        Sockets.listener(loop)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(

@@ -5,7 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -30,11 +30,23 @@ public final class Sockets {
 
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 4_000;
 
+  private static final int BACKLOG = 4096;
+
   private Sockets() {}
 
-  /** Returns the kind of listening channel that a {@link NettyLoop} can run. */
-  public static Class<? extends ServerChannel> serverChannel() {
-    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /** Returns a bootstrap for a listening socket, with no options for its connections yet. */
+  public static ServerBootstrap listener(NettyLoop loop) {
+    // Netty would accept one a turn, and on a busy loop leave the rest waiting for seconds.
+    var acceptAll =
+        new ServerChannelRecvByteBufAllocator()
+            .respectMaybeMoreData(false)
+            .maxMessagesPerRead(BACKLOG);
+    return new ServerBootstrap()
+        .group(loop.eventLoop())
+        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, BACKLOG)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptAll);
   }
 
   static IoHandlerFactory ioHandlers() {
@@ -52,11 +64,7 @@ public final class Sockets {
   }
 
   static ServerBootstrap server(NettyLoop loop) {
-    ServerBootstrap bootstrap =
-        new ServerBootstrap()
-            .group(loop.eventLoop())
-            .channel(serverChannel())
-            .option(ChannelOption.SO_REUSEADDR, true);
+    ServerBootstrap bootstrap = listener(loop);
     options().forEach(bootstrap::childOption);
     return bootstrap;
   }

@@ -19,6 +19,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,6 +108,21 @@ class RegionTest {
       assertThat(small.folder.objects.values()).allMatch(object -> object.length < limit * 1.5);
       assertThat(small.query(everything)).hasSize(500).isEqualTo(written);
     }
+  }
+
+  @Test
+  void aPageOfLargeTextsEndsByItsSize() {
+    List<Object[]> rows = LongStream.range(0, 1000).mapToObj(time -> row(time, "t", 1)).toList();
+    rows.forEach(row -> row[Turbines.ALARM.id()] = "x".repeat(30_000));
+    region.apply(Turbines.batch(rows));
+    region.flush(SCHEMA, 0);
+    ScanPlan plan = Turbines.rows(Turbines.ALARM);
+
+    try (RegionStore.Snapshot snapshot = region.store.pin()) {
+      var page = (ScanResult.Page) region.engine.scan(plan, List.of(snapshot)).join();
+      assertThat(page.size()).isBetween(1, (17 << 20) / 30_000);
+    }
+    assertThat(region.query(plan)).hasSize(1000);
   }
 
   @Test

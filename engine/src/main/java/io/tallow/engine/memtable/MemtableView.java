@@ -52,10 +52,13 @@ public final class MemtableView {
     return extent;
   }
 
-  /** Returns about what share of the series is in a range, without waiting for any sorting. */
+  /**
+   * Returns about what share of the series a scan of a range touches: all, if some are yet to be
+   * sorted.
+   */
   public double shareOf(KeyRange keys) {
     SeriesOrder order = series.orders().longest();
-    if (order.keys().length * 2 <= tagSets.size()) {
+    if (order.keys().length < tagSets.size()) {
       return 1;
     }
     int end =

@@ -10,7 +10,6 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes rows until a page is full, and then says where the scan must go on. */
@@ -32,8 +31,7 @@ final class PageCollector extends SeriesCollector {
     super(columns, account);
     page = new RowBuffer(plan.columns());
     limit = plan.order().isEmpty() ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
-    long fitting = pageBytes / Long.BYTES / Math.max(1, plan.columns().size());
-    this.pageRows = Math.min(limit, Math.max(1, Math.min(pageRows, fitting)));
+    this.pageRows = Math.min(limit, Math.max(1, pageRows));
     this.pageBytes = pageBytes;
   }
 
@@ -44,14 +42,12 @@ final class PageCollector extends SeriesCollector {
     }
     while (page.size() < limit && series.nextWindow()) {
       Rows rows = window(series).filtered();
-      int room = page.bytes() >= pageBytes ? 0 : (int) (pageRows - page.size());
-      if (rows.size() > room) {
-        stop = resumeAt(series, timesOf(rows)[room]);
-        page.add(rows.subset(IntStream.range(0, room).toArray()));
+      int taken = page.add(rows, (int) (pageRows - page.size()), pageBytes);
+      account();
+      if (taken < rows.size()) {
+        stop = resumeAt(series, timesOf(rows)[taken]);
         return false;
       }
-      page.add(rows);
-      account();
     }
     return page.size() < limit;
   }

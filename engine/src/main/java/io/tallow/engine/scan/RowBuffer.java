@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Copies of some columns of rows, with a count of the memory that they hold. */
 final class RowBuffer {
@@ -37,15 +38,32 @@ final class RowBuffer {
   }
 
   void add(Rows rows) {
-    for (int i = 0; i < builders.length; i++) {
-      Vector values = rows.column(columns.get(i).id());
-      builders[i].addAll(values);
-      bytes += (long) rows.size() * Long.BYTES;
-      for (int row = 0; values instanceof Vector.Texts texts && row < rows.size(); row++) {
-        bytes += texts.isNull(row) ? 0 : texts.get(row).length();
+    add(rows, rows.size(), Long.MAX_VALUE);
+  }
+
+  /** Adds at most some rows, stopping once the buffer has a size in bytes, and returns how many. */
+  int add(Rows rows, int mostRows, long mostBytes) {
+    Vector[] values = new Vector[builders.length];
+    Arrays.setAll(values, i -> rows.column(columns.get(i).id()));
+    List<Vector.Texts> texts = new ArrayList<>();
+    for (Vector column : values) {
+      if (column instanceof Vector.Texts text) {
+        texts.add(text);
       }
     }
-    size += rows.size();
+    int count = 0;
+    for (; count < Math.min(mostRows, rows.size()) && bytes < mostBytes; count++) {
+      bytes += (long) values.length * Long.BYTES;
+      for (int i = 0; i < texts.size(); i++) {
+        bytes += texts.get(i).isNull(count) ? 0 : texts.get(i).get(count).length();
+      }
+    }
+    int[] taken = count == rows.size() ? null : IntStream.range(0, count).toArray();
+    for (int i = 0; i < builders.length; i++) {
+      builders[i].addAll(taken == null ? values[i] : values[i].take(taken));
+    }
+    size += count;
+    return count;
   }
 
   /** Returns the rows so far, with their columns under the same ids. */

@@ -24,10 +24,12 @@ final class ScanColumns {
   private final ValueType[] fieldTypes;
   private final boolean needsOnlyLast;
   private final boolean canUseMinutes;
+  private boolean hasCalls;
 
   ScanColumns(ScanPlan plan) {
     this.plan = plan;
     NavigableMap<Integer, ValueType> types = new TreeMap<>();
+    collectFields(plan.seriesFilter(), types);
     collectFields(plan.rowFilter(), types);
     switch (plan.output()) {
       case ScanPlan.RawRows rows -> {
@@ -59,11 +61,16 @@ final class ScanColumns {
   }
 
   private void collectFields(@Nullable Expression expression, Map<Integer, ValueType> types) {
+    hasCalls |= expression instanceof Expression.Call;
     if (expression instanceof Expression.Column column && !isTime(column) && !isTag(column.id())) {
       types.put(column.id(), column.type());
     } else if (expression != null) {
       expression.children().forEach(child -> collectFields(child, types));
     }
+  }
+
+  boolean hasCalls() {
+    return hasCalls;
   }
 
   boolean isTime(@Nullable Expression expression) {

@@ -99,11 +99,8 @@ public final class Scanner {
     regions.forEach(slices::addAll);
     long work = slices.stream().mapToLong(Slice::work).sum();
     List<List<Slice>> shares = divide(slices, work);
-    // Expressions, such as patterns, can cost anything.
-    boolean isSmall =
-        work <= MOST_WORK_ON_CALLER
-            && columns.plan.rowFilter() == null
-            && columns.plan.seriesFilter() == null;
+    // Calls, such as patterns, can cost anything.
+    boolean isSmall = work <= MOST_WORK_ON_CALLER && !columns.hasCalls();
     List<CompletableFuture<ScanResult>> parts = new ArrayList<>();
     for (List<Slice> share : shares) {
       ScanPart part = new ScanPart(collector(columns, shares.size(), account), share, workers);

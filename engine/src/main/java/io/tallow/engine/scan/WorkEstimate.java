@@ -30,7 +30,8 @@ public record WorkEstimate(double share, int perSeries) {
     int perSeries = EVERYTHING.perSeries;
     for (ScanPlan.TagFilter filter : columns.plan.tagFilters()) {
       if (filter.columnId() != columns.plan.table().firstTagId()) {
-        share *= Math.min(1, filter.values().size() * SHARE_PER_TAG_VALUE);
+        // Not a product: filters that match everything must not hold the node's thread for long.
+        share = Math.min(share, filter.values().size() * SHARE_PER_TAG_VALUE);
         perSeries = LAST_VALUES.perSeries;
       }
     }

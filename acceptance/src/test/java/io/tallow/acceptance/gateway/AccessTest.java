@@ -181,6 +181,9 @@ class AccessTest {
           List.of(
               TallowClient.retrying(() -> client.sql("intruder", "SELECT * FROM own")).status(),
               TallowClient.retrying(() -> client.write("intruder", "own v=1 1")).status(),
+              TallowClient.retrying(
+                      () -> client.sql("intruder", "INSERT INTO own (time, v) VALUES (now(), 1)"))
+                  .status(),
               TallowClient.retrying(() -> client.sql("intruder", "TRUNCATE own")).status()));
     }
 
@@ -188,11 +191,11 @@ class AccessTest {
         .isEqualTo(
             Map.of(
                 "read",
-                List.of(200, 403, 403),
+                List.of(200, 403, 403, 403),
                 "write",
-                List.of(403, 204, 403),
+                List.of(403, 204, 200, 403),
                 "admin",
-                List.of(200, 204, 200)));
+                List.of(200, 204, 200, 200)));
   }
 
   @Test
@@ -235,8 +238,25 @@ class AccessTest {
         .hasMessageContaining("may not");
   }
 
+  @Test
+  void anOpenSessionLosesItsRightsWithItsToken() throws Exception {
+    try (Connection connection =
+        connect("verify-full", cluster.createToken("session", "victim", "read"))) {
+      assertThat(countSecrets(connection)).isEqualTo(1);
+      root.post("/admin/tokens/drop?name=session", new byte[0]).orThrow();
+
+      assertThatThrownBy(() -> countSecrets(connection)).hasMessageContaining("not valid");
+    }
+  }
+
   private static long countOverPostgres(String sslMode, String token)
       throws IOException, SQLException {
+    try (Connection connection = connect(sslMode, token)) {
+      return countSecrets(connection);
+    }
+  }
+
+  private static Connection connect(String sslMode, String token) throws IOException, SQLException {
     var settings = new Properties();
     settings.putAll(
         Map.of(
@@ -249,9 +269,12 @@ class AccessTest {
             "sslrootcert",
             cluster.credentials().resolve("ca.crt").toString()));
     String url = "jdbc:postgresql://" + cluster.nodes().file().postgres().getFirst() + "/victim";
-    try (Connection connection = DriverManager.getConnection(url, settings);
-        ResultSet rows =
-            connection.createStatement().executeQuery("SELECT count(*) FROM secrets")) {
+    return DriverManager.getConnection(url, settings);
+  }
+
+  private static long countSecrets(Connection connection) throws SQLException {
+    try (ResultSet rows =
+        connection.createStatement().executeQuery("SELECT count(*) FROM secrets")) {
       rows.next();
       return rows.getLong(1);
     }

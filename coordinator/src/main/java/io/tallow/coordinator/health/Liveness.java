@@ -86,7 +86,11 @@ public final class Liveness {
 
   /** The nodes of a role that are healthy and not being drained. */
   public List<Node> usable(Role role) {
-    return state.nodes(role).stream().filter(n -> !n.draining() && isHealthy(n.name())).toList();
+    return state.nodes(role).stream().filter(this::isUsable).toList();
+  }
+
+  public boolean isUsable(Node node) {
+    return !node.draining() && isHealthy(node.name());
   }
 
   /**

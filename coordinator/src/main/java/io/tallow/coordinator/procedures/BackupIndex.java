@@ -18,7 +18,13 @@ record BackupIndex(BackupFolder folder) {
   private static final int FORMAT = 1;
   private static final String HEADER = "header";
 
-  record Header(int format, Database database, int tables) {}
+  /**
+   * What a backup holds.
+   *
+   * @param edition names the table files of one attempt, so that a deposed leader that goes on
+   *     writing its own cannot mix them with its successor's
+   */
+  record Header(int format, Database database, String edition, int tables) {}
 
   /** One region's copy. */
   record Part(long regionId, KeyRange range, RegionRequest.Exported contents) {}
@@ -37,16 +43,17 @@ record BackupIndex(BackupFolder folder) {
 
   /** Numbers the tables, joins each one's schema to its parts, and writes the header. */
   CompletableFuture<Done> complete(Database database, List<TableSchema> tables) {
+    String edition = Long.toHexString(folder.loop().random().nextLong());
     CompletableFuture<Done> written = CompletableFuture.completedFuture(Done.DONE);
     for (int number = 0; number < tables.size(); number++) {
       TableSchema schema = tables.get(number);
-      String file = "tables/" + number;
+      String file = tableFile(edition, number);
       written =
           written
               .thenCompose(_ -> read("parts/" + schema.id(), Parts.class))
               .thenCompose(p -> folder.write(file, Codec.encode(new TableCopy(schema, p.parts()))));
     }
-    Header header = new Header(FORMAT, database, tables.size());
+    Header header = new Header(FORMAT, database, edition, tables.size());
     return written.thenCompose(_ -> folder.write(HEADER, Codec.encode(header)));
   }
 
@@ -62,8 +69,12 @@ record BackupIndex(BackupFolder folder) {
         });
   }
 
-  CompletableFuture<TableCopy> readTable(int number) {
-    return read("tables/" + number, TableCopy.class);
+  CompletableFuture<TableCopy> readTable(String edition, int number) {
+    return read(tableFile(edition, number), TableCopy.class);
+  }
+
+  private static String tableFile(String edition, int number) {
+    return "tables/" + edition + "/" + number;
   }
 
   private <T> CompletableFuture<T> read(String file, Class<T> type) {

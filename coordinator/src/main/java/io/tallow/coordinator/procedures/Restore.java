@@ -35,7 +35,7 @@ public sealed interface Restore extends Task {
     return new Submission<>("restore", subject, database, null, Locks.database(database), first);
   }
 
-  record Job(long databaseId, String folder, int tables) {
+  record Job(long databaseId, String folder, String edition, int tables) {
     String progress(int number) {
       return "table " + (number + 1) + " of " + tables;
     }
@@ -59,7 +59,7 @@ public sealed interface Restore extends Task {
           io -> new BackupIndex(io, folder).readHeader(),
           header -> {
             Database made = CreateDatabase.define(context, database, header.database().options());
-            Job job = new Job(made.id(), folder, header.tables());
+            Job job = new Job(made.id(), folder, header.edition(), header.tables());
             return context.next(new PrepareTable(job, 0), new Change.DatabaseSet(made));
           });
     }
@@ -73,7 +73,7 @@ public sealed interface Restore extends Task {
       }
       return context.call(
           job.progress(number),
-          io -> new BackupIndex(io, job.folder()).readTable(number),
+          io -> new BackupIndex(io, job.folder()).readTable(job.edition(), number),
           copy -> prepare(context, copy));
     }
 
@@ -109,7 +109,7 @@ public sealed interface Restore extends Task {
       }
       return context.call(
           job.progress(number),
-          io -> new BackupIndex(io, job.folder()).readTable(number),
+          io -> new BackupIndex(io, job.folder()).readTable(job.edition(), number),
           copy -> fill(context, empty, copy.parts()));
     }
 

@@ -1,0 +1,61 @@
+# A hundred small JVMs: collector, compiler and start-up
+
+## Problem
+
+The reference load runs 80 storage processes on one machine, within 32 GB and 8 cores as a goal. Whatever a JVM wastes is wasted 80
+times.
+
+All figures are from `tallow bench fleet --scale 0.05` (4 storage nodes), with the variants of one table running at the same time on
+a shared machine whose load average was 40 to 120 on 32 cores. Each ran once. Compare within a table only; pauses on a quiet machine
+are shorter.
+
+## Collector
+
+The first choice was the serial collector for heaps up to 1 GB, as the one with the fewest threads and the least CPU. It was the
+wrong one. It fills its old generation before it collects, and gives nothing back: a node with 105 MB of live data sat at 818 MB.
+
+| An hour stored, heap limit about 1.2 GB | Memory a storage node | Cores, all nodes | Storage pauses, steady | Turbine query p99 |
+|---|---|---|---|---|
+| Serial, as in 963a82c | 1,039 MB | 0.72 | Young 19 ms, full 110 ms | 13 ms |
+| G1, young generation a twelfth of the heap, 15-35% kept free (cba168f) | 395 MB | 0.76 | Mean 10 ms, none full | 21 ms |
+
+| Half an hour stored, heap limit about 750 MB | Memory a storage node | Cores | Storage pauses, steady | Turbine query p99 |
+|---|---|---|---|---|
+| G1 as above | 352 MB | 0.85 | Mean 10 ms | 22 ms |
+| G1 with one collecting thread | 330 MB | 0.89 | Mean 9 ms | 25 ms |
+| Serial with the same sizing flags | 461 MB, and growing to its limit | 0.80 | Young 7 ms, full 110 ms | 19 ms |
+
+G1 was chosen: its memory follows the live data whatever the limit is. It costs about 6% more CPU, and its p99 was worse in both of
+these runs. At a load average of 42 that gap was small (12.4 against 11.5 ms), so it seems to come from G1's threads waiting for a
+core. A single collecting thread did not close it. Disk nodes, which keep almost nothing on the heap, and one-core hosts stay on the
+serial collector.
+
+## Compiler
+
+Every JVM compiles the same code again, and that was a quarter of all CPU time in the first three minutes.
+
+| | CPU time of the whole run | Cores, second and third minute | Write p99 |
+|---|---|---|---|
+| Default | 284 s | 0.92 | 26 ms |
+| C1 only | 220 s | 0.91 | 32 ms |
+| C2 thresholds a fifth to a quarter as high | 324 s | 1.01 | 28 ms |
+
+C1 alone wins a short benchmark, and would lose from then on: its loops ran 15-35% slower, while the default's compiling dies away.
+The default stays for nodes. Short commands use C1 only.
+
+## Huge pages
+
+A node that wakes for one request misses the address cache on nearly everything it touches. Transparent huge pages cut the loops' CPU
+time by 10% (0.87 cores against 0.91 in all) for 5% more memory, and are on.
+
+## Start-up
+
+`tallow optimize` records a small cluster running inside one JVM, and stores the JDK's ahead-of-time cache (82 MB).
+
+| `tallow cluster up`, 10 nodes, three runs | Time | CPU time of the nodes |
+|---|---|---|
+| Without the cache | 5.3-5.7 s | 41-44 s |
+| With it | 3.5-3.8 s | 23-26 s |
+
+Making it took 21 s and has to be repeated after every build, so it is automatic only from 32 nodes. What remains is spread thinly.
+The largest single part, about 0.3 s, is picocli, whose old class files the cache cannot hold.

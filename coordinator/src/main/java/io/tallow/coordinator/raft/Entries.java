@@ -5,15 +5,22 @@ import java.util.List;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
-/** The log's entries: one byte for the kind, then the replica's bytes or a list of boot ids. */
+/**
+ * The log's entries: one byte for the kind, then the replica's bytes, a part of them or boot ids.
+ */
 final class Entries {
   private static final byte REPLICA = 0;
   private static final byte ADMISSION = 1;
+  private static final byte PART = 2;
 
   private Entries() {}
 
   static ByteString forReplica(byte[] entry) {
     return wrap(ByteBuffer.allocate(1 + entry.length).put(REPLICA).put(entry));
+  }
+
+  static ByteString part(byte[] part) {
+    return wrap(ByteBuffer.allocate(1 + part.length).put(PART).put(part));
   }
 
   static ByteString admission(List<Long> bootIds) {
@@ -24,6 +31,10 @@ final class Entries {
 
   static boolean isForReplica(ByteString entry) {
     return entry.byteAt(0) == REPLICA;
+  }
+
+  static boolean isPart(ByteString entry) {
+    return entry.byteAt(0) == PART;
   }
 
   static byte[] body(ByteString entry) {

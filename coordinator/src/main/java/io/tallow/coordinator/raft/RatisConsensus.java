@@ -17,6 +17,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,13 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public CompletableFuture<Void> propose(long term, byte[] entry) {
-    return ask(member -> member.submit(Entries.forReplica(entry)));
+    return ask(member -> {
+      List<ByteString> parts = Parts.cut(entry);
+      for (ByteString part : parts.subList(0, parts.size() - 1)) {
+        var _ = member.submit(part);
+      }
+      return member.submit(parts.getLast());
+    });
   }
 
   @Override

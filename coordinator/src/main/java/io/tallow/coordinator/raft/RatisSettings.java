@@ -2,6 +2,7 @@ package io.tallow.coordinator.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -36,7 +37,7 @@ final class RatisSettings {
             .toList());
   }
 
-  static RaftProperties properties(RaftConfig config) {
+  static RaftProperties properties(RaftConfig config) throws IOException {
     var properties = new RaftProperties();
     properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpcType.class.getName());
     RaftServerConfigKeys.setStorageDir(properties, List.of(config.folder().toFile()));
@@ -62,7 +63,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setCloseThreshold(properties, millis(NEVER.toMillis()));
   }
 
-  private static void setLog(RaftProperties properties, RaftConfig config) {
+  private static void setLog(RaftProperties properties, RaftConfig config) throws IOException {
     // These entries double the syncs, and serve an empty-disk check that OldDiskGuard replaces.
     Log.setLogMetadataEnabled(properties, false);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
@@ -75,8 +76,10 @@ final class RatisSettings {
     Log.setPurgeGap(properties, 1);
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgePreservationLogNum(properties, Math.min(config.snapshotEntries(), 32));
-    if (!config.isAlone()) {
-      // A log cut short at a torn write is an old disk, which S15 covers when there are peers.
+    // All parts of a large entry wait together.
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
+    // A log cut short is an old disk, which S15 covers. Alone, only a torn write may be cut off.
+    if (!config.isAlone() || TornTail.isIn(config.folder())) {
       Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     }
   }

@@ -45,6 +45,7 @@ final class ReplicaFeed extends BaseStateMachine {
   private volatile boolean stopped;
 
   // These belong to Ratis's applying thread.
+  private final Parts parts = new Parts();
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
   private @Nullable CompletableFuture<Snapshots.Draft> draft;
@@ -91,7 +92,10 @@ final class ReplicaFeed extends BaseStateMachine {
     ByteString entry = logged.getStateMachineLogEntry().getLogData();
     if (Entries.isForReplica(entry)) {
       byte[] body = Entries.body(entry);
+      parts.clear();
       enqueue(() -> replica.apply(body));
+    } else if (Entries.isPart(entry)) {
+      parts.add(Entries.body(entry)).ifPresent(whole -> enqueue(() -> replica.apply(whole)));
     } else if (Entries.admits(entry, bootId)) {
       admitted = true;
     }
@@ -128,8 +132,10 @@ final class ReplicaFeed extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     CompletableFuture<Snapshots.Draft> written = draft;
     if (written == null) {
-      if (entriesSinceSnapshot >= config.snapshotEntries()
-          || bytesSinceSnapshot >= bytesWorthASnapshot()) {
+      boolean due =
+          entriesSinceSnapshot >= config.snapshotEntries()
+              || bytesSinceSnapshot >= bytesWorthASnapshot();
+      if (due && !parts.isMidway()) {
         beginSnapshot();
       }
     } else if (written.isDone()) {
@@ -167,6 +173,7 @@ final class ReplicaFeed extends BaseStateMachine {
 
   private void restore() throws IOException {
     getLifeCycle().transition(State.STARTING);
+    parts.clear();
     SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
     if (latest != null) {
       byte[] state = snapshots.read(latest);

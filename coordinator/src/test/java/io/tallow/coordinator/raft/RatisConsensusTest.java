@@ -1,10 +1,13 @@
 package io.tallow.coordinator.raft;
 
 import static io.tallow.coordinator.raft.RaftGroupFixture.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,58 @@ class RatisConsensusTest {
 
       assertThat(group.settle().words).isEqualTo(words);
       assertThat(only.restored).isTrue();
+    }
+  }
+
+  @ParameterizedTest(name = "its start is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSingleMemberStartsAfterItsLastWriteWasTorn(boolean startIsLost) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 1, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 5);
+      group.commit("x".repeat(10_000), 1);
+      Node only = group.nodes.getFirst();
+      only.stop();
+      Path log = TornTail.openFiles(folder).getFirst();
+      byte[] bytes = Files.readAllBytes(log);
+      int start = new String(bytes, ISO_8859_1).indexOf("xxxx");
+      byte[] torn = Arrays.copyOf(bytes, 1 << 20);
+      Arrays.fill(torn, startIsLost ? start : 8192, startIsLost ? 4096 : torn.length, (byte) 0);
+      Files.write(log, torn);
+
+      only.start();
+
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  @Test
+  void aSingleMemberRefusesALogThatIsDamagedBeforeItsEnd() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 1, NO_SNAPSHOTS)) {
+      group.commit("word", 5);
+      Node only = group.nodes.getFirst();
+      only.stop();
+      Path log = TornTail.openFiles(folder).getFirst();
+      Files.writeString(
+          log, Files.readString(log, ISO_8859_1).replace("word2", "ward2"), ISO_8859_1);
+
+      only.start();
+
+      await(group::takeFailure);
+      assertThat(group.leaderNow()).isEmpty();
+    }
+  }
+
+  @Test
+  void anEntryOverRatisLimitCommitsWholeAndSurvivesARestart() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("0123456".repeat(2_500_000), 1);
+      Node follower = group.followersOf(group.settle()).getFirst();
+      await(() -> follower.words.equals(words));
+
+      follower.stop();
+      follower.start();
+
+      await(() -> follower.words.equals(words));
     }
   }
 

@@ -1,5 +1,9 @@
 package io.tallow.model;
 
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+
 /** A tenant. */
 public record Database(long id, String name, Options options) {
   /**
@@ -16,5 +20,24 @@ public record Database(long id, String name, Options options) {
       long maxSamplesPerSecond,
       int maxConcurrentQueries) {
     public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0);
+  }
+
+  /** The options that a statement names. A null leaves one as the statement finds it. */
+  public record OptionChanges(
+      @Nullable Boolean autoCreate,
+      @Nullable Long ttlNanos,
+      @Nullable Integer regions,
+      @Nullable Long maxSeries,
+      @Nullable Long maxSamplesPerSecond,
+      @Nullable Integer maxConcurrentQueries) {
+    public Options applyTo(Options old) {
+      return new Options(
+          requireNonNullElse(autoCreate, old.autoCreate()),
+          requireNonNullElse(ttlNanos, old.ttlNanos()),
+          requireNonNullElse(regions, old.regions()),
+          requireNonNullElse(maxSeries, old.maxSeries()),
+          requireNonNullElse(maxSamplesPerSecond, old.maxSamplesPerSecond()),
+          requireNonNullElse(maxConcurrentQueries, old.maxConcurrentQueries()));
+    }
   }
 }

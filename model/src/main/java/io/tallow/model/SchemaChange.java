@@ -16,7 +16,7 @@ public sealed interface SchemaChange {
   record CreateDatabase(String database, Database.Options options, boolean ifNotExists)
       implements SchemaChange {}
 
-  record AlterDatabase(String database, Database.Options options) implements SchemaChange {}
+  record AlterDatabase(String database, Database.OptionChanges changes) implements SchemaChange {}
 
   record DropDatabase(String database, boolean ifExists) implements SchemaChange {}
 

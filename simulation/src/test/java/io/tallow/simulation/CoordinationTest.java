@@ -124,6 +124,19 @@ final class CoordinationTest {
   }
 
   @Test
+  void changesToDifferentOptionsOfADatabaseAllHold() {
+    Stream.of(
+            new Database.OptionChanges(false, null, null, null, null, null),
+            new Database.OptionChanges(null, null, null, 5L, null, null))
+        .map(changes -> stage.change(new SchemaChange.AlterDatabase(DATABASE, changes)))
+        .toList()
+        .forEach(stage::await);
+
+    assertThat(stage.state().catalog().database(DATABASE).options())
+        .isEqualTo(new Database.Options(false, 0, 0, 5, 0, 0));
+  }
+
+  @Test
   void aKeyGivesTheFirstOutcomeAfterALeaderChangeAndOnlyInItsDatabase() {
     var create = new CoordinatorRequest.ChangeSchema(Stage.createTable("new", 1), "key");
     long first = stage.await(stage.ask(create)).procedureId();

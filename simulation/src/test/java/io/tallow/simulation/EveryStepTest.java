@@ -49,7 +49,8 @@ final class EveryStepTest {
         "plan",
         stage -> stage.state().catalog().findDatabase("south") != null),
     ALTER_DATABASE(
-        new SchemaChange.AlterDatabase(DATABASE, new Database.Options(false, 0, 0, 0, 0, 0)),
+        new SchemaChange.AlterDatabase(
+            DATABASE, new Database.OptionChanges(false, null, null, null, null, null)),
         "plan",
         stage -> !stage.state().catalog().database(DATABASE).options().autoCreate()),
     DROP_DATABASE(

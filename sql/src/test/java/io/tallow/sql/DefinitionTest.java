@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DefinitionTest {
@@ -84,7 +85,23 @@ class DefinitionTest {
   void alteringADatabaseKeepsItsOtherOptions() {
     assertThat(changeOf("ALTER DATABASE north SET (max_series = 5)"))
         .isEqualTo(
-            new SchemaChange.AlterDatabase("north", new Database.Options(true, 0, 0, 5, 0, 0)));
+            new SchemaChange.AlterDatabase(
+                "north", new Database.OptionChanges(null, null, null, 5L, null, null)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 year, 366", "2 months, 62", "P1Y1M1D, 398", "30 days, 30", "1440m, 1"})
+  void aTtlKeepsRowsForAtLeastAsLongAsItSays(String ttl, long days) {
+    assertThat(changeOf("ALTER TABLE fleet SET (ttl = '" + ttl + "')"))
+        .hasFieldOrPropertyWithValue(
+            "actions", List.of(new AlterAction.SetTtl(days * Timestamps.DAY)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"30", "6M", "-1 day"})
+  void aDoubtfulTtlIsRefused(String ttl) {
+    assertThat(client.failure("ALTER TABLE fleet SET (ttl = '" + ttl + "')"))
+        .hasMessageContaining("with a unit");
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.tallow.sql.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.model.Database;
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueText;
@@ -10,57 +12,46 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the options of WITH and SET. Whatever is left unread is refused by name. */
 final class Options {
+  private static final int LONGEST_YEAR = 366;
+  private static final int LONGEST_MONTH = 31;
+
+  /** PostgreSQL reads a bare number as seconds, and as minutes the M that is months elsewhere. */
+  private static final Pattern DOUBTFUL_UNIT = Pattern.compile("[\\d.\\s]+M?\\s*");
+
   private final Map<String, String> unread;
 
   Options(Map<String, String> written) {
     this.unread = new LinkedHashMap<>(written);
   }
 
-  Database.Options database(Database.Options current) {
-    String autoCreate = unread.remove("auto_create");
-    Database.Options options =
-        new Database.Options(
-            autoCreate == null
-                ? current.autoCreate()
-                : ValueText.parse(ValueType.BOOLEAN, autoCreate, ZoneOffset.UTC).asLong() != 0,
-            ttl(current.ttlNanos()),
-            regions(current.regions()),
-            number("max_series", 0, Long.MAX_VALUE, current.maxSeries()),
-            number("max_samples_per_second", 0, Long.MAX_VALUE, current.maxSamplesPerSecond()),
-            (int)
-                number(
-                    "max_concurrent_queries",
-                    0,
-                    Integer.MAX_VALUE,
-                    current.maxConcurrentQueries()));
+  Database.OptionChanges database() {
+    var changes =
+        new Database.OptionChanges(
+            read("auto_create", Options::truth),
+            read("ttl", Options::retention),
+            count("regions", 1),
+            number("max_series", 0, Long.MAX_VALUE),
+            number("max_samples_per_second", 0, Long.MAX_VALUE),
+            count("max_concurrent_queries", 0));
     refuseOthers(
         "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries");
-    return options;
+    return changes;
   }
 
   /** Nanoseconds, or 0 to keep rows for ever. */
-  long ttl(long absent) {
-    String text = unread.remove("ttl");
-    if (text == null) {
-      return absent;
-    }
-    if (List.of("none", "forever", "null", "0").contains(text.toLowerCase(Locale.ROOT))) {
-      return 0;
-    }
-    // A bare number would be seconds, and would silently drop nearly every row.
-    long nanos = text.matches("[\\d.\\s]+") ? -1 : Interval.parse(text).totalNanos();
-    if (nanos < 0) {
-      throw Errors.invalid(
-          "ttl must be a length of time with a unit, such as '30 days', or 'none'");
-    }
-    return nanos;
+  long ttl() {
+    return requireNonNullElse(read("ttl", Options::retention), 0L);
   }
 
-  int regions(int absent) {
-    return (int) number("regions", 1, Integer.MAX_VALUE, absent);
+  /** The count of a table's regions, or 0 if none is stated. */
+  int regions() {
+    return requireNonNullElse(count("regions", 1), 0);
   }
 
   void refuseOthers(String known) {
@@ -71,15 +62,44 @@ final class Options {
     }
   }
 
-  private long number(String name, long least, long most, long absent) {
+  private <T> @Nullable T read(String name, Function<String, T> reader) {
     String text = unread.remove(name);
-    if (text == null) {
-      return absent;
+    return text == null ? null : reader.apply(text);
+  }
+
+  private static boolean truth(String text) {
+    return ValueText.parse(ValueType.BOOLEAN, text, ZoneOffset.UTC).asLong() != 0;
+  }
+
+  /** Rows cannot be brought back, so a length that is open to doubt is refused or rounded up. */
+  private static long retention(String text) {
+    if (List.of("none", "forever", "null", "0").contains(text.toLowerCase(Locale.ROOT))) {
+      return 0;
     }
-    long value = text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
-    if (value < least || value > most) {
-      throw Errors.invalid("option \"" + name + "\" must be a whole number, at least " + least);
+    Interval length = DOUBTFUL_UNIT.matcher(text).matches() ? null : Interval.parse(text);
+    if (length == null || length.totalNanos() < 0) {
+      throw Errors.invalid(
+          "ttl must be a length of time with a unit that is clear, such as '30 days', or 'none'");
     }
-    return value;
+    long days = length.months() / 12 * LONGEST_YEAR + length.months() % 12 * LONGEST_MONTH;
+    return new Interval(0, days + length.days(), length.nanos()).totalNanos();
+  }
+
+  private @Nullable Integer count(String name, int least) {
+    Long value = number(name, least, Integer.MAX_VALUE);
+    return value == null ? null : value.intValue();
+  }
+
+  private @Nullable Long number(String name, long least, long most) {
+    return read(
+        name,
+        text -> {
+          long value = text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
+          if (value < least || value > most) {
+            throw Errors.invalid(
+                "option \"" + name + "\" must be a whole number, at least " + least);
+          }
+          return value;
+        });
   }
 }

@@ -64,19 +64,13 @@ public final class SchemaChanges {
       case Definition.CreateDatabase create ->
           new SchemaChange.CreateDatabase(
               owned(newDatabaseName(create.name())),
-              new Options(create.options()).database(Database.Options.DEFAULT),
+              new Options(create.options()).database().applyTo(Database.Options.DEFAULT),
               create.ifNotExists());
-      case Definition.AlterDatabase alter -> {
-        String name = owned(catalog.databaseName(alter.name()));
-        guessed = true;
-        yield new SchemaChange.AlterDatabase(
-            name, new Options(alter.options()).database(optionsOf(name)));
-      }
-      case Definition.DropDatabase drop -> {
-        String name = owned(catalog.databaseName(drop.name()));
-        guessed |= backend.database(drop.name().text()) == null;
-        yield new SchemaChange.DropDatabase(name, drop.ifExists());
-      }
+      case Definition.AlterDatabase alter ->
+          new SchemaChange.AlterDatabase(
+              existingDatabase(alter.name()), new Options(alter.options()).database());
+      case Definition.DropDatabase drop ->
+          new SchemaChange.DropDatabase(existingDatabase(drop.name()), drop.ifExists());
       case Definition.CreateTable create -> createTable(create);
       case Definition.AlterTable alter -> alterTable(alter);
       case Definition.TruncateTable truncate -> {
@@ -107,10 +101,9 @@ public final class SchemaChanges {
     return catalog.authorize(table, Backend.Access.ADMIN);
   }
 
-  private Database.Options optionsOf(String name) {
-    Database database = backend.database(name);
-    guessed |= database == null;
-    return database == null ? Database.Options.DEFAULT : database.options();
+  private String existingDatabase(Name written) {
+    guessed |= backend.database(written.text()) == null;
+    return owned(catalog.databaseName(written));
   }
 
   private String tableName(String database, TableName written) {
@@ -133,8 +126,8 @@ public final class SchemaChanges {
     TableSchema existing = catalog.find(database, create.name().name());
     NewTable table = new NewTable(create);
     Options options = new Options(create.options());
-    int regions = options.regions(0);
-    long ttl = options.ttl(0);
+    int regions = options.regions();
+    long ttl = options.ttl();
     options.refuseOthers("regions, ttl");
     return new SchemaChange.CreateTable(
         database,
@@ -182,7 +175,7 @@ public final class SchemaChanges {
       case Definition.RenameTable rename -> new AlterAction.RenameTable(rename.newName().text());
       case Definition.SetOptions set -> {
         Options options = new Options(set.options());
-        long ttl = options.ttl(0);
+        long ttl = options.ttl();
         options.refuseOthers("ttl");
         yield new AlterAction.SetTtl(ttl);
       }

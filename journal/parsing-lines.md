@@ -32,6 +32,18 @@ holds and what the codecs want. Exponents and numbers of more than 15 digits go 
 What helped: finding a value's end before checking its digits, so that the next field need not wait; not reading a
 timestamp that equals the last; and reusing body and batch buffers.
 
+Inputs that were not used for tuning showed where prediction fails. e5a012a replaced a `HashMap` of names with the model's
+byte interner, remembered each name's column, and stopped copying plain strings (three runs each):
+
+| ns a sample | Before | After |
+|---|---|---|
+| OPC UA: another field on each line, an escaped tag and a string (a line) | 516-585 | 373-415 |
+| Sparse: 10 random fields of 1,000 | 120-153 | 97-110 |
+| A farm's request: 100 lines over 8 tables | 33-39 | 37-41 |
+| Widened float32, up to 17 digits | 89-120 | 86-98 |
+
+It was kept, although small regular requests may have lost a tenth.
+
 ## Wrong guesses
 
 - I expected 10 ns a sample, and that parsing would be most of ingest. It was 26% of the server's time; flushing was 42%.

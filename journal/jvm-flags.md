@@ -14,12 +14,12 @@ are shorter.
 The first choice was the serial collector for heaps up to 1 GB, as the one with the fewest threads and the least CPU. It was the
 wrong one. It fills its old generation before it collects, and gives nothing back: a node with 105 MB of live data sat at 818 MB.
 
-| An hour stored, heap limit about 1.2 GB | Memory a storage node | Cores, all nodes | Storage pauses, steady | Turbine query p99 |
+| An hour stored, heap limit about 1 GB | Memory a storage node | Cores, all nodes | Storage pauses, steady | Turbine query p99 |
 |---|---|---|---|---|
 | Serial, as in 963a82c | 1,039 MB | 0.72 | Young 19 ms, full 110 ms | 13 ms |
 | G1, young generation a twelfth of the heap, 15-35% kept free (cba168f) | 395 MB | 0.76 | Mean 10 ms, none full | 21 ms |
 
-| Half an hour stored, heap limit about 750 MB | Memory a storage node | Cores | Storage pauses, steady | Turbine query p99 |
+| Half an hour stored, heap limit about 650 MB | Memory a storage node | Cores | Storage pauses, steady | Turbine query p99 |
 |---|---|---|---|---|
 | G1 as above | 352 MB | 0.85 | Mean 10 ms | 22 ms |
 | G1 with one collecting thread | 330 MB | 0.89 | Mean 9 ms | 25 ms |

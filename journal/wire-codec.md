@@ -36,7 +36,7 @@ same time on a shared machine (load average 42 on 32 cores), at scale 0.05 with 
 
 Two more positional clusters in the same run, with other collectors, agreed to within 0.002 cores on each kind of loop.
 
-A tenth of every loop was judged worth about 450 lines, although it is plumbing that a library could do. The price is a stricter rule:
+A tenth of every loop was judged worth about 580 lines, although it is plumbing that a library could do. The price is a stricter rule:
 a component may be added only at a record's end. Stored state keeps Smile, where names and tolerance matter more than speed.
 
 Netty's pooled allocator was tried in place of its adaptive one, whose chunk lookup showed in the profile. It was no better: 1.00

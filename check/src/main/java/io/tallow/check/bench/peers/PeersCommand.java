@@ -8,6 +8,7 @@ import io.tallow.check.client.Programs;
 import io.tallow.check.client.ScratchFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,23 +138,25 @@ public final class PeersCommand implements Callable<Integer> {
 
   /** Moves this process off the servers' cores, and returns the prefix that pins a server. */
   private List<String> divideCores(PrintWriter out) throws IOException {
-    int cores = Runtime.getRuntime().availableProcessors();
-    if (cores < SERVER_CORES + 2) {
-      out.printf("With only %d cores, servers and load share them all.%n", cores);
+    String self = Long.toString(ProcessHandle.current().pid());
+    String mask = Programs.run(List.of("taskset", "--pid", self)).replaceAll("(?s).*:|[\\s,]", "");
+    var allowed = new BigInteger(mask, 16);
+    List<String> cores =
+        IntStream.range(0, allowed.bitLength())
+            .filter(allowed::testBit)
+            .mapToObj(Integer::toString)
+            .toList();
+    if (cores.size() < SERVER_CORES + 2) {
+      out.printf("With only %d cores, servers and load share them all.%n", cores.size());
       return List.of();
     }
-    int lastCore = firstCore + SERVER_CORES - 1;
-    if (firstCore < 0 || lastCore >= cores) {
+    if (firstCore < 0 || firstCore + SERVER_CORES > cores.size()) {
       throw new IllegalArgumentException(
-          "--first-core must be from 0 to " + (cores - SERVER_CORES));
+          "--first-core must be from 0 to " + (cores.size() - SERVER_CORES));
     }
-    String others =
-        IntStream.range(0, cores)
-            .filter(core -> core < firstCore || core > lastCore)
-            .mapToObj(Integer::toString)
-            .collect(joining(","));
-    String self = Long.toString(ProcessHandle.current().pid());
+    List<String> servers = cores.subList(firstCore, firstCore + SERVER_CORES);
+    String others = cores.stream().filter(core -> !servers.contains(core)).collect(joining(","));
     Programs.run(List.of("taskset", "--all-tasks", "--pid", "--cpu-list", others, self));
-    return List.of("taskset", "--cpu-list", firstCore + "-" + lastCore);
+    return List.of("taskset", "--cpu-list", String.join(",", servers));
   }
 }

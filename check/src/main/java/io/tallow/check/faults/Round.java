@@ -17,6 +17,8 @@ public record Round(List<Strike> strikes) {
     COORDINATOR,
     GATEWAY,
     HOST,
+    /** The other nodes on the leader's host. */
+    BESIDE_LEADER,
     ALL_COORDINATORS
   }
 
@@ -27,8 +29,8 @@ public record Round(List<Strike> strikes) {
    */
   public record Strike(FaultKind kind, Target target, int pick, Duration delay, Duration length) {}
 
-  /** A lone fault that is not a brief one stays in force until service resumes in spite of it. */
-  public boolean testsRecoveryLimit() {
-    return strikes.size() == 1 && strikes.getFirst().length().toSeconds() >= 2;
+  /** Whether some fault may end before any time-out fires. */
+  boolean isBrief() {
+    return strikes.stream().anyMatch(strike -> strike.length().toSeconds() < 2);
   }
 }

@@ -30,7 +30,10 @@ public record RoundPlayer(
         prepareOldDisks(one.victims());
       }
     }
-    Parallel.forEach(aimed, one -> carryOut(one, round.testsRecoveryLimit()));
+    // The 30 s are promised for one failed host, so such faults stay until service has resumed.
+    long hosts =
+        aimed.stream().flatMap(one -> one.victims().stream()).map(Node::host).distinct().count();
+    Parallel.forEach(aimed, one -> carryOut(one, hosts == 1 && !round.isBrief()));
   }
 
   private void carryOut(Aimed aimed, boolean holdUntilServed) throws IOException {
@@ -62,6 +65,8 @@ public record RoundPlayer(
       case COORDINATOR -> List.of(pick(testbed.nodes(Role.COORDINATOR), strike));
       case GATEWAY -> List.of(pick(testbed.nodes(Role.GATEWAY), strike));
       case HOST -> testbed.onHost(pick(testbed.hosts(), strike));
+      case BESIDE_LEADER ->
+          testbed.onHost(leader.host()).stream().filter(node -> !node.equals(leader)).toList();
       case ALL_COORDINATORS -> testbed.nodes(Role.COORDINATOR);
     };
   }

@@ -2,12 +2,15 @@ package io.tallow.check.faults;
 
 import static io.tallow.check.faults.FaultKind.CUT_FROM_COORDINATORS;
 import static io.tallow.check.faults.FaultKind.CUT_FROM_DISKS;
+import static io.tallow.check.faults.FaultKind.CUT_FROM_GATEWAYS;
 import static io.tallow.check.faults.FaultKind.CUT_FROM_OTHER_DISKS;
+import static io.tallow.check.faults.FaultKind.CUT_FROM_OTHER_ROLES;
 import static io.tallow.check.faults.FaultKind.EMPTY_DISK;
 import static io.tallow.check.faults.FaultKind.KILL;
 import static io.tallow.check.faults.FaultKind.OLD_DISK;
 import static io.tallow.check.faults.FaultKind.PAUSE;
 import static io.tallow.check.faults.Round.Target.ALL_COORDINATORS;
+import static io.tallow.check.faults.Round.Target.BESIDE_LEADER;
 import static io.tallow.check.faults.Round.Target.BUSIEST_STORAGE;
 import static io.tallow.check.faults.Round.Target.COORDINATOR;
 import static io.tallow.check.faults.Round.Target.DISK;
@@ -71,7 +74,7 @@ public final class Schedule {
   /** Combinations at which a design like this one is most likely to break. */
   private List<Strike> ambush() {
     int later = random.nextInt(200, 1200);
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(8)) {
       // A deposed owner and a gateway with old routes, both unaware, can still reach the disks.
       case 0, 1 ->
           List.of(
@@ -104,6 +107,12 @@ public final class Schedule {
               strike(CUT_FROM_COORDINATORS, GATEWAY, 0, 7000),
               strike(CUT_FROM_COORDINATORS, BUSIEST_STORAGE, 0, 7000),
               strike(CUT_FROM_DISKS, BUSIEST_STORAGE, later, 6000));
+      // One host fails in two ways: its leader is partly cut off, and must handle the rest's death.
+      case 6 ->
+          List.of(
+              strike(
+                  oneOf(CUT_FROM_GATEWAYS, CUT_FROM_DISKS, CUT_FROM_OTHER_ROLES), LEADER, 0, 4000),
+              strike(oneOf(KILL, PAUSE), BESIDE_LEADER, later, 3000));
       // An owner dies while no coordinator can notice.
       default ->
           List.of(

@@ -210,7 +210,7 @@ public final class Testbed implements AutoCloseable {
     return network == null ? "127.0.0.1" : PrivateNetwork.address(node);
   }
 
-  private int port(Node node) {
+  public int port(Node node) {
     return firstPort + node.slot() * PORTS_PER_NODE;
   }
 }

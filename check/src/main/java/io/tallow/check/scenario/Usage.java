@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What each role's processes hold. */
@@ -30,7 +31,10 @@ final class Usage {
       usage.merge(role + " live heap MB", liveHeapBytes(proc) >> 20, Long::sum);
       usage.merge(role + " disk MB", Folders.bytesOnDisk(process.folder()) >> 20, Long::sum);
       try (Stream<Path> files = Files.list(proc.resolve("fd"))) {
-        usage.merge(role + " open files", files.count(), Long::sum);
+        usage.merge(
+            role + " open files",
+            files.count() - clientConnections(testbed, node, proc),
+            Long::sum);
       }
     }
     return usage;
@@ -43,6 +47,22 @@ final class Usage {
         Programs.run(List.of(jcmd, String.valueOf(proc.getFileName()), "GC.class_histogram"))
             .strip();
     return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+  }
+
+  /** The checker's own pool of connections grows with each slow moment, and is not the server's. */
+  private static long clientConnections(Testbed testbed, Node node, Path proc) throws IOException {
+    if (node.role() != Node.Role.GATEWAY) {
+      return 0;
+    }
+    Pattern established =
+        Pattern.compile("\\s*\\d+: \\w+:%04X \\S+ 01 .*".formatted(testbed.port(node)));
+    long count = 0;
+    for (Path table : List.of(proc.resolve("net/tcp"), proc.resolve("net/tcp6"))) {
+      if (Files.exists(table)) {
+        count += Files.readAllLines(table).stream().filter(established.asMatchPredicate()).count();
+      }
+    }
+    return count;
   }
 
   private static long residentKilobytes(Path proc) throws IOException {

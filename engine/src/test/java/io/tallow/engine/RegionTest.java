@@ -25,9 +25,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +128,36 @@ class RegionTest {
       assertThat(page.size()).isBetween(1, (17 << 20) / 30_000);
     }
     assertThat(region.query(plan)).hasSize(1000);
+  }
+
+  @Test
+  void workersSeeExactlyTheirSnapshotsWhileWritesGoOn() {
+    List<Aggregate> aggregates =
+        List.of(
+            new Aggregate(Aggregate.Function.COUNT, null, null),
+            Turbines.aggregate(Aggregate.Function.SUM, POWER));
+    ScanPlan totals = Turbines.plan(new ScanPlan.Groups(List.of(), aggregates, 1));
+    Map<Long, CompletableFuture<List<List<Object>>>> answers = new TreeMap<>();
+    try (ExecutorService readers = Executors.newFixedThreadPool(2)) {
+
+      long written = 0;
+      for (int batch = 1; batch <= 150; batch++) {
+        List<Object[]> rows = new ArrayList<>();
+        // Series keep being added, and the memtable grows large enough to be read in pieces.
+        for (int i = 0; i < 1000; i++) {
+          rows.add(row(written, "t" + written % (batch * 7L), 1));
+          written++;
+        }
+        region.apply(Turbines.batch(rows));
+        RegionStore.Snapshot snapshot = region.store.pin();
+        answers.put(
+            written, CompletableFuture.supplyAsync(() -> region.query(totals, snapshot), readers));
+      }
+    }
+    answers.forEach((count, answer) ->
+        assertThat(answer.join()).containsExactly(List.of(count, (double) count)));
+    assertThat(new HashSet<>(region.query(Turbines.rows(TIME)))).hasSize(150_000);
+    assertInEveryState(totals, List.of(List.of(150_000L, 150_000.0)));
   }
 
   @Test

@@ -1,25 +1,19 @@
 package io.tallow.engine.codec;
 
 import io.tallow.model.bytes.ByteSink;
-import java.util.Arrays;
 
 /**
  * Encodes doubles, given as raw bits, as a {@link DoubleForm}, any exceptions (their number, places
  * and bits) and a sequence of integers. One thread uses it at a time.
  */
 public final class DoubleEncoder {
-  private static final int SAMPLE_SIZE = 8;
-  private static final double BITS_PER_DECIMAL = 3.32;
-  private static final double BITS_PER_EXCEPTION = 72;
-  private static final int PLAUSIBLE_DECIMALS = 4;
-
   /** Adding this rounds a small number to an integer, which is then the low bits of the sum. */
   private static final double ROUNDER = 0x1.8p52;
 
   private static final long ROUNDER_BITS = Double.doubleToRawLongBits(ROUNDER);
 
   private final IntegerEncoder encoder;
-  private final int[] samplesByDecimals = new int[DoubleForm.MOST_DECIMALS + 2];
+
   private final ByteSink asBits = new ByteSink(64);
   private long[] integers = {};
   private long[] exceptionPlaces = {};
@@ -28,9 +22,6 @@ public final class DoubleEncoder {
 
   /** The exceptions whose bits must be stored. */
   private int costlyCount;
-
-  private int bestForm;
-  private double bestCost;
 
   public DoubleEncoder(IntegerEncoder encoder) {
     this.encoder = encoder;
@@ -47,7 +38,7 @@ public final class DoubleEncoder {
     int form = chooseDecimalForm(bits, from, to);
     int start = sink.size();
     write(form, count, sink);
-    if (costlyCount * 16 > count || DoubleForm.decimals(form) > PLAUSIBLE_DECIMALS) {
+    if (costlyCount * 16 > count || DoubleForm.decimals(form) > FormSearch.PLAUSIBLE_DECIMALS) {
       form = DoubleForm.FLOAT_BITS;
       convert(form, bits, from, to);
       if (exceptionCount * 4 > count) {
@@ -63,83 +54,44 @@ public final class DoubleEncoder {
     }
   }
 
-  /** Picks a form from a sample, and leaves the values converted to it. */
+  /** Picks a form, and leaves the values converted to it. */
   private int chooseDecimalForm(long[] bits, int from, int to) {
-    for (int route = DoubleForm.DECIMAL; route <= DoubleForm.FLOAT_DECIMAL; route += 0x10) {
-      int guess = guessForm(route, bits, from, to);
-      if (DoubleForm.decimals(guess) <= PLAUSIBLE_DECIMALS && allFit(guess, bits, from, to)) {
+    for (int route = DoubleForm.DECIMAL;
+        route <= DoubleForm.FLOAT_DECIMAL;
+        route += DoubleForm.NEXT_ROUTE) {
+      int guess = FormSearch.guess(route, bits, from, to);
+      if (DoubleForm.decimals(guess) <= FormSearch.PLAUSIBLE_DECIMALS
+          && allFit(guess, bits, from, to)) {
         exceptionCount = 0;
         costlyCount = 0;
         return guess;
       }
     }
-    int count = to - from;
-    consider(bits, from, to, 1, 0);
-    int form = bestForm;
+    int form = FormSearch.cheapest(bits, from, to, 1, 0);
     convert(form, bits, from, to);
-    if (costlyCount > 0) {
-      // The sample may have missed what the exceptions have in common.
-      int firstCount = costlyCount;
-      consider(
-          exceptionBits,
-          0,
-          exceptionCount,
-          (double) exceptionCount / count,
-          DoubleForm.decimals(form));
-      if (bestForm != form) {
-        convert(bestForm, bits, from, to);
-        if (costlyCount < firstCount) {
-          return bestForm;
-        }
-        convert(form, bits, from, to);
-      }
+    return costlyCount == 0 ? form : reconsider(form, bits, from, to);
+  }
+
+  /** The sample may have missed what the exceptions have in common. */
+  private int reconsider(int form, long[] bits, int from, int to) {
+    int costlyBefore = costlyCount;
+    double share = (double) exceptionCount / (to - from);
+    int other =
+        FormSearch.cheapest(exceptionBits, 0, exceptionCount, share, DoubleForm.decimals(form));
+    if (other == form) {
+      return form;
     }
+    convert(other, bits, from, to);
+    if (costlyCount < costlyBefore) {
+      return other;
+    }
+    convert(form, bits, from, to);
     return form;
-  }
-
-  /** Sets {@link #bestForm} from values that make up some share of the chunk. */
-  private void consider(long[] bits, int from, int to, double share, int leastDecimals) {
-    bestCost = Double.MAX_VALUE;
-    int sampleSize = Math.min(SAMPLE_SIZE, to - from);
-    for (int route = DoubleForm.DECIMAL; route <= DoubleForm.PRINTED_15; route += 0x10) {
-      Arrays.fill(samplesByDecimals, 0);
-      for (int i = 0; i < sampleSize; i++) {
-        long value = bits[from + i * (to - from) / sampleSize];
-        samplesByDecimals[decimalsNeeded(route, value, leastDecimals)]++;
-      }
-      int misses = sampleSize;
-      for (int decimals = leastDecimals;
-          misses > 0 && decimals <= DoubleForm.MOST_DECIMALS;
-          decimals++) {
-        misses -= samplesByDecimals[decimals];
-        double cost =
-            decimals * BITS_PER_DECIMAL + BITS_PER_EXCEPTION * share * misses / sampleSize;
-        if (cost < bestCost) {
-          bestCost = cost;
-          bestForm = route | decimals;
-        }
-      }
-      if (misses == 0 && bestCost <= PLAUSIBLE_DECIMALS * BITS_PER_DECIMAL) {
-        return;
-      }
-    }
-  }
-
-  private static int decimalsNeeded(int route, long bits, int least) {
-    for (int decimals = least; decimals <= DoubleForm.MOST_DECIMALS; decimals++) {
-      long integer = DoubleForm.toInteger(route | decimals, bits);
-      if (DoubleForm.toDouble(route | decimals, integer) == bits
-          || (route != DoubleForm.DECIMAL && DoubleForm.plainDecimal(decimals, integer) == bits)) {
-        return decimals;
-      }
-    }
-    return DoubleForm.MOST_DECIMALS + 1;
   }
 
   private void convert(int form, long[] bits, int from, int to) {
     exceptionCount = 0;
     costlyCount = 0;
-
     for (int i = 0; i < to - from; i++) {
       long integer = DoubleForm.toInteger(form, bits[from + i]);
       integers[i] = integer;
@@ -147,18 +99,6 @@ public final class DoubleEncoder {
         addException(i, bits[from + i], DoubleForm.plainDecimal(form, integer) == bits[from + i]);
       }
     }
-  }
-
-  /** Returns the form with the fewest decimals that a few values fit, or with too many. */
-  private static int guessForm(int route, long[] bits, int from, int to) {
-    int form = route;
-    for (int i = from; i < to; i += 1 + (to - from) / 4) {
-      while (DoubleForm.decimals(form) <= PLAUSIBLE_DECIMALS
-          && DoubleForm.toDouble(form, DoubleForm.toInteger(form, bits[i])) != bits[i]) {
-        form++;
-      }
-    }
-    return form;
   }
 
   /** Converts to one of the two common routes in a loop without branches. */

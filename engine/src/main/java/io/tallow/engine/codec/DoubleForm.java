@@ -32,6 +32,7 @@ final class DoubleForm {
    */
   static final long PLAIN_DECIMAL = 0;
 
+  static final int NEXT_ROUTE = 0x10;
   static final int MOST_DECIMALS = 15;
 
   private static final double[] POWERS_OF_TEN = {

@@ -88,7 +88,7 @@ public final class Memtable {
 
   /** Returns the keys of up to {@code count} series, at even steps in order of arrival. */
   public long[] sampleKeys(int count) {
-    return dictionary.sampleKeys(count);
+    return dictionary.view().sampleKeys(count);
   }
 
   public int knownSeries() {

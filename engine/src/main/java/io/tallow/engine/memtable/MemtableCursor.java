@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /** Reads a memtable series by series, turning each one's rows into columns when first asked. */
 final class MemtableCursor extends SeriesSource {
+  private static final int FIELDS_FOR_WHOLE_ROWS = 5;
+
   private final MemtableView view;
   private final SeriesOrder order;
   private final Selection selection;
@@ -77,7 +79,7 @@ final class MemtableCursor extends SeriesSource {
       next = nextSelected(next + 1);
     }
     warmedUntil = next;
-    warmer.warm(depth, minTime, selection.fields().length > 4);
+    warmer.warm(depth, minTime, selection.fields().length >= FIELDS_FOR_WHOLE_ROWS);
   }
 
   @Override

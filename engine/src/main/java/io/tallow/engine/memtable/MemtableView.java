@@ -6,7 +6,10 @@ import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.KeyRange;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
 public final class MemtableView {
@@ -15,6 +18,8 @@ public final class MemtableView {
 
   /** A full window of rows of this size takes a few megabytes. */
   static final int ORDINARY_ROW_BYTES = 2048;
+
+  private static final int SAMPLES_PER_RANGE = 4;
 
   final ByteInterner.Strings tagSets;
   final ByteInterner.Strings shapes;
@@ -64,6 +69,27 @@ public final class MemtableView {
     int end =
         keys.last() == Long.MAX_VALUE ? order.keys().length : order.firstAtOrAfter(keys.last() + 1);
     return (double) (end - order.firstAtOrAfter(keys.first())) / order.keys().length;
+  }
+
+  /**
+   * Cuts a range into at most so many, with about equally many series each, judging by a sample.
+   */
+  public List<KeyRange> divide(KeyRange range, int count) {
+    long[] keys =
+        Arrays.stream(series.sampleKeys(count * SAMPLES_PER_RANGE))
+            .filter(range::contains)
+            .sorted()
+            .toArray();
+    List<KeyRange> ranges = new ArrayList<>();
+    long first = range.first();
+    for (int i = SAMPLES_PER_RANGE; i < keys.length; i += SAMPLES_PER_RANGE) {
+      if (keys[i] > first) {
+        ranges.add(new KeyRange(first, keys[i] - 1));
+        first = keys[i];
+      }
+    }
+    ranges.add(new KeyRange(first, range.last()));
+    return ranges;
   }
 
   public SeriesSource open(Selection selection) {

@@ -18,6 +18,13 @@ final class SeriesDictionary {
 
   /** The series so far, for any thread. */
   record View(ByteInterner.Strings tagSets, long[] keys, SeriesOrder.Cache orders) {
+    /** Returns the keys of up to {@code count} series, at even steps in order of arrival. */
+    long[] sampleKeys(int count) {
+      long[] sample = new long[Math.min(count, tagSets.size())];
+      Arrays.setAll(sample, i -> keys[(int) ((long) i * tagSets.size() / sample.length)]);
+      return sample;
+    }
+
     SeriesOrder order() {
       return orders.covering(keys, tagSets);
     }
@@ -40,13 +47,6 @@ final class SeriesDictionary {
       keys[series] = seriesKey.of(batch, row.tagsOffset(), row.tagsLength(), row.firstTagId());
     }
     return series;
-  }
-
-  /** Returns the keys of up to {@code count} series, at even steps in order of arrival. */
-  long[] sampleKeys(int count) {
-    long[] sample = new long[Math.min(count, size())];
-    Arrays.setAll(sample, i -> keys[(int) ((long) i * size() / sample.length)]);
-    return sample;
   }
 
   long heapBytes() {

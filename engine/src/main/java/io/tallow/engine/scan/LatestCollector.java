@@ -17,6 +17,7 @@ import java.util.List;
 final class LatestCollector extends Collector {
   private final LatestIndex index;
   private final Aggregator aggregator;
+  private long largestSliceBytes;
 
   LatestCollector(
       ScanColumns columns, ScanLimits.Account account, ScanPlan.Groups plan, LatestIndex index) {
@@ -36,6 +37,9 @@ final class LatestCollector extends Collector {
 
   @Override
   boolean addAll(Slice slice, SeriesMerger series) {
+    // A slice's work counts a unit for each series and field, and each of those gets a place.
+    largestSliceBytes = Math.max(largestSliceBytes, slice.work() * Long.BYTES);
+    account();
     for (LatestRows rows : index.of(slice, series, columns.plan.tagFilters())) {
       add(rows.since(slice.selection().minTime(), columns));
     }
@@ -52,7 +56,7 @@ final class LatestCollector extends Collector {
 
   @Override
   long heapBytes() {
-    return aggregator.heapBytes();
+    return aggregator.heapBytes() + largestSliceBytes;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.KeyRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +25,9 @@ public record Slice(
     RegionView view, List<RegionView.Indexed> objects, Selection selection, long work, long bytes) {
   private static final long BYTES = 8 << 20;
   private static final long WORK = 128 << 10;
+  private static final int MOST_PIECES = 256;
 
-  /** Cuts a selection into slices, in order of key. Only the objects decide where. */
+  /** Cuts a selection into slices, in order of key. */
   public static List<Slice> cut(
       RegionView view,
       List<RegionView.Indexed> objects,
@@ -51,15 +53,36 @@ public record Slice(
               && stripes.get(i + 1).extent().lastKey() > last;
       if (canCut && (bytes >= BYTES || work >= enoughWork)) {
         Selection part = selection.withKeys(new KeyRange(first, last));
-        slices.add(new Slice(view, objects, part, work + estimate.ofUnflushed(view, part), bytes));
+        new Slice(view, objects, part, work, bytes).addWithUnflushed(estimate, slices);
         first = last + 1;
         bytes = 0;
         work = 0;
       }
     }
     Selection rest = selection.withKeys(new KeyRange(first, selection.keys().last()));
-    slices.add(new Slice(view, objects, rest, work + estimate.ofUnflushed(view, rest), bytes));
+    new Slice(view, objects, rest, work, bytes).addWithUnflushed(estimate, slices);
     return slices;
+  }
+
+  /** Adds this slice, in pieces if memtables make it much larger. */
+  private void addWithUnflushed(WorkEstimate estimate, List<Slice> slices) {
+    long unflushed = estimate.ofUnflushed(view, selection);
+    // The index of last values finds a slice again by its keys, so there only objects may cut.
+    int wanted = estimate.share() == 0 ? 1 : Math.clamp(unflushed / (2 * WORK), 1, MOST_PIECES);
+    List<KeyRange> pieces =
+        wanted == 1
+            ? List.of(selection.keys())
+            : largestMemtable().divide(selection.keys(), wanted);
+    for (KeyRange keys : pieces) {
+      slices.add(
+          new Slice(
+              view, objects, selection.withKeys(keys), (work + unflushed) / pieces.size(), bytes));
+    }
+  }
+
+  private MemtableView largestMemtable() {
+    return Collections.max(
+        view.memtables(), Comparator.comparingLong(each -> each.extent().rowCount()));
   }
 
   /** Loads the slice's pages. Without {@code keep}, they pass the cache by. */

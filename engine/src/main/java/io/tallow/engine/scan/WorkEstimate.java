@@ -16,14 +16,14 @@ import java.util.List;
 public record WorkEstimate(double share, int perSeries) {
   public static final WorkEstimate EVERYTHING = new WorkEstimate(1, 24);
 
-  private static final WorkEstimate LAST_VALUES = new WorkEstimate(0, 3);
+  private static final int PER_PASSED_SERIES = 3;
   private static final double SHARE_PER_TAG_VALUE = 1.0 / 16;
   private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
   private static final int PER_MEMTABLE_ROW = 6;
 
   static WorkEstimate of(ScanColumns columns, List<RegionView.Indexed> objects, Selection all) {
     if (columns.needsOnlyLast()) {
-      return LAST_VALUES;
+      return new WorkEstimate(0, Math.max(PER_PASSED_SERIES, 2 + all.fields().length));
     }
     boolean summarized = columns.canUseMinutes() && MinuteSummaries.spanOf(objects, all) != null;
     double share = summarized ? SHARE_WITH_SUMMARIES : 1;
@@ -32,7 +32,7 @@ public record WorkEstimate(double share, int perSeries) {
       if (filter.columnId() != columns.plan.table().firstTagId()) {
         // Not a product: filters that match everything must not hold the node's thread for long.
         share = Math.min(share, filter.values().size() * SHARE_PER_TAG_VALUE);
-        perSeries = LAST_VALUES.perSeries;
+        perSeries = PER_PASSED_SERIES;
       }
     }
     return new WorkEstimate(share, perSeries);

@@ -95,10 +95,6 @@ public final class RowBatchWriter {
     return sampleCount;
   }
 
-  public int byteCount() {
-    return batch.size();
-  }
-
   public byte[] toBytes() {
     return batch.toArray();
   }

@@ -121,11 +121,6 @@ public record ScanPlan(
     return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, next);
   }
 
-  /** Tells whether a region can hold wanted rows. */
-  public boolean touches(KeyRange region) {
-    return !keyRanges(region).isEmpty();
-  }
-
   /** Returns the keys within a range that can hold wanted rows, ascending and disjoint. */
   public List<KeyRange> keyRanges(KeyRange within) {
     long first = Math.max(within.first(), resume == null ? Long.MIN_VALUE : resume.keys().first());

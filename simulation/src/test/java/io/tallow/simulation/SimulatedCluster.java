@@ -10,6 +10,7 @@ import io.tallow.disk.client.QuorumLog;
 import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.gateway.routing.Router;
+import io.tallow.model.TallowException;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
@@ -18,17 +19,20 @@ import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
 
 /** Wires the real nodes to simulated machines. */
@@ -44,6 +48,7 @@ final class SimulatedCluster {
   private final List<Address> coordinators;
   private final CoordinatorNode witness;
   private final Duration flushAge;
+  private UnaryOperator<RegionStatus> distortion = UnaryOperator.identity();
 
   SimulatedCluster(World world, IdealConsensus consensus) {
     this.world = world;
@@ -82,6 +87,11 @@ final class SimulatedCluster {
   void destroy(Machine machine) {
     machine.losePower();
     nodes.remove(machine);
+  }
+
+  /** Changes what every storage node says of its regions from now on. */
+  void distortConfirmations(UnaryOperator<RegionStatus> change) {
+    distortion = change;
   }
 
   ClusterState committedState() {
@@ -123,7 +133,11 @@ final class SimulatedCluster {
   }
 
   /** A real process exits when it cannot start, and its supervisor starts it again. */
-  private Done exitAndRestart(Machine machine) {
+  private Done exitAndRestart(Machine machine, Throwable failure) {
+    if (!(TallowException.unwrap(failure) instanceof IOException)) {
+      // Only an injected fault is excused. A logged error fails the run.
+      LoggerFactory.getLogger(SimulatedCluster.class).error("a disk node cannot start", failure);
+    }
     machine.kill();
     world.schedule(Duration.ofMillis(200), () -> bootIfDown(machine));
     return Done.DONE;
@@ -152,10 +166,13 @@ final class SimulatedCluster {
       case DISK ->
           new DiskNode(environment, identity, client, DiskSettings.SMALL)
               .start()
-              .exceptionally(_ -> exitAndRestart(machine));
+              .exceptionally(failure -> exitAndRestart(machine, failure));
       case STORAGE ->
           new StorageNode(
-                  environment,
+                  new Environment(
+                      loop,
+                      new DistortingNetwork(network, status -> distortion.apply(status)),
+                      environment.volume()),
                   new StorageConfig(identity, 64 << 20, flushAge, 1 << 10, 2),
                   client,
                   new QuorumLog(loop, network, client),

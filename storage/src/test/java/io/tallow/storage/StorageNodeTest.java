@@ -3,6 +3,7 @@ package io.tallow.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.ObjectName;
+import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.CoordinatorRequest.TrimLog;
 import io.tallow.wire.Done;
@@ -44,6 +45,17 @@ final class StorageNodeTest {
 
     assertThat(world.await(bench.write(2, 1))).isEqualTo(Outcome.NOT_SERVING);
     assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void aRegionCatchesUpWithANewerVersionAndThenRefusesTheOld() {
+    bench.serve(10);
+    bench.currentVersion = 2;
+
+    assertThat(world.await(bench.write(1, 2))).isEqualTo(Outcome.DONE);
+    assertThat(bench.asked(CheckVersions.class)).hasSize(1);
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.STALE_SCHEMA);
+    assertThat(world.await(bench.scan(1))).isEqualTo(Outcome.STALE_SCHEMA);
   }
 
   @Test

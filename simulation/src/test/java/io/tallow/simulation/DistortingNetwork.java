@@ -1,0 +1,29 @@
+package io.tallow.simulation;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest.Applied;
+import io.tallow.wire.StorageRequest.RegionStatus;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A storage node's network, on which a test can change what the node confirms of its regions. */
+record DistortingNetwork(Network real, UnaryOperator<RegionStatus> distortion) implements Network {
+  @Override
+  public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+    return real.call(to, request, timeout);
+  }
+
+  @Override
+  public void serve(Handler handler) {
+    real.serve(request -> handler.handle(request).thenApply(this::distort));
+  }
+
+  private Object distort(Object reply) {
+    return reply instanceof Applied applied
+        ? new Applied(applied.regions().stream().map(distortion).toList())
+        : reply;
+  }
+}

@@ -18,6 +18,7 @@ final class Scans {
   private final LogWriter log;
   private final Regions regions;
   private final VersionCheck versions;
+  private final LoopAllowance allowance;
   private int running;
 
   Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
@@ -25,6 +26,7 @@ final class Scans {
     this.log = log;
     this.regions = regions;
     this.versions = versions;
+    this.allowance = new LoopAllowance(services.loop());
   }
 
   CompletableFuture<Scanned> scan(Scan request) {
@@ -79,7 +81,9 @@ final class Scans {
     long oldest = targets.getFirst().schema().oldestLiveTime(services.loop().wallNanos());
     return services
         .loop()
-        .adopt(services.engine().scan(request.plan().notBefore(oldest), snapshots))
+        .adopt(
+            allowance.start(
+                () -> services.engine().scan(request.plan().notBefore(oldest), snapshots)))
         .thenApply(result -> new Scanned(Outcome.DONE, result))
         .exceptionallyCompose(failure ->
             // The next owner may have deleted objects that these snapshots list.

@@ -24,6 +24,9 @@ public final class FailureDetector {
   /** When many hosts fall silent together, the fault is more likely to lie near the leader. */
   private static final int MASS_SILENCE_PATIENCE = 4;
 
+  private static final int CASCADE_PATIENCE = 6;
+
+  private final CascadeBrake brake = new CascadeBrake();
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
@@ -66,6 +69,7 @@ public final class FailureDetector {
     }
     // With nowhere to put the regions, fencing could only stop a node that may still be serving.
     if (!doomed.isEmpty() && live.stream().anyMatch(liveness::canServe)) {
+      doomed.keySet().forEach(id -> brake.gaveUpOn(state.leases().get(id).node().host(), now));
       doomed.forEach(revoke);
     }
   }
@@ -77,9 +81,14 @@ public final class FailureDetector {
         && silent.stream().map(NodeIdentity::host).distinct().count() > 2;
   }
 
+  private boolean isBraked(long troubleSince, long now) {
+    return now - troubleSince < silence.toNanos() * CASCADE_PATIENCE
+        && brake.holds(troubleSince, now);
+  }
+
   private @Nullable String judge(
       Lease lease, NodeWatch watch, Set<String> shunned, long now, Duration limit) {
-    if (watch.silence(now) > limit.toNanos()) {
+    if (watch.silence(now) > limit.toNanos() && !isBraked(now - watch.silence(now), now)) {
       return "silent for " + Duration.ofNanos(watch.silence(now)).toMillis() + " ms";
     }
     boolean unhealthy = watch.reply != null && !watch.reply.healthy();
@@ -92,6 +101,7 @@ public final class FailureDetector {
     }
     // The node has already waited before it reported this, so half a period is enough.
     if (now - watch.uselessSince < silence.toNanos() / 2
+        || isBraked(watch.uselessSince, now)
         || state.regions().countOwnedBy(lease.id()) == 0) {
       return null;
     }

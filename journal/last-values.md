@@ -29,8 +29,9 @@ applies. The first query after a flush pays the first row.
 `RegionModelTest` asks for last values after every step, with moving time ranges. Skipping a few of the rows written since the
 previous scan makes 2 of its 40 seeds fail.
 
-## Still a miss
+## What is left
 
+Over HTTP on the busy machine the query took 1.2 to 1.7 ms once compacted and warm; docs/performance.md has the comparison.
 Twice QuestDB's speed would be 0.5 ms for the whole request. Grouping takes about 0.3 ms and writing 6,000 rows of JSON about as
 much, before any thread hands the request on. A plan that knew its groups to be distinct could skip the hashing, but
 `GROUP BY turbine` does not promise that when two farms may each have a `t01`.

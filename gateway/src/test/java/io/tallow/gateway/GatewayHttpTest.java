@@ -321,6 +321,26 @@ class GatewayHttpTest {
         post("/api/v2/write?db=north&bucket=south&p=secret", text("m v=1")), 403, "may not");
   }
 
+  @Test
+  void aSlowWriteDoesNotReachALaterDatabaseOfTheSameName() throws Exception {
+    start("root-secret", 1024L * MEBIBYTE);
+    onLoop(() -> coordinator.addToken("secret", north.id(), Token.Right.WRITE));
+    try (Socket sending = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String head =
+          "POST /write?db=north&p=secret HTTP/1.1\r\nConnection: close\r\n"
+              + "Expect: 100-continue\r\nContent-Length: 5\r\n\r\n";
+      sending.getOutputStream().write(head.getBytes(UTF_8));
+      sending.getInputStream().readNBytes(1);
+      onLoop(() -> coordinator.replace(north));
+      post("/write?db=north&p=root-secret", text("m v=1 1"));
+
+      sending.getOutputStream().write("m v=2".getBytes(UTF_8));
+
+      assertThat(sending.getInputStream().readAllBytes()).asString().contains(" 401 ");
+      assertThat(storage.firstValues()).containsOnlyKeys(1L);
+    }
+  }
+
   /** The acceptance tests take their list of endpoints from the manual. */
   @Test
   void everyEndpointButTheConsolesFilesIsInTheManual() throws Exception {

@@ -68,6 +68,13 @@ public final class StandInCoordinator {
     put(id, new Token(id, "token-" + id, databaseId, right, Secrets.hash(secret)));
   }
 
+  /** Drops a database that has no tables, and all tokens, and makes another of its name. */
+  public void replace(Database database) {
+    all(Token.class, 0).forEach(token -> put(token.id(), null));
+    put(database.id(), null);
+    addDatabase(database.name(), database.options());
+  }
+
   public TableSchema table(String name) {
     return all(TableSchema.class, 0).stream()
         .filter(t -> t.name().equals(name))

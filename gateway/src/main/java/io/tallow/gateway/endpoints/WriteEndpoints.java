@@ -130,7 +130,13 @@ public final class WriteEndpoints {
     long bytes =
         (long) call.body().length()
             * (call.header("Content-Encoding") == null ? 1 : USUAL_COMPRESSION);
-    CompletableFuture<WriteOutcome> write = writer.write(database, rows, encoder);
+    // Asked again at each plan, since the name may by then be another tenant's.
+    RowSource permitted =
+        plan -> {
+          call.principal().require(database, Access.WRITE);
+          rows.encode(plan);
+        };
+    CompletableFuture<WriteOutcome> write = writer.write(database, permitted, encoder);
     backlog.track(database, bytes, write);
     return write.thenApply(outcome -> reply(call, outcome));
   }

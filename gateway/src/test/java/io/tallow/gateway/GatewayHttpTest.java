@@ -327,8 +327,13 @@ class GatewayHttpTest {
     onLoop(() -> coordinator.addToken("secret", north.id(), Token.Right.WRITE));
     try (Socket sending = new Socket(InetAddress.getLoopbackAddress(), port)) {
       String head =
-          "POST /write?db=north&p=secret HTTP/1.1\r\nConnection: close\r\n"
-              + "Expect: 100-continue\r\nContent-Length: 5\r\n\r\n";
+          """
+          POST /write?db=north&p=secret HTTP/1.1\r
+          Connection: close\r
+          Expect: 100-continue\r
+          Content-Length: 5\r
+          \r
+          """;
       sending.getOutputStream().write(head.getBytes(UTF_8));
       sending.getInputStream().readNBytes(1);
       onLoop(() -> coordinator.replace(north));

@@ -27,3 +27,8 @@ would then have sent all 75,000 regions again. They are replicated, and usually 
 for a region's own node while "no inherited lease has answered". A brand-new cluster has no inherited lease either, and so for its
 first 10 s held back every failover. A scripted simulator test and `tallow check stalled-node` (5.5 s blind) found it within
 minutes of each other. The wait now applies only to leases older than the leader's term (c31abfe).
+
+**Another.** Only the leader served the feed, so that a stale follower could not hold a gateway back, and it handed over only when
+it missed storage or disk nodes. `tallow check promises --seed 405` cut the leader from the gateways alone while regions moved:
+36 s of 503s, until the cut was healed. The simulator had never drawn that cut, and heals all others within 8 s. A follower now
+answers when it has news, and missing gateways also cause a hand-over.

@@ -5,6 +5,7 @@ import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.Lookout;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.leader.Leader;
+import io.tallow.coordinator.replica.CatalogHistory;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.wire.Codec;
@@ -176,19 +177,21 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       return leader.handle(forLeader);
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch && mayServeAsFollower(fetch)) {
-      return CompletableFuture.completedFuture(committed.history().since(0));
+      return CompletableFuture.completedFuture(committed.history().since(fetch.sinceIndex()));
     }
     return CompletableFuture.failedFuture(Leader.notLeader());
   }
 
   /**
-   * A gateway that starts while there is no leader is better off with an old catalog than with
-   * none, since regions check every request (S5). All others should follow the leader.
+   * A gateway comes to a follower when it cannot reach the leader. Any news is then better than
+   * none, since regions check every request (S5). Without news it is sent on, to keep trying the
+   * leader.
    */
   private boolean mayServeAsFollower(CoordinatorRequest.FetchCatalog fetch) {
-    return !leaderIsKnown
-        && !fetch.linearizable()
-        && fetch.sinceIndex() == 0
-        && !committed.cluster().catalog().databases().isEmpty();
+    CatalogHistory history = committed.history();
+    // A whole catalog is costly, and the leader builds one for all who start together.
+    return !fetch.linearizable()
+        && fetch.sinceIndex() < history.latest()
+        && (history.reaches(fetch.sinceIndex()) || !leaderIsKnown);
   }
 }

@@ -8,7 +8,9 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** When the leader gives up on a node, and when it does not. All times are simulated. */
@@ -56,6 +58,45 @@ final class DetectionTest {
 
     assertThat(stage.leader()).isNotSameAs(leader);
     assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatNoGatewayReachesHandsOver() {
+    Machine leader = stage.leader();
+    cut(List.of(leader), Role.GATEWAY);
+
+    stage.await(stage.change(Stage.addColumn("pitch")));
+
+    assertThat(stage.leader()).isNotSameAs(leader);
+    stage.settle();
+  }
+
+  @Test
+  void aGatewayThatMissesOnlyTheLeaderLearnsNewOwnersFromAFollower() {
+    Machine leader = stage.leader();
+    stage.world.links().cutBothWays(leader.address(), stage.world.machine("gateway-1").address());
+    owner.kill();
+    stage.world.runFor(Duration.ofSeconds(2));
+
+    Set<Long> epochs = new HashSet<>();
+    for (int i = 0; i < 20; i++) {
+      stage.cluster.onAnyGateway(router ->
+          epochs.add(
+              router
+                  .mirror()
+                  .current()
+                  .databases()
+                  .get(Stage.DATABASE)
+                  .tables()
+                  .get("fleet")
+                  .routes()
+                  .getFirst()
+                  .epoch()));
+    }
+    stage.world.runFor(Duration.ofMillis(10));
+
+    assertThat(stage.leader()).isSameAs(leader);
+    assertThat(epochs).containsExactly(region.epoch() + 1);
   }
 
   @Test

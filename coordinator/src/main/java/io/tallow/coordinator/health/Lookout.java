@@ -11,6 +11,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ public final class Lookout {
   private static final Duration PERIOD = Duration.ofMillis(200);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
   private static final int SAMPLE = 16;
+  private static final List<Role> SURVEYED = List.of(Role.STORAGE, Role.DISK, Role.GATEWAY);
 
   private final Term term;
   private final CoordinatorConfig config;
@@ -66,8 +68,7 @@ public final class Lookout {
     if (self != null && self.draining()) {
       retire();
     } else if (surveys == 0) {
-      List<Node> unheard = unheardIfMost(Role.STORAGE);
-      survey(unheard.isEmpty() ? unheardIfMost(Role.DISK) : unheard);
+      SURVEYED.forEach(this::surveyIfMostAreUnheard);
     }
   }
 
@@ -88,16 +89,23 @@ public final class Lookout {
         .toList();
   }
 
-  private List<Node> unheardIfMost(Role role) {
+  /** Nodes that this leader does hear are asked about too, or two deaf peers could trade places. */
+  private void surveyIfMostAreUnheard(Role role) {
     List<Node> nodes = state.nodes(role);
     List<Node> unheard = nodes.stream().filter(node -> !liveness.isUp(node.name())).toList();
-    return unheard.size() * 2 > nodes.size() ? unheard : List.of();
-  }
-
-  private void survey(List<Node> unheard) {
-    List<Node> sample = unheard.subList(0, Math.min(SAMPLE, unheard.size()));
+    if (unheard.size() * 2 <= nodes.size()) {
+      return;
+    }
+    int missed = Math.min(SAMPLE, unheard.size());
+    List<Node> sample = new ArrayList<>(unheard.subList(0, missed));
+    for (Role any : SURVEYED) {
+      state.nodes(any).stream()
+          .filter(n -> liveness.isUp(n.name()))
+          .limit(missed)
+          .forEach(sample::add);
+    }
     List<Address> addresses = sample.stream().map(node -> node.identity().address()).toList();
-    for (Node peer : sample.isEmpty() ? List.<Node>of() : peers()) {
+    for (Node peer : peers()) {
       surveys++;
       term.call(
           peer.identity().address(),
@@ -106,7 +114,7 @@ public final class Lookout {
           (reply, _) -> {
             surveys--;
             long own = sample.stream().filter(node -> liveness.isUp(node.name())).count();
-            if (reply != null && (reply.answered() - own) * 2 > sample.size()) {
+            if (reply != null && (reply.answered() - own) * 2 > missed) {
               LOG.warn("handing leadership to {}, which hears more nodes", peer.name());
               consensus.handOver(peer.name());
             }

@@ -10,11 +10,14 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
 final class SchemaEditor {
   private final List<Column> columns;
+  private final Set<String> names = new HashSet<>();
   private String name;
   private int nextColumnId;
   private long ttlNanos;
@@ -23,6 +26,7 @@ final class SchemaEditor {
   private SchemaEditor(String name, List<Column> columns, int nextColumnId, long ttlNanos) {
     this.name = name;
     this.columns = new ArrayList<>(columns);
+    columns.forEach(column -> names.add(column.name()));
     this.nextColumnId = nextColumnId;
     this.ttlNanos = ttlNanos;
   }
@@ -109,18 +113,19 @@ final class SchemaEditor {
   private void apply(AlterAction action) {
     switch (action) {
       case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
-        if (!ifNotExists || indexOf(column.name()) < 0) {
+        if (!ifNotExists || !names.contains(column.name())) {
           add(column);
         }
       }
       case AlterAction.DropColumn(String column, boolean ifExists) -> {
-        if (!ifExists || indexOf(column) >= 0) {
+        if (!ifExists || names.contains(column)) {
           drop(column);
         }
       }
       case AlterAction.RenameColumn(String column, String newName) -> {
         int index = require(column);
-        requireFree(newName);
+        claim(newName);
+        names.remove(column);
         Column old = columns.get(index);
         columns.set(index, new Column(old.id(), newName, old.type(), old.role()));
         onlyAdded = false;
@@ -142,7 +147,7 @@ final class SchemaEditor {
   }
 
   private void add(ColumnDefinition column) {
-    requireFree(column.name());
+    claim(column.name());
     CatalogLimits.checkCount("columns in a table", columns.size() + 1L, CatalogLimits.COLUMNS);
     boolean isTime = column.role() == ColumnRole.TIME;
     if (isTime != (column.type() == ColumnType.TIMESTAMP) || (isTime && hasTimeColumn())) {
@@ -159,7 +164,7 @@ final class SchemaEditor {
     if (columns.get(index).role() != ColumnRole.FIELD) {
       throw invalid("column \"" + column + "\" is part of the primary key and cannot be dropped");
     }
-    columns.remove(index);
+    names.remove(columns.remove(index).name());
     onlyAdded = false;
   }
 
@@ -175,9 +180,9 @@ final class SchemaEditor {
     return index;
   }
 
-  private void requireFree(String column) {
+  private void claim(String column) {
     CatalogLimits.checkName("column", column);
-    if (indexOf(column) >= 0) {
+    if (!names.add(column)) {
       throw new TallowException(ErrorCode.DUPLICATE_COLUMN, describe(column) + " already exists");
     }
   }

@@ -30,6 +30,9 @@ these runs. At a load average of 42 that gap was small (12.4 against 11.5 ms), s
 core. A single collecting thread did not close it. Disk nodes, which keep almost nothing on the heap, and one-core hosts stay on the
 serial collector.
 
+A pause goal of 10 ms, in place of G1's 200, cut the 90th percentile of storage pauses from 26 to 15 ms at the same CPU time. The goal
+grows with heaps above 1 GB, so as not to shrink their young generation; that part was not measured.
+
 ## Compiler
 
 Every JVM compiles the same code again, and that was a quarter of all CPU time in the first three minutes.

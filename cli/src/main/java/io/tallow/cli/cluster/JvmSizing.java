@@ -39,7 +39,8 @@ final class JvmSizing {
                 "-XX:MaxNewSize=" + Math.clamp(heap / 12, 40, 1024) + "m",
                 "-XX:MinHeapFreeRatio=15",
                 "-XX:MaxHeapFreeRatio=35",
-                "-XX:G1PeriodicGCInterval=30000"));
+                "-XX:G1PeriodicGCInterval=30000",
+                "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
     // A disk node keeps so little on its heap that the cheapest collector pauses it only briefly.
     flags.add(cores == 1 || kind == NodeKind.DISK ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
     return flags;

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tallow-acceptance</artifactId>
   <description>Tests that drive a real cluster of processes</description>
+  <properties>
+    <!-- One test class at a time for every eight cores, since each starts a cluster. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tallow</groupId>

@@ -74,6 +74,11 @@ public final class CoordinatorsCommand {
       }
     }
     output.print(List.of("node", "address", "state", "term", "last_entry", "applied_entry"), rows);
+    if (rows.stream().allMatch(row -> row.contains("absent"))) {
+      System.err.println(
+          "None answers. If they do run, check --credentials: a cluster that has them ignores"
+              + " other callers. A new cluster answers only once all its coordinators run.");
+    }
   }
 
   @Command(

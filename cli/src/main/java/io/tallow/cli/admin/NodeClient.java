@@ -51,7 +51,7 @@ public final class NodeClient implements AutoCloseable {
     if (!joined) {
       transport.join(
           new ClusterIds(loop, network, coordinators)
-              .ask()
+              .askAny()
               .orElseThrow(() ->
                   new IOException("too few of the coordinators at " + coordinators + " answer")));
       joined = true;

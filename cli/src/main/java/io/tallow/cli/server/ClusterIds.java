@@ -41,6 +41,12 @@ public final class ClusterIds {
     return majority(answers(), coordinators.size() / 2 + 1);
   }
 
+  /** Also settles for one coordinator's word, so that an operator can see a lone survivor. */
+  public Optional<String> askAny() {
+    List<String> answers = answers();
+    return majority(answers, coordinators.size() / 2 + 1).or(() -> majority(answers, 1));
+  }
+
   /**
    * Waits until a node with an empty folder knows its cluster. The first coordinator founds a new
    * one, but only once both of the others say that they belong to none. So coordinators that have

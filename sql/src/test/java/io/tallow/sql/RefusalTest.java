@@ -45,6 +45,9 @@ class RefusalTest {
           SELECT power FROM fleet WHERE power > > 1 @ at or near ">"
           SELECT FROM fleet @ at or near
           SELECT * FROM fleet WHERE time > now() - 1h @ at or near "1h"
+          SELECT * FROM fleet WHERE time > now() - 15m @ INTERVAL '1 hour'
+          SELECT * FROM fleet WHERE farm = "marge" @ text takes single ones
+          SELECT last(power) FROM fleet @ last(power, time)
           SELECT $1 @ no parameter $1
           SELECT 'open @ unterminated
           SELECT 1; SELECT 2 @ one statement

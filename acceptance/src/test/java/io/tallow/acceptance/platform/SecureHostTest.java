@@ -120,6 +120,18 @@ class SecureHostTest {
         .contains("401");
   }
 
+  @Test
+  void aWrongUrlOrAuthorityIsExplained() {
+    Path own = credentials.resolve("ca.crt");
+    Path foreign = folder.resolve("foreign/ca.crt");
+    assertThat(refusal("sql", "--url=http://localhost:" + port, "SELECT 1"))
+        .contains("needs https://");
+    assertThat(refusal("sql", "--url=https://localhost:" + port, "--ca", foreign, "SELECT 1"))
+        .contains("ca.crt with --ca");
+    assertThat(refusal("sql", "--url=https://localhost:" + (port + 1), "--ca", own, "SELECT 1"))
+        .contains("check the port");
+  }
+
   private static int metricsStatus(int internalPort, SSLSocketFactory sockets) throws IOException {
     var connection =
         (HttpsURLConnection)

@@ -9,7 +9,6 @@ import picocli.CommandLine.Command;
 /** The benchmarks. */
 @Command(
     name = "bench",
-    mixinStandardHelpOptions = true,
     description = "Benchmarks. Each checks its answers and exits non-zero on a wrong one.",
     subcommands = {
       FleetCommand.class,

@@ -27,9 +27,7 @@ public final class GatewayOptions {
   @Mixin private Credentials credentials = new Credentials();
 
   public TallowClient client() throws IOException {
-    TallowClient client = new TallowClient(url).withToken(credentials.token());
-    SSLContext tls = credentials.tls();
-    return tls == null ? client : client.withTls(tls);
+    return new TallowClient(url).withToken(credentials.token()).doubtingItsUrl(credentials.tls());
   }
 
   /** Who the client is, and whom it trusts. */
@@ -48,7 +46,8 @@ public final class GatewayOptions {
     private @Nullable Path authority;
 
     public @Nullable String token() {
-      return token;
+      // A token that was pasted or read from a file may bring its line end along.
+      return token == null ? null : token.strip();
     }
 
     /** Null if no certificate was named. */

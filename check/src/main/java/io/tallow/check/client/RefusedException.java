@@ -10,7 +10,12 @@ public final class RefusedException extends IOException {
   private final String code;
 
   RefusedException(Reply reply) {
-    super(reply.error() + " (HTTP " + reply.status() + ")");
+    super(
+        "%s (HTTP %d)%s"
+            .formatted(
+                reply.error().strip(),
+                reply.status(),
+                reply.status() == 401 ? "; give one with TALLOW_TOKEN or --token" : ""));
     this.status = reply.status();
     this.code = reply.code();
   }

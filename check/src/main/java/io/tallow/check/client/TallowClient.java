@@ -8,10 +8,13 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class TallowClient {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
   private static final HttpClient SHARED = newHttpClient().build();
 
   private final HttpClient http;
@@ -72,6 +76,18 @@ public final class TallowClient {
 
   public TallowClient withTls(SSLContext context) {
     return new TallowClient(newHttpClient().sslContext(context).build(), url, timeout, headers);
+  }
+
+  /**
+   * For a URL that a person typed. The client gives up soon on one that looks wrong, and says why,
+   * where a load would keep trying.
+   */
+  TallowClient doubtingItsUrl(@Nullable SSLContext context) {
+    HttpClient.Builder builder = newHttpClient().connectTimeout(CONNECT_LIMIT);
+    if (context != null) {
+      builder.sslContext(context);
+    }
+    return new TallowClient(builder.build(), url, timeout, headers);
   }
 
   /** Sends line protocol with times in nanoseconds. */
@@ -125,7 +141,10 @@ public final class TallowClient {
         if (!reply.retryable() || lastTry) {
           return reply;
         }
-      } catch (ConnectException | InterruptedIOException | SSLException hopeless) {
+      } catch (ConnectException
+          | InterruptedIOException
+          | SSLException
+          | WrongGatewayException hopeless) {
         throw hopeless;
       } catch (IOException lost) {
         if (lastTry) {
@@ -148,12 +167,45 @@ public final class TallowClient {
       HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (ConnectException refused) {
-      var named = new ConnectException("cannot connect to " + url + "; is Tallow running there?");
+      String advice = isUnknownName(refused) ? ": unknown host" : "; is Tallow running there?";
+      var named = new ConnectException("cannot connect to " + url + advice);
       named.initCause(refused);
       throw named;
+    } catch (IOException failure) {
+      throw http.connectTimeout().isPresent() ? explained(failure) : failure;
     } catch (InterruptedException interrupted) {
       throw Pause.interrupted();
     }
+  }
+
+  private IOException explained(IOException failure) {
+    return switch (failure) {
+      case HttpConnectTimeoutException _ -> WrongGatewayException.silent(url, failure);
+      case HttpTimeoutException _ -> failure;
+      case SSLException tls -> WrongGatewayException.ofTls(url, tls);
+      default -> hangsUpOnPlainHttp() ? WrongGatewayException.hangsUp(url, failure) : failure;
+    };
+  }
+
+  /** Tells a port that speaks TLS from a gateway that has just died, which refuses connections. */
+  private boolean hangsUpOnPlainHttp() {
+    if (!url.getScheme().equals("http")) {
+      return false;
+    }
+    try {
+      Pause.sleep(RETRY_PAUSE);
+      new TallowClient(url).withTimeout(CONNECT_LIMIT).get("/ping");
+      return false;
+    } catch (ConnectException | HttpTimeoutException | InterruptedIOException _) {
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private static boolean isUnknownName(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof UnresolvedAddressException || isUnknownName(failure.getCause()));
   }
 
   private static HttpClient.Builder newHttpClient() {

@@ -19,10 +19,7 @@ import picocli.CommandLine.Command;
 /** The reference load in miniature, told as it happens. */
 @Command(
     name = "demo",
-    mixinStandardHelpOptions = true,
-    description =
-        "Starts a small cluster, feeds it a simulated fleet, alters tables, kills a node, checks"
-            + " every answer and cleans up.")
+    description = "Load a small cluster, alter its tables, kill a node, and check every answer.")
 public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {

@@ -5,9 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code tallow check}. */
 @Command(
     name = "check",
-    description =
-        "Runs a fault scenario on a cluster of its own, checks every answer, and exits with 1 on a"
-            + " wrong one.",
+    description = "Run a fault scenario on a cluster of its own. Exits with 1 on a wrong answer.",
     subcommands = {
       Promises.class,
       RecordedHistory.class,

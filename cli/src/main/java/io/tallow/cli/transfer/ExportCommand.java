@@ -36,9 +36,8 @@ import picocli.CommandLine.Spec;
 /** Writes a table to a file. */
 @Command(
     name = "export",
-    mixinStandardHelpOptions = true,
     sortOptions = false,
-    description = "Writes a table as CSV or line protocol, in order of time.",
+    description = "Write a table as CSV or line protocol, in order of time.",
     footer = {
       "%nExamples:",
       "  tallow export turbines.csv --db north --table turbines",

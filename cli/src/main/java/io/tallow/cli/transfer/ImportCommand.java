@@ -26,9 +26,8 @@ import picocli.CommandLine.Spec;
 /** Loads a file into a table. */
 @Command(
     name = "import",
-    mixinStandardHelpOptions = true,
     sortOptions = false,
-    description = "Loads a file of CSV or line protocol, and creates what is missing for it.",
+    description = "Load a file of CSV or line protocol, and create what is missing for it.",
     footer = {
       "%nExamples:",
       "  tallow import january.csv --db north --table turbines --tags farm,turbine",

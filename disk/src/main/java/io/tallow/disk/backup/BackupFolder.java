@@ -9,6 +9,7 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -124,6 +125,8 @@ public record BackupFolder(Loop loop, String path) {
         return work.on(new FileVolume(Path.of(path)));
       } catch (NoSuchFileException missing) {
         throw unusable(missing.getFile() + " is missing");
+      } catch (AccessDeniedException denied) {
+        throw unusable("the user that runs the nodes has no permission for " + denied.getFile());
       } catch (FileSystemException refused) {
         throw unusable(refused.toString());
       } catch (IOException | InvalidPathException failure) {

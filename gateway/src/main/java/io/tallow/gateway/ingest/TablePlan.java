@@ -13,6 +13,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -92,7 +93,14 @@ public final class TablePlan {
 
   public void requireLive(long time) {
     if (!isLive(time)) {
-      throw refuse("the time " + Instant.EPOCH.plusNanos(time) + " is past the table's TTL");
+      Instant instant = Instant.EPOCH.plusNanos(time);
+      // Seconds, milliseconds and microseconds all land in 1970 when read as nanoseconds.
+      boolean wrongUnit = instant.atOffset(ZoneOffset.UTC).getYear() == 1970;
+      throw refuse(
+          "the time "
+              + instant
+              + " is past the table's TTL"
+              + (wrongUnit ? " (is `precision` right?)" : ""));
     }
   }
 

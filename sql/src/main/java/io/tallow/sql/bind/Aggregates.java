@@ -82,6 +82,10 @@ final class Aggregates {
   }
 
   private Expression byTime(Function function) {
+    if (arguments.count() == 1) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_FUNCTION, "first and last also take the time, as in last(power, time)");
+    }
     arguments.expect(2, 2);
     return add(
         new Reduction.Plain(

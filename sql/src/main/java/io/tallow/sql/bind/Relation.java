@@ -84,8 +84,12 @@ public record Relation(Source source, List<Named> columns, @Nullable Name alias)
     checkQualifier(reference.table());
     List<Named> found = reference.column().matches(columns, Named::name);
     if (found.isEmpty()) {
+      String hint =
+          reference.column().quoted()
+              ? "; double quotes mean a name in exact case, and text takes single ones"
+              : "";
       throw new TallowException(
-          ErrorCode.UNKNOWN_COLUMN, "column " + reference.column() + " does not exist");
+          ErrorCode.UNKNOWN_COLUMN, "column " + reference.column() + " does not exist" + hint);
     }
     if (found.size() > 1) {
       throw ambiguous(reference.column());

@@ -26,7 +26,8 @@ public final class Catalog {
     if (name == null) {
       String own = session.database();
       if (own == null) {
-        throw Errors.invalid("no database is selected: pass db=NAME, or write database.table");
+        throw Errors.invalid(
+            "no database is selected: name one (--db, or db= in the URL), or write database.table");
       }
       return own;
     }
@@ -50,8 +51,7 @@ public final class Catalog {
   public Database database(String name) {
     Database database = backend.database(name);
     if (database == null) {
-      throw new TallowException(
-          ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\" does not exist");
+      throw new TallowException(ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\"");
     }
     return database;
   }

@@ -48,7 +48,8 @@ final class NewTable {
       columns.add(column(name, column, key.contains(name)));
     }
     if (columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
-      throw invalid("the primary key must have exactly one TIMESTAMP column");
+      throw invalid(
+          "the primary key must have exactly one TIMESTAMP column, as in PRIMARY KEY (farm, time)");
     }
     if (key.size() == 1
         && create.columns().stream().noneMatch(Definition.NewColumn::inKey)

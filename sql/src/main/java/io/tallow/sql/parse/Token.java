@@ -72,9 +72,12 @@ record Token(Kind kind, String text, int start) {
 
   TallowException unexpected() {
     String shown = text.length() > 60 ? text.substring(0, 60) + "..." : text;
+    // Users of InfluxQL and PromQL write durations so.
+    boolean duration = kind == Kind.NUMBER && text.matches("\\d+(ms|[smhdw])");
+    String hint = duration ? "; write a duration as in INTERVAL '1 hour'" : "";
     return Errors.syntax(
         kind == Kind.END
             ? "syntax error at end of input"
-            : "syntax error at or near \"" + shown + "\" (character " + (start + 1) + ")");
+            : "syntax error at or near \"" + shown + "\" (character " + (start + 1) + ")" + hint);
   }
 }

@@ -26,7 +26,6 @@ import picocli.CommandLine.Option;
 /** Times every feature. */
 @Command(
     name = "features",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     description = "Times every feature through every interface of a one-process server.",

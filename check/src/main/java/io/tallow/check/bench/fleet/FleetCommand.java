@@ -23,7 +23,6 @@ import picocli.CommandLine.Option;
 /** Runs the reference load. */
 @Command(
     name = "fleet",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     description = "Runs the reference load, checks every answer, and measures blind time.",

@@ -22,7 +22,6 @@ import picocli.CommandLine.Parameters;
 /** Merges the saved results of several load generators. */
 @Command(
     name = "report",
-    mixinStandardHelpOptions = true,
     description = "Merges results saved by `tallow bench fleet --out`, and prints them.")
 public final class ReportCommand implements Callable<Integer> {
   private static final long FAULT_LASTS = 30 * Clock.SECOND;

@@ -24,7 +24,6 @@ import picocli.CommandLine.Option;
 /** Compares Tallow with its peers. */
 @Command(
     name = "peers",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     description =

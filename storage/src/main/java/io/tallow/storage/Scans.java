@@ -13,12 +13,16 @@ import java.util.concurrent.CompletableFuture;
 /** Runs a scan while it confirms that its answer is not stale, and answers only if both succeed. */
 final class Scans {
   private static final int MAX_RUNNING = 1024;
+  private static final int TABLE_SCANS_AT_ONCE = 4;
+  private static final int FILTERED_SCANS_AT_ONCE = 32;
 
   private final Services services;
   private final LogWriter log;
   private final Regions regions;
   private final VersionCheck versions;
   private final LoopAllowance allowance;
+  private final ScanGate tableScans;
+  private final ScanGate filteredScans;
   private int running;
 
   Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
@@ -26,6 +30,8 @@ final class Scans {
     this.log = log;
     this.regions = regions;
     this.versions = versions;
+    this.tableScans = new ScanGate(services.loop(), TABLE_SCANS_AT_ONCE);
+    this.filteredScans = new ScanGate(services.loop(), FILTERED_SCANS_AT_ONCE);
     this.allowance = new LoopAllowance(services.loop());
   }
 
@@ -34,9 +40,10 @@ final class Scans {
       return refusal(Outcome.BUSY);
     }
     running++;
+    ScanGate gate = request.bulk() ? tableScans : filteredScans;
     return regions
         .opened(request.targets())
-        .thenCompose(_ -> start(request))
+        .thenCompose(_ -> gate.run(() -> start(request), new Scanned(Outcome.BUSY, null)))
         .whenComplete((_, _) -> running--);
   }
 

@@ -23,6 +23,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   private final Function<List<Target>, StorageRequest<R>> request;
   private final Function<R, Outcome> outcomeOf;
   private final List<R> replies = new ArrayList<>();
+  private boolean outOfPatience;
 
   ReadDelivery(
       CatalogMirror mirror,
@@ -45,6 +46,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
             .schedule(
                 patience,
                 () -> {
+                  outOfPatience = true;
                   if (parts.stream().anyMatch(this::isBlocked)) {
                     giveUp();
                   } else {
@@ -90,9 +92,14 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       case STALE_SCHEMA -> result.complete(Optional.empty());
       case NOT_SERVING, UNKNOWN ->
           call.parts.forEach(part -> retry(part, "its owner is not serving it"));
-      case BUSY ->
-          call.parts.forEach(
-              part -> retry(part, "its owner is overloaded, or waits for a coordinator"));
+      case BUSY -> {
+        call.parts.forEach(
+            part -> retry(part, "its owner is overloaded, or waits for a coordinator"));
+        // Asking an overloaded node again and again would keep it overloaded.
+        if (outOfPatience) {
+          giveUp();
+        }
+      }
     }
   }
 

@@ -26,7 +26,7 @@ import picocli.CommandLine.ParameterException;
         "Runs with a short TTL and 300 schema changes a minute. Nothing may keep growing.")
 final class Soak extends Scenario {
   private static final Duration TIME_TO_LIVE = Duration.ofMinutes(3);
-  private static final Duration SAMPLE_PERIOD = Duration.ofMinutes(1);
+  private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(30);
   private static final double BATCHES_PER_SECOND = 10;
 
   @Option(names = "--minutes", description = "Default: 60.")
@@ -50,6 +50,9 @@ final class Soak extends Scenario {
       bulk.offer(BATCHES_PER_SECOND, 100, SAMPLE_PERIOD);
       bulk.check();
       Map<String, Long> sample = Parallel.results(List.of(sampling)).getFirst();
+      sample.put(
+          "procedures listed",
+          run.gateways().execute(null, "SELECT count(*) FROM system.procedures").integer(0, 0));
       samples.add(sample);
       run.say(sample.toString());
     }

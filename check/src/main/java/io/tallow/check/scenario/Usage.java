@@ -32,9 +32,7 @@ final class Usage {
       usage.merge(role + " disk MB", Folders.bytesOnDisk(process.folder()) >> 20, Long::sum);
       try (Stream<Path> files = Files.list(proc.resolve("fd"))) {
         usage.merge(
-            role + " open files",
-            files.count() - clientConnections(testbed, node, proc),
-            Long::sum);
+            role + " open files", files.count() - checkerConnections(testbed, node), Long::sum);
       }
     }
     return usage;
@@ -49,15 +47,18 @@ final class Usage {
     return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
-  /** The checker's own pool of connections grows with each slow moment, and is not the server's. */
-  private static long clientConnections(Testbed testbed, Node node, Path proc) throws IOException {
+  /**
+   * The connections that the checker itself holds open to a gateway. Its pool grows with each slow
+   * moment. They are counted at the checker's end, so any other socket counts against the gateway.
+   */
+  private static long checkerConnections(Testbed testbed, Node node) throws IOException {
     if (node.role() != Node.Role.GATEWAY) {
       return 0;
     }
     Pattern established =
-        Pattern.compile("\\s*\\d+: \\w+:%04X \\S+ 01 .*".formatted(testbed.port(node)));
+        Pattern.compile("\\s*\\d+: \\S+ \\w+:%04X 01 .*".formatted(testbed.port(node)));
     long count = 0;
-    for (Path table : List.of(proc.resolve("net/tcp"), proc.resolve("net/tcp6"))) {
+    for (Path table : List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"))) {
       if (Files.exists(table)) {
         count += Files.readAllLines(table).stream().filter(established.asMatchPredicate()).count();
       }

@@ -247,7 +247,8 @@ public final class Executor<P extends Step<P>, C> {
       proceed(ledger.get(id), attempt, rest);
     } else {
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-      retryLater(id, attempt, String.valueOf(cause));
+      String message = cause == null ? null : cause.getMessage();
+      retryLater(id, attempt, message == null ? String.valueOf(cause) : message);
     }
   }
 

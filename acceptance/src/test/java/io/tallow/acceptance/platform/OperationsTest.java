@@ -69,6 +69,9 @@ class OperationsTest {
   @Test
   void twoCoordinatorsWaitForTheThirdUntilForced() throws IOException {
     cluster.kill("coordinator-2", "coordinator-3");
+    assertThat(run("coordinators", "status", coordinators))
+        .containsPattern("coordinator-1 .* (leader|follower)")
+        .containsPattern("coordinator-2 .* absent");
     cluster.restart("coordinator-2");
     assertThat(run("coordinators", "status", coordinators))
         .containsPattern("coordinator-2 .* waiting");

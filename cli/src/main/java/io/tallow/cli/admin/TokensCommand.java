@@ -1,13 +1,18 @@
 package io.tallow.cli.admin;
 
 import io.tallow.check.client.Json;
+import io.tallow.cli.Output;
 import io.tallow.wire.Token;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** Makes and revokes clients' tokens. */
 @Command(
@@ -42,9 +47,16 @@ public final class TokensCommand {
     System.out.println(Json.MAPPER.readTree(reply.body()).path("token").asString());
   }
 
-  @Command(description = "List the tokens as JSON, without their secrets.")
-  void list(@Mixin AdminApi api) throws IOException {
-    System.out.println(Json.MAPPER.readTree(api.get("tokens").body()).toPrettyString());
+  @Command(description = "List the tokens, without their secrets.")
+  void list(@Mixin AdminApi api, @Mixin Output output) throws IOException {
+    List<String> columns = List.of("name", "database", "right");
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (JsonNode token : Json.MAPPER.readTree(api.get("tokens").body()).path("tokens")) {
+      List<@Nullable Object> row = new ArrayList<>();
+      columns.forEach(column -> row.add(token.path(column).asString()));
+      rows.add(row);
+    }
+    output.print(columns, rows);
   }
 
   @Command(description = "Revoke a token.")

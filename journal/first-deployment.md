@@ -3,7 +3,8 @@
 The manual was followed as written, from the release archive, as a user who is not root. The hosts were network namespaces
 on one machine, with names, TLS and the default ports. Prometheus scraped the nodes and wrote back to the cluster.
 
-The main path needed no change. The leader's host was killed and cut off, and replaced by an empty one with the same name and
+The main path needed no change of code, though the manual left out how psql and collectors get `ca.crt`.
+The leader's host was killed and cut off, and replaced by an empty one with the same name and
 another IP address. All nodes were `up` about 8 s after its start, on a busy machine and with under a megabyte of rows. One
 hourly query gave the same bytes before the kill, during the outage, after the replacement and from a backup restored elsewhere.
 What got in the way lay beside that path:

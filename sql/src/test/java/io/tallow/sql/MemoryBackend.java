@@ -51,6 +51,7 @@ final class MemoryBackend implements Backend {
           new Column(3, "Power", ColumnType.DOUBLE, ColumnRole.FIELD),
           new Column(4, "energy", ColumnType.UNSIGNED, ColumnRole.FIELD));
 
+  final List<Database> databases = new ArrayList<>(List.of(NORTH));
   final List<ScanPlan> scans = new ArrayList<>();
   final List<SchemaChange> changes = new ArrayList<>();
   final List<Long> writtenVersions = new ArrayList<>();
@@ -58,6 +59,7 @@ final class MemoryBackend implements Backend {
   TableSchema current = schema("Fleet", 1, 0, COLUMNS);
   TableSchema mirrored = current;
   Access granted = Access.OWN;
+  boolean coordinatorsAway;
   int refreshes;
   int rowsInPage = Integer.MAX_VALUE;
   long nanosPerScan;
@@ -131,6 +133,9 @@ final class MemoryBackend implements Backend {
 
   @Override
   public CompletableFuture<?> refreshCatalog() {
+    if (coordinatorsAway) {
+      return failedFuture(new TallowException(ErrorCode.UNAVAILABLE, "no leader"));
+    }
     refreshes++;
     mirrored = current;
     return completedFuture(null);
@@ -151,12 +156,12 @@ final class MemoryBackend implements Backend {
 
   @Override
   public Database database(String name) {
-    return name.equals(NORTH.name()) ? NORTH : null;
+    return databases.stream().filter(one -> one.name().equals(name)).findAny().orElse(null);
   }
 
   @Override
   public Collection<Database> databases() {
-    return List.of(NORTH);
+    return databases;
   }
 
   @Override

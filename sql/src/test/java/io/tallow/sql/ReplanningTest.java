@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.sql.api.Result;
@@ -39,10 +40,10 @@ class ReplanningTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT * FROM fleet",
-        "SELECT * FROM fleet LIMIT 0",
-        "SELECT * FROM fleet WHERE false",
-        "SELECT pitch FROM fleet"
+        "SELECT * FROM \"Fleet\"",
+        "SELECT * FROM \"Fleet\" LIMIT 0",
+        "SELECT * FROM \"Fleet\" WHERE false",
+        "SELECT pitch FROM \"Fleet\""
       })
   void aQueryIsPlannedAgainWholeAndNeedsNoCoordinator(String query) {
     addPitch(0);
@@ -78,6 +79,30 @@ class ReplanningTest {
     backend.mirrored = old;
     assertThat(client.failure("SELECT count(*) FROM fleet").code())
         .isEqualTo(ErrorCode.UNKNOWN_TABLE);
+  }
+
+  @Test
+  void aTableThatMatchesByCaseYieldsToANewerOneWithTheExactName() {
+    backend.current = MemoryBackend.schema("fleet", 1, 0, MemoryBackend.COLUMNS.subList(0, 3));
+    assertThat(client.start("SELECT * FROM fleet").columns()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM fleet",
+        "INSERT INTO fleet (time, energy) VALUES (now(), 1)",
+        "SELECT * FROM south.\"Fleet\"",
+        "DROP TABLE south.\"Fleet\""
+      })
+  void aMatchByCaseIsNotUsedUnlessTheCoordinatorConfirmsIt(String statement) {
+    backend.databases.add(new Database(2, "South", Database.Options.DEFAULT));
+    backend.coordinatorsAway = true;
+
+    assertThat(client.failure(statement).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(backend.scans).isEmpty();
+    assertThat(backend.writtenVersions).isEmpty();
+    assertThat(backend.changes).isEmpty();
   }
 
   @Test

@@ -65,6 +65,12 @@ public final class Catalog {
     return exact != null ? exact : table.find(backend.tables(database), TableSchema::name);
   }
 
+  /** Whether the name's database, if it has one, is known under exactly that name. */
+  boolean hasExactDatabase(TableName table) {
+    Name qualifier = table.qualifier();
+    return qualifier == null || backend.database(qualifier.text()) != null;
+  }
+
   /** Why {@link #find} found nothing. */
   TallowException missing(String databaseName, Name table) {
     Database database = database(databaseName);

@@ -67,9 +67,26 @@ public final class Replanning<T> {
       }
       return backend.refreshCatalog().thenCompose(_ -> attempt(true));
     }
+    // No region can know of another table that the name now matches better.
+    if (!refreshed
+        && !(table.name().equals(name.name().text()) && catalog.hasExactDatabase(name))) {
+      return backend
+          .refreshCatalog()
+          .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unconfirmed(failure)))
+          .thenCompose(_ -> attempt(true));
+    }
     return start(table)
         .exceptionallyCompose(
             failure -> isStale(failure) ? attempt(false) : CompletableFuture.failedFuture(failure));
+  }
+
+  private static TallowException unconfirmed(Throwable failure) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE,
+        "a name that matches only by ignoring case needs the coordinators; write it in double"
+            + " quotes, in its exact case ("
+            + TallowException.of(failure).getMessage()
+            + ")");
   }
 
   private CompletableFuture<T> start(TableSchema table) {

@@ -98,6 +98,7 @@ public final class SchemaChanges {
   }
 
   private String administered(TableName table) {
+    guessed |= !catalog.hasExactDatabase(table);
     return catalog.authorize(table, Backend.Access.ADMIN);
   }
 

@@ -105,6 +105,8 @@ class GatewayHttpTest {
             .put(gzip("m v=3 3\n"))
             .array();
 
+    assertThat(post("/write?db=north&rp=autogen", text("")).statusCode()).isEqualTo(204);
+    assertThat(post("/write?db=north&rp=default", text("")).statusCode()).isEqualTo(204);
     var traced = post("/write?db=north&rp=", text("m v=1 1"), "Tallow-Trace", "regions");
     post("/api/v2/write?org=x&bucket=north", chunked(twoMembers), "Content-Encoding", "gzip");
     post("/write?db=north&precision=us", chunked("m v=4 4\n".repeat(100_000).getBytes(UTF_8)));
@@ -140,6 +142,7 @@ class GatewayHttpTest {
 
     assertError(post("/write?db=absent", text("m v=1")), 404, "database not found");
     assertError(post("/write", text("m v=1")), 400, "'db' is missing");
+    assertError(post("/write?db=north&rp=weekly", text("m v=1")), 400, "retention policy");
     assertError(post("/write?db=north&precision=days", text("m v=1")), 400, "precision");
     assertError(post("/write?db=north", text("m v=1\nm v=")), 400, "line 2");
     assertError(post("/write?db=north", text("m v=1"), "Content-Encoding", "gzip"), 400, "gzip");

@@ -67,6 +67,7 @@ public final class WriteEndpoints {
   }
 
   private CompletableFuture<Response> writeLines(HttpCall call) {
+    requireDefaultPolicy(call);
     Precision precision = precisionOf(call);
     BodyBuffer sent = call.body();
     return switch (encodingOf(call, "identity")) {
@@ -75,6 +76,16 @@ public final class WriteEndpoints {
       case "gzip" -> write(call, once(() -> lines(Decompression.gunzip(sent), precision)), false);
       default -> throw HttpRefusal.unsupportedMedia("Content-Encoding must be gzip or absent");
     };
+  }
+
+  /** Rows meant for different policies would overwrite each other, and be kept equally long. */
+  private static void requireDefaultPolicy(HttpCall call) {
+    String policy = call.parameter("rp");
+    if (policy != null && !policy.equals("autogen") && !policy.equals("default")) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "only the default retention policy exists: leave out 'rp', and set a ttl instead");
+    }
   }
 
   private static RowSource lines(BodyBuffer body, Precision precision) {

@@ -36,8 +36,23 @@ Each rule was taken out by a small change, and the nearest tests were run. Most 
 the deadline on a release (S4), a region that is ahead (S5, which the random runs do catch), the epoch and index of a confirmation
 (S7), and the placement in a manifest's commit (S14). Each has a test now, listed in [the architecture](../docs/architecture.md).
 
+## Three that were mended later
+
+**One wrong clock deleted rows.** In `WrongClockTest`, a storage node a year ahead lost live rows, and so did a leader a year ahead
+when a TTL was raised. The first idea was the earlier of the node's and the leader's clocks. But the leader shares its host, and so
+its clock, with a storage node. So the leader first limits its own time by what another host reports (`WitnessedClock`). The price
+is that a leader which is behind delays expiry everywhere, and can show rows again that had expired but were still stored.
+
+**A name that matched only by ignoring case** was resolved in the gateway's mirror, which might not yet know a table with the exact
+name. A region vouches for its own table's version, but knows nothing of other tables. Falling back to the mirror while the
+coordinators are away would bring the fault back just when the mirror lags most. So such a statement always asks them, and
+without them fails and says to quote the name. Exact names cost what they did. The extra round was not measured.
+
+**`rp=` was ignored,** so rows meant for two retention policies overwrote each other. It is refused now, except for the names of the
+default policy, and the empty value that real clients send.
+
 ## Left as it is
 
-- Expiry trusts each storage node's wall clock. One that is far ahead deletes rows of tables with a TTL early, and for good.
-- An unquoted name that matches a table only by ignoring case is resolved in the gateway's mirror. Until that mirror learns of a new
-  table with the exact name, a query still reads the other one.
+- A gateway whose clock is ahead by more than a TTL refuses live rows with a 400, and collectors drop them. It also stamps lines that
+  have no time.
+- A cluster on one host has one clock, and trusts it.

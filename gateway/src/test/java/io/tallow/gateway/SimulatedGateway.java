@@ -73,7 +73,7 @@ public final class SimulatedGateway {
   }
 
   public List<String> reportedUnreachable() {
-    var probe = new Probe(coordinatorMachine.address(), 0, 0, 0);
+    var probe = new Probe(coordinatorMachine.address(), 0, 0, 0, 0);
     return world
         .await(
             coordinatorSide.network().call(gatewayMachine.address(), probe, Duration.ofSeconds(1)))

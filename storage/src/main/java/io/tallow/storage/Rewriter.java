@@ -58,7 +58,7 @@ final class Rewriter {
 
   /** A pending change may have raised the TTL already, so nothing more expires under a mark. */
   private long expiryClock() {
-    return region.spec().mark() == RegionSpec.Mark.FULL ? 0 : services.loop().wallNanos();
+    return region.spec().mark() == RegionSpec.Mark.FULL ? 0 : services.clock().wallNanos();
   }
 
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {

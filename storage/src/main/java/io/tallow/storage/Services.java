@@ -4,6 +4,7 @@ import io.tallow.disk.ObjectStore;
 import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
 import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 
 /** What a storage node is given. */
@@ -13,4 +14,5 @@ record Services(
     CoordinatorClient coordinator,
     SharedLog log,
     ObjectStore objects,
-    Engine engine) {}
+    Engine engine,
+    WitnessedClock clock) {}

@@ -14,6 +14,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -45,7 +46,15 @@ public final class StorageNode {
       ObjectStore objects,
       Engine engine) {
     this.network = environment.network();
-    this.services = new Services(environment.loop(), config, coordinator, log, objects, engine);
+    this.services =
+        new Services(
+            environment.loop(),
+            config,
+            coordinator,
+            log,
+            objects,
+            engine,
+            new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
   }
 
@@ -109,6 +118,7 @@ public final class StorageNode {
   }
 
   private CompletableFuture<Probe.Reply> answer(Probe probe) {
+    services.clock().witness(probe.wallNanos());
     if (tenure != null
         && probe.index() >= tenure.lease().index()
         && probe.lease() != tenure.lease().id()) {

@@ -44,6 +44,7 @@ public final class Presence {
   public CompletableFuture<Probe.Reply> answer(Probe probe) {
     probed = true;
     coordinator.heardFrom(probe.leader());
-    return loop.sleep(Duration.ofMillis(probe.holdMillis())).thenApply(_ -> state.get());
+    return loop.sleep(Duration.ofMillis(probe.holdMillis()))
+        .thenApply(_ -> state.get().at(loop.wallNanos()));
   }
 }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lease a storage node's live lease, or 0 if it has none
  * @param index the Raft index that {@code lease} reflects
+ * @param wallNanos the time by which rows may expire, or {@link WitnessedClock#UNKNOWN}
  */
-public record Probe(Address leader, int holdMillis, long lease, long index)
+public record Probe(Address leader, int holdMillis, long lease, long index, long wallNanos)
     implements Request<Probe.Reply> {
   /**
    * A node's state.
@@ -19,15 +20,30 @@ public record Probe(Address leader, int holdMillis, long lease, long index)
    * @param healthy false when a storage node cannot reach its disks, or a disk node cannot write
    * @param unreachable the names of storage nodes that a gateway has lately failed to reach
    * @param disk what only a disk node reports
+   * @param wallNanos the node's wall clock, which {@link Presence} fills in
    */
   public record Reply(
       long bootId,
       long lease,
       boolean healthy,
       List<String> unreachable,
-      @Nullable DiskHealth disk) {
+      @Nullable DiskHealth disk,
+      long wallNanos) {
+    public Reply(
+        long bootId,
+        long lease,
+        boolean healthy,
+        List<String> unreachable,
+        @Nullable DiskHealth disk) {
+      this(bootId, lease, healthy, unreachable, disk, WitnessedClock.UNKNOWN);
+    }
+
     public Reply(long bootId, long lease, boolean healthy, List<String> unreachable) {
       this(bootId, lease, healthy, unreachable, null);
+    }
+
+    Reply at(long nowNanos) {
+      return new Reply(bootId, lease, healthy, unreachable, disk, nowNanos);
     }
   }
 }

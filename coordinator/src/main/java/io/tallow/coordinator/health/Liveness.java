@@ -6,6 +6,8 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.WitnessedClock;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,8 @@ public final class Liveness {
 
   final Map<String, NodeWatch> watches = new HashMap<>();
   final AttentiveClock clock;
+  final WitnessedClock wallClock;
+  private final Loop loop;
   private final ClusterState state;
   private final long termStart;
   private final long firstIdOfTerm;
@@ -34,6 +38,8 @@ public final class Liveness {
 
   public Liveness(Term term, ClusterState state) {
     clock = new AttentiveClock(term);
+    loop = term.environment().loop();
+    wallClock = new WitnessedClock(loop);
     this.state = state;
     termStart = clock.now();
     lastGrant = termStart;
@@ -103,6 +109,18 @@ public final class Liveness {
         && !inheritedLeaseAnswered
         && now - lastGrant < COLD_START_QUIET.toNanos()
         && now - termStart < COLD_START_LIMIT.toNanos();
+  }
+
+  /**
+   * The time by which rows may expire: the leader's, as far as another host has reached it too. It
+   * is unknown until one has answered, unless the leader's host is the only one.
+   */
+  public long expiryTime(String ownHost) {
+    long witnessed = wallClock.wallNanos();
+    return witnessed == WitnessedClock.UNKNOWN
+            && state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost))
+        ? loop.wallNanos()
+        : witnessed;
   }
 
   void leaseGranted() {

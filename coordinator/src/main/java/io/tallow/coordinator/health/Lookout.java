@@ -9,6 +9,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ public final class Lookout {
   public static CompletableFuture<CoordinatorRequest.Surveyed> answer(
       Network network, CoordinatorRequest.Survey survey) {
     // Index 0 is older than any lease, so that a storage node concludes nothing from this probe.
-    Probe probe = new Probe(survey.leader(), 0, 0, 0);
+    Probe probe = new Probe(survey.leader(), 0, 0, 0, WitnessedClock.UNKNOWN);
     CompletableFuture<Integer> answers = CompletableFuture.completedFuture(0);
     for (Address node : survey.nodes()) {
       CompletableFuture<Integer> one =

@@ -128,7 +128,13 @@ public final class Prober {
       return;
     }
     long lease = committed.leases().findLive(node.lease()) == null ? 0 : node.lease();
-    Probe probe = new Probe(config.self().address(), holdMillis, lease, committed.index());
+    Probe probe =
+        new Probe(
+            config.self().address(),
+            holdMillis,
+            lease,
+            committed.index(),
+            liveness.expiryTime(config.self().host()));
     // Long enough to outlast a pause that is forgiven, short enough for one more try in time.
     Duration timeout = config.silence().multipliedBy(3).dividedBy(4);
     term.call(
@@ -174,6 +180,9 @@ public final class Prober {
     boolean wasHealthy = watch.reply != null && liveness.isHealthy(node.name());
     watch.heardAt = liveness.clock.now();
     watch.reply = reply;
+    if (!known.host().equals(config.self().host())) {
+      liveness.wallClock.witness(reply.wallNanos());
+    }
     watch.gone = false;
     watch.failuresInARow = 0;
     if (probe.lease() != 0) {

@@ -7,6 +7,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.WitnessedClock;
 import java.util.List;
 
 /**
@@ -44,7 +45,11 @@ sealed interface AlterTable extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       TableSchema old = context.catalog().table(tableId).schema();
-      TableSchema altered = SchemaEditor.alter(old, actions, context.wallNanos());
+      long now = context.expiryTime();
+      TableSchema altered = SchemaEditor.alter(old, actions, now);
+      if (now == WitnessedClock.UNKNOWN && altered.ttlNanos() != old.ttlNanos()) {
+        return context.waitForNodes("the clock of a second host");
+      }
       return context.next(new Publish(tableId), new Change.TableAltered(altered));
     }
 

@@ -67,6 +67,10 @@ public final class Context {
     return environment.loop().wallNanos();
   }
 
+  public long expiryTime() {
+    return liveness.expiryTime(config.self().host());
+  }
+
   /** Prepares to place regions on any storage nodes, or returns null if none is usable. */
   public @Nullable OwnerChooser owners(int count) {
     return owners(_ -> true, count);

@@ -38,6 +38,7 @@ final class ScanGate {
             admitted -> admitted ? holdPlace(scan) : CompletableFuture.completedFuture(refusal));
   }
 
+  @SuppressWarnings("UndefinedEquals") // A waiter is known by its identity.
   private CompletableFuture<Boolean> enter() {
     if (freePlaces > 0) {
       freePlaces--;

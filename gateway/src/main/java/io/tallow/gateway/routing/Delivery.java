@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Delivery<T> {
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 64;
+  private static final long OVERLOAD_PAUSE_MILLIS = 1000;
 
   /** One region's share of the request. */
   static final class Part {
@@ -63,6 +64,7 @@ abstract class Delivery<T> {
   private final CatalogMirror mirror;
   private long pauseMillis = FIRST_PAUSE_MILLIS;
   private boolean pausing;
+  private boolean resting;
   private String obstacle = "there was no time left to ask its owner";
 
   Delivery(CatalogMirror mirror, List<Part> parts, Deadline deadline) {
@@ -97,7 +99,7 @@ abstract class Delivery<T> {
     }
     Map<NodeIdentity, Call> calls = new LinkedHashMap<>();
     for (Part part : parts) {
-      if (!part.settled && part.call == null) {
+      if (!part.settled && part.call == null && (!resting || hasMoved(part))) {
         assign(part, calls);
       }
     }
@@ -145,8 +147,15 @@ abstract class Delivery<T> {
     }
   }
 
+  /** Makes the next pause a long one, since asking an overloaded node again adds to its load. */
+  void backOff() {
+    pauseMillis = OVERLOAD_PAUSE_MILLIS;
+    resting = true;
+  }
+
   private void endPause() {
     pausing = false;
+    resting = false;
     advance();
   }
 

@@ -93,9 +93,9 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       case NOT_SERVING, UNKNOWN ->
           call.parts.forEach(part -> retry(part, "its owner is not serving it"));
       case BUSY -> {
+        backOff();
         call.parts.forEach(
             part -> retry(part, "its owner is overloaded, or waits for a coordinator"));
-        // Asking an overloaded node again and again would keep it overloaded.
         if (outOfPatience) {
           giveUp();
         }

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class Gateways implements AutoCloseable {
   private static final long PATIENCE = 120 * Clock.SECOND;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+  /** What a 503 asks for in Retry-After. */
+  private static final Duration REFUSAL_PAUSE = Duration.ofSeconds(1);
+
   private static final Duration DOUBT_AFTER = Duration.ofMillis(150);
   private static final int MOST_COPIES = 4;
 
@@ -86,12 +90,14 @@ public final class Gateways implements AutoCloseable {
       Gateway gateway = choose(lane + attempt);
       onTry.accept(gateway);
       String failure;
+      Duration pause = RETRY_PAUSE;
       try {
         Reply reply = gateway.endpoint.post(request);
         if (!reply.retryable()) {
           return reply;
         }
         failure = reply.toString();
+        pause = REFUSAL_PAUSE;
       } catch (IOException lost) {
         gateway.avoid();
         failure = String.valueOf(lost.getMessage());
@@ -100,7 +106,7 @@ public final class Gateways implements AutoCloseable {
       if (Clock.now() > deadline) {
         throw new IOException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
       }
-      Pause.sleep(attempt == 0 ? Duration.ZERO : RETRY_PAUSE);
+      Pause.sleep(attempt == 0 ? Duration.ZERO : pause);
     }
   }
 

@@ -1,0 +1,31 @@
+# Overload that feeds itself
+
+## Problem
+
+The reference load held on one 32-core machine. On 25 two-core virtual machines, with an hour stored, it collapsed the
+moment that queries began, and did not recover. No answer was wrong. The hosts were near their capacity: the network
+tunnel and the hypervisor took about a third of each, and the code was still cold. That should cost latency, but four
+separate loops turned it into an outage. Each was visible only once the one before was cut.
+
+| Run | What happened | The loop | The cut |
+|---|---|---|---|
+| 1 | 335 false failovers in three minutes | A node falls silent for 2 s. Taking over its regions loads other hosts, which fall silent. | Scans get a quarter of the node's thread at most. After two hosts are given up within 15 s, later trouble is given 12 s (1a886e6). |
+| 2 | No false failover, but queries timed out for over two minutes | Up to 1,024 scans shared two workers, nearly all abandoned by their clients. A scan must step back over every row written since its snapshot, so old scans grew dearer: 21% of all samples. | Four table scans and 32 filtered ones run at once. The newest waiter goes first, and pins its rows only then (43dca86). |
+| 3 | The same time-outs, with gateways short of processor time | A gateway asked a busy node again within 64 ms: 29% of its samples. The generator asked a busy gateway again every 50 ms, ignoring `Retry-After`. | Both wait a second (c314a04). |
+
+The last cut changes the benchmark as well as the system, and the two were not measured apart. Run 4 is in
+[docs/scaling.md](../docs/scaling.md).
+
+## Wrong guesses
+
+- The first suspect was the garbage collector. Its threads had used about 3 s of processor time in ten minutes.
+- The cause of the first silences is not proven. The node's own thread had used only 20 s, but on a host with a dozen
+  runnable threads, a burst of cold scans worth 0.4 s is enough. Both cuts went in together, so which one mattered is unknown.
+- A limit of 1,024 scans looked like "every queue is bounded". A bound that is far above what can finish within the
+  clients' patience bounds memory, and nothing else.
+
+## Not tried
+
+Cancelling a scan when its client leaves, which would remove the second loop at its source. Memtable scans walk a chain
+of rows for each series, and were over half of the storage nodes' time in run 2; minute summaries of unflushed rows
+would raise the capacity itself.

@@ -27,4 +27,19 @@ behind get the same reply object, which the transport encodes once, off the loop
 the feed in one process is the likely reason why their heartbeats starved; the leader handed over, and the process ran out of
 file descriptors. Gateways now have their own loops, and there is one for five hosts.
 
+**Where it ended.** Three runs of `tallow bench coordinator --seconds 30` at 1e99c6f, on the same shared machine:
+
+| With stand-ins | Load average 58 to 27 | About 27 | 28 to 80 |
+|---|---|---|---|
+| Leader, cores | 1.47 | 1.44 | 1.28 |
+| Schema change p50 and p99, ms | 145, 397 | 158, 390 | 206, 515 |
+| One host silent until reassigned, s | 2.22 | 2.37 | 2.34 |
+| 400 storage nodes silent until reassigned, s | 3.40 | 3.30 | 5.39 |
+| Leader killed until a schema change is done, s | 1.21 | 1.34 | 5.83 |
+| False failovers | 0 | 0 | 0 |
+
+Schema changes at this size are slower than the 250 ms that is asked at the reference load. The cause is not established. An earlier
+profile had the leader's thread 60% busy with no single hot spot; the disk was shared with other work, and the balancer was moving
+regions throughout. It was never run on a quiet machine.
+
 **Not built.** Several entries in flight, and followers that serve the feed. They are the next steps if the thread fills up.

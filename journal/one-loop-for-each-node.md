@@ -26,6 +26,8 @@ and the simulator left that process alive and deaf, where a real one exits and i
 it. The next 6,000 seeds found a real fault four times: an object deleted while it was being written or copied took the
 whole disk out of use.
 
+Seeds 1 to 100,000 then passed at 3cd6910, with the stronger faults described below.
+
 ## Can it fail?
 
 Each rule was removed in turn, by a one-line change that was never committed, and seeds 1 to 300 were run.

@@ -3,7 +3,7 @@
 ## Problem
 
 The reference load held on one 32-core machine. On 25 two-core virtual machines, with an hour stored, it collapsed the
-moment that queries began, and did not recover. No answer was wrong. The hosts were near their capacity: the network
+moment that queries began, and did not recover. No problem that the generator logged was a wrong answer. The hosts were near their capacity: the network
 tunnel and the hypervisor took about a third of each, and the code was still cold. That should cost latency, but four
 separate loops turned it into an outage. Each was visible only once the one before was cut.
 
@@ -13,8 +13,13 @@ separate loops turned it into an outage. Each was visible only once the one befo
 | 2 | No false failover, but queries timed out for over two minutes | Up to 1,024 scans shared two workers, nearly all abandoned by their clients. A scan must step back over every row written since its snapshot, so old scans grew dearer: 21% of all samples. | Four table scans and 32 filtered ones run at once. The newest waiter goes first, and pins its rows only then (43dca86). |
 | 3 | The same time-outs, with gateways short of processor time | A gateway asked a busy node again within 64 ms: 29% of its samples. The generator asked a busy gateway again every 50 ms, ignoring `Retry-After`. | Both wait a second (c314a04). |
 
-The last cut changes the benchmark as well as the system, and the two were not measured apart. Run 4 is in
-[docs/scaling.md](../docs/scaling.md).
+The last cut changes the benchmark as well as the system, and the two were not measured apart.
+
+Run 4 still failed. It took all 2 million samples/s, and small queries were answered in a quarter of a second, but nearly
+every whole-tenant query was refused: it needs a place on some forty nodes at once, and the work on the others is wasted
+when one refuses. An earlier commit, without minute summaries and with 10 minutes stored, had held the same load on hosts
+of the same size, with a tenant p99 of 5 s. Whether the code or the hosts got slower in between is not known; the hypervisor
+took 13% of the time in the later runs. The figures are in [docs/scaling.md](../docs/scaling.md).
 
 ## Wrong guesses
 

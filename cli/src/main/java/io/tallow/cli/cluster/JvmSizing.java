@@ -13,6 +13,9 @@ final class JvmSizing {
 
   private static final long MIN_HEAP_MEGABYTES = 128;
 
+  /** From here on, the nodes' optimizing compilers would starve their first requests. */
+  private static final int CROWDED_NODES_PER_CORE = 5;
+
   private JvmSizing() {}
 
   static long machineMegabytes() {
@@ -43,6 +46,9 @@ final class JvmSizing {
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
     // A disk node keeps so little on its heap that the cheapest collector pauses it only briefly.
     flags.add(cores == 1 || kind == NodeKind.DISK ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+    if (layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
+      flags.add("-XX:TieredStopAtLevel=1");
+    }
     return flags;
   }
 

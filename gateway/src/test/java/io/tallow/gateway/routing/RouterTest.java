@@ -126,6 +126,27 @@ class RouterTest {
     assertThat(cluster.world.await(flush())).isFalse();
   }
 
+  @Test
+  void aReadLeavesABusyNodeAloneEvenWhenTheCatalogChanges() {
+    cluster.owner.answers.add(Outcome.BUSY);
+    var read = flush();
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.addDatabase("wakes_the_router", Database.Options.DEFAULT);
+    cluster.world.runFor(MOMENT.multipliedBy(5));
+
+    assertThat(read).isNotDone();
+    assertThat(cluster.world.await(read)).isTrue();
+  }
+
+  @Test
+  void aReadGivesUpOnANodeThatStaysBusy() {
+    for (int i = 0; i < 6; i++) {
+      cluster.owner.answers.add(Outcome.BUSY);
+    }
+
+    assertThat(cluster.failureOf(flush()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   private CompletableFuture<Boolean> flush() {
     return cluster.router.flush(
         cluster.coordinator.table("m"), List.of(region), false, Duration.ofMinutes(1));

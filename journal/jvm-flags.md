@@ -62,3 +62,10 @@ time by 10% (0.87 cores against 0.91 in all) for 5% more memory, and are on.
 
 Making it took 21 s and has to be repeated after every build, so it is automatic only from 32 nodes. What remains is spread thinly.
 The largest single part, about 0.3 s, is picocli, whose old class files the cache cannot hold.
+
+## Crowded machines
+
+With 13 nodes pinned to two cores, `PromisesTest` failed in both of two runs: writes in the first four seconds, before any
+fault, went unanswered for 10 s. The likely cause was the nodes' compilers, which are busiest just then. From five nodes a
+core, the nodes now use only the quick compiler. The unchanged test then passed on two cores. That is one run, and those cores
+were also less contended than before, so the flag's own share is not known.

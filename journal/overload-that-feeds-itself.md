@@ -21,6 +21,8 @@ when one refuses. An earlier commit, without minute summaries and with 10 minute
 of the same size, with a tenant p99 of 5 s. Whether the code or the hosts got slower in between is not known; the hypervisor
 took 13% of the time in the later runs. The figures are in [docs/scaling.md](../docs/scaling.md).
 
+The brake has a price: a real failure soon after two others is detected late, after 7.9 s in one checked run.
+
 ## Wrong guesses
 
 - The first suspect was the garbage collector. Its threads had used about 3 s of processor time in ten minutes.

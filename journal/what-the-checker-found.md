@@ -14,7 +14,7 @@ No run has lost an acknowledged write, given a stale answer or shown a mixed sch
 | `coordinator-burst`, 9ecbd07, busy | After 1,000,000 procedures a cold start took 9.3 s, against 2.7 s. On a quiet host it was 3.6 s against 2.5 s. | Up to 45 MB of Raft log lay between snapshots, and was replayed. | Snapshots are taken sooner. At cba168f the disk peaked at 19 MB instead of 49, and that cold start took 3.0 s. The same run missed the 10 s limit in its first burst, with 10.9 s at a load average of about 150. |
 | Seed 405, 7b2a279 | **Promise 4 was broken**: 36 s without service, until the fault was undone. | The leader was cut from the gateways only. It still heard 10 of 12 nodes, so it stayed leader. Regions moved, and no gateway could learn where to. | The leader now hands over, and followers serve routes too (8cab9ec). About 90 seeds had passed before, since a region had to move during that cut. The schedule now kills a node beside such a leader: seeds 501 and 524 then failed, and pass with the fix. |
 | `soak --minutes 27`, 6004957 | The disk nodes' use stepped from 500 MB to 660 MB at minute 24, which fails the check. | Not confirmed. 579 MB of it was log. An hour's run made the same step at minute 9 and then stayed level, which suggests a second plateau and no leak. | Open |
-| Seed 733, 6255048, busy | It passed, but a host that stopped receiving blinded its regions for 8.2 s. | Not known. The lease was revoked after 7.9 s of silence instead of 2 s. | Open |
+| Seed 733, 6255048, busy | It passed, but a host that stopped receiving blinded its regions for 8.2 s. | The brake on cascades: two hosts had been given up just before, and the lease was revoked exactly 15 s after the first of them. | Kept, as the price of that brake |
 
 ## Failures of the checker
 

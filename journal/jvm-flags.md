@@ -67,5 +67,6 @@ The largest single part, about 0.3 s, is picocli, whose old class files the cach
 
 With 13 nodes pinned to two cores, `PromisesTest` failed in both of two runs: writes in the first four seconds, before any
 fault, went unanswered for 10 s. The likely cause was the nodes' compilers, which are busiest just then. From five nodes a
-core, the nodes now use only the quick compiler. The unchanged test then passed on two cores. That is one run, and those cores
-were also less contended than before, so the flag's own share is not known.
+core, the nodes now use only the quick compiler. The unchanged test then passed once on two cores, and failed once in the same way, with
+six writes unanswered before any fault. So the compilers are not the cause, or not all of it, and the flag has no measured gain.
+The fault is open: the gateway's 3.5 s deadline does not bound a reply while a cold cluster is starved.

@@ -221,6 +221,28 @@ class LogStorageTest {
   }
 
   @Test
+  void aSlowJournalTakesLittleMoreThanItKeepsAlsoAfterABurst() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    long burst = 50;
+    for (int i = 0; i < burst; i++) {
+      cluster.write(writer, "x".repeat(10_000));
+    }
+    for (int second = 0; second < 600; second++) {
+      cluster.write(writer, "x".repeat(100));
+      cluster.log().trimmedBefore = burst + Math.max(0, second - 30);
+      cluster.run(1000);
+      if (second > 150) {
+        int bytes =
+            cluster.files(0, "log/").stream()
+                .mapToInt(path -> cluster.contents(0, path).length)
+                .sum();
+        assertThat(bytes).isLessThan(DiskSettings.SMALL.journalFileBytes() / 2);
+      }
+    }
+  }
+
+  @Test
   void anIdleJournalWithNothingToKeepTakesNoSpace() {
     DiskCluster cluster = new DiskCluster(1, 1);
     LogWriter writer = cluster.openWriter();

@@ -27,6 +27,12 @@ final class Journal {
   private static final int TICKS_UNTIL_IDLE = 3;
   private static final int STAGING_BYTES = 512 << 10;
 
+  /**
+   * Space is freed by the file. A file that fills slowly therefore ends after this many ticks, once
+   * it holds a sixteenth of the full size.
+   */
+  private static final int TICKS_UNTIL_OLD = 30;
+
   /** A verified entry, on its way to the disk. */
   record Entry(Directory directory, byte[] bytes) {}
 
@@ -48,6 +54,7 @@ final class Journal {
   private int activeEnd;
   private boolean endsWithEntries;
   private int idleTicks;
+  private int activeTicks;
 
   Journal(Loop loop, DiskCondition condition, DiskSettings settings, JournalFiles files) {
     this.loop = loop;
@@ -77,11 +84,12 @@ final class Journal {
   /** Frees files, tries a failed disk again, and marks the end of an idle journal as synced. */
   void tick() {
     idleTicks++;
+    activeTicks++;
     boolean busy = committing || idleTicks < TICKS_UNTIL_IDLE;
     if (!busy && active != null && active.liveEntries == 0) {
       active = null;
     }
-    files.collect(active, busy);
+    files.collect(active, busy && !isOld());
     if (!committing && (endsWithEntries || condition.isFailing())) {
       append(List.of());
     }
@@ -94,7 +102,7 @@ final class Journal {
     group.forEach(write -> entries.addAll(write.entries()));
     endsWithEntries = !entries.isEmpty();
     idleTicks = 0;
-    boolean fresh = active == null || (activeEnd >= fileBytes && endsWithEntries);
+    boolean fresh = active == null || (isComplete() && endsWithEntries);
     JournalFile file = fresh ? startFile() : Objects.requireNonNull(active);
     int start = activeEnd;
     condition
@@ -118,9 +126,18 @@ final class Journal {
         });
   }
 
+  private boolean isComplete() {
+    return activeEnd >= (isOld() ? fileBytes / 16 : fileBytes);
+  }
+
+  private boolean isOld() {
+    return activeTicks >= TICKS_UNTIL_OLD;
+  }
+
   private JournalFile startFile() {
     JournalFile file = files.next();
     active = file;
+    activeTicks = 0;
     activeEnd = FileHeader.BYTES;
     return file;
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The life of the journal's files. One that the index no longer points to is written over while the
- * journal is busy, which spares the kernel finding pages and blocks anew, and else deleted.
+ * journal fills files quickly, which spares the kernel finding pages and blocks anew, and else
+ * deleted.
  */
 final class JournalFiles {
   private static final int MOST_SPARES = 16;
@@ -67,7 +68,7 @@ final class JournalFiles {
     file.create(volume);
   }
 
-  void collect(@Nullable JournalFile active, boolean busy) {
+  void collect(@Nullable JournalFile active, boolean fillingQuickly) {
     List<JournalFile> unused =
         used.stream().filter(file -> file.liveEntries == 0 && !file.equals(active)).toList();
     used.removeAll(unused);
@@ -78,7 +79,7 @@ final class JournalFiles {
         delete(file);
       }
     }
-    while (spares.size() > (busy && condition.isHealthy() ? MOST_SPARES : 0)) {
+    while (spares.size() > (fillingQuickly && condition.isHealthy() ? MOST_SPARES : 0)) {
       delete(spares.remove());
     }
   }

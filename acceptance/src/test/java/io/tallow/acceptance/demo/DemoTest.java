@@ -11,6 +11,11 @@ class DemoTest {
   @Test
   void runsTheFleetThroughAKillWithEveryAnswerRight() throws IOException {
     assertThat(Programs.run(Programs.tallow(List.of("demo"))))
-        .contains("Average power", "kill:storage", " 0 problems", "PASSED", "worst blind time");
+        .contains(
+            "Average power",
+            "kill:storage",
+            " 0 wrong, 0 time-outs, 0 other failures",
+            "PASSED",
+            "worst blind time");
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Merges the results of one or more generators, prints them, and gives the verdict. */
@@ -39,7 +40,7 @@ public final class FleetReport {
 
   /** Whether every answer was right, and every fault was overcome within the promised time. */
   public boolean passed() {
-    return sum(FleetResult::problemCount) == 0
+    return Stream.of(Problem.values()).allMatch(kind -> count(kind) == 0)
         && faults.stream().allMatch(fault -> BlindTime.of(fault, rounds) <= PROMISED_SECONDS);
   }
 
@@ -53,11 +54,19 @@ public final class FleetReport {
     if (!faults.isEmpty()) {
       out.println(blindTimes());
     }
-    results.stream().flatMap(each -> each.problems().stream()).limit(20).forEach(out::println);
+    for (Problem kind : Problem.values()) {
+      results.stream()
+          .flatMap(each -> each.problems().getOrDefault(kind, List.of()).stream())
+          .limit(20)
+          .forEach(out::println);
+    }
     out.printf(
-        "%s answers checked, %s problems, %s retries; the generator used %s cores%n",
+        "%s answers checked, %s wrong, %s time-outs, %s other failures, %s retries;"
+            + " the generator used %s cores%n",
         format(sum(FleetResult::checkedAnswers)),
-        format(sum(FleetResult::problemCount)),
+        format(count(Problem.WRONG_ANSWER)),
+        format(count(Problem.TIME_OUT)),
+        format(count(Problem.OTHER_FAILURE)),
         format(sum(FleetResult::retries)),
         format(results.stream().mapToDouble(each -> each.steady().generatorCores()).sum()));
     int failovers = results.stream().mapToInt(FleetResult::failovers).max().orElse(0);
@@ -137,6 +146,10 @@ public final class FleetReport {
                 BlindTime.of(sorted.getLast(), rounds),
                 sorted.getLast().detail()));
     return table;
+  }
+
+  private long count(Problem kind) {
+    return sum(each -> each.problemCounts().getOrDefault(kind, 0L));
   }
 
   private long sum(ToLongFunction<FleetResult> figure) {

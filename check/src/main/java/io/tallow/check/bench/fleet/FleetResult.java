@@ -16,6 +16,7 @@ import org.HdrHistogram.Histogram;
  * Everything that one generator measured, as it is saved. Times are microseconds since 1970.
  *
  * @param latencies compressed histograms of microseconds
+ * @param problems the first few of each kind
  * @param failovers the node failovers that began during the run
  */
 public record FleetResult(
@@ -24,8 +25,8 @@ public record FleetResult(
     Map<String, byte[]> latencies,
     long checkedAnswers,
     long retries,
-    long problemCount,
-    List<String> problems,
+    Map<Problem, Long> problemCounts,
+    Map<Problem, List<String>> problems,
     List<Round> rounds,
     List<Fault> faults,
     int failovers,

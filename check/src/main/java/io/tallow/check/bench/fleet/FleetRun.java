@@ -196,7 +196,7 @@ public final class FleetRun implements AutoCloseable {
         FleetResult.pack(measured.latencies()),
         measured.checkedAnswers(),
         load.gateways.retries(),
-        measured.problemCount(),
+        measured.problemCounts(),
         measured.problems(),
         rounds(),
         faults,

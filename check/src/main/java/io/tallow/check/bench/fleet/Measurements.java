@@ -1,7 +1,6 @@
 package io.tallow.check.bench.fleet;
 
 import io.tallow.check.bench.load.Clock;
-import io.tallow.check.bench.load.WrongAnswerException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -20,7 +18,7 @@ final class Measurements {
   static final String WRITE = "write";
   static final String SCHEMA_CHANGE = "schema change";
 
-  private static final int PROBLEMS_KEPT = 20;
+  private static final int KEPT_OF_EACH_KIND = 20;
 
   /** A stretch of time whose latencies are kept apart from those of the steady state. */
   private record Phase(
@@ -28,8 +26,8 @@ final class Measurements {
 
   private final Map<String, Histogram> latencies = new ConcurrentHashMap<>();
   private final LongAdder checkedAnswers = new LongAdder();
-  private final AtomicLong problemCount = new AtomicLong();
-  private final List<String> problems = new CopyOnWriteArrayList<>();
+  private final Map<Problem, Long> problemCounts = new ConcurrentHashMap<>();
+  private final Map<Problem, List<String>> problems = new ConcurrentHashMap<>();
   private volatile long recordFrom = Long.MAX_VALUE;
   private volatile Phase phase = new Phase(0, 0, _ -> false, "", "");
 
@@ -69,15 +67,15 @@ final class Measurements {
   }
 
   void problem(Exception failure) {
-    if (problemCount.incrementAndGet() <= PROBLEMS_KEPT) {
-      String text =
-          switch (failure) {
-            case WrongAnswerException wrong -> "wrong answer: " + wrong.getMessage();
-            case IOException failed -> "failed: " + failed.getMessage();
-            default -> "failed: " + failure + " at " + List.of(failure.getStackTrace());
-          };
-      problems.add(Instant.now() + " " + text);
-      System.err.println(problems.getLast());
+    Problem kind = Problem.of(failure);
+    if (problemCounts.merge(kind, 1L, Long::sum) <= KEPT_OF_EACH_KIND) {
+      String detail =
+          failure instanceof IOException
+              ? failure.getMessage()
+              : failure + " at " + List.of(failure.getStackTrace());
+      String text = Instant.now() + " " + kind.label() + ": " + detail;
+      problems.computeIfAbsent(kind, _ -> new CopyOnWriteArrayList<>()).add(text);
+      System.err.println(text);
     }
   }
 
@@ -85,12 +83,12 @@ final class Measurements {
     return checkedAnswers.sum();
   }
 
-  long problemCount() {
-    return problemCount.get();
+  Map<Problem, Long> problemCounts() {
+    return Map.copyOf(problemCounts);
   }
 
-  List<String> problems() {
-    return List.copyOf(problems);
+  Map<Problem, List<String>> problems() {
+    return Map.copyOf(problems);
   }
 
   /** In microseconds. */

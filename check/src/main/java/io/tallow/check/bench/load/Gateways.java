@@ -104,7 +104,7 @@ public final class Gateways implements AutoCloseable {
       }
       retries.increment();
       if (Clock.now() > deadline) {
-        throw new IOException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
+        throw new GaveUpException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
       }
       Pause.sleep(attempt == 0 ? Duration.ZERO : pause);
     }

@@ -8,6 +8,7 @@ import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
@@ -26,11 +27,13 @@ final class ColumnarRegion implements RegionStore {
   private static final int KEY_SAMPLE = 256;
 
   private final ColumnarEngine.Resources resources;
+  private final long number;
   private final KeyRange range;
   private final RegionObjects folder;
   private final Versions versions;
   private final List<Memtable> frozen = new ArrayList<>();
   private Memtable active;
+  private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
   private volatile boolean closed;
 
@@ -42,11 +45,12 @@ final class ColumnarRegion implements RegionStore {
       @Nullable ObjectName manifest,
       List<Run> runs) {
     this.resources = resources;
+    this.number = number;
     this.range = range;
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
-    versions = new Versions(number, Run.keeping(runs, extent -> range.overlaps(extent.keys())));
+    versions = new Versions(Run.keeping(runs, extent -> range.overlaps(extent.keys())));
     active = newMemtable();
   }
 
@@ -66,7 +70,8 @@ final class ColumnarRegion implements RegionStore {
     if (!active.isEmpty()) {
       memtables.add(active.view());
     }
-    return new Pin(version, new RegionView(range, version.stamp, version.objects, memtables));
+    var stamp = new RegionView.Stamp(number, version.number, active.position(), flushes);
+    return new Pin(version, new RegionView(range, stamp, version.objects, memtables));
   }
 
   private List<MemtableView> frozenViews() {
@@ -214,6 +219,7 @@ final class ColumnarRegion implements RegionStore {
       Written outcome = requireNonNull(written);
       manifest = outcome.manifest();
       versions.install(outcome.runs());
+      flushes = flushes.followedBy(plan.input().memtables());
       frozen.subList(0, plan.input().memtables().size()).clear();
     }
 

@@ -2,7 +2,6 @@ package io.tallow.engine;
 
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
-import io.tallow.engine.scan.RegionView;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,20 +14,20 @@ final class Versions {
 
   /** One list of runs, oldest first, and the number of snapshots that hold it. */
   static final class Version {
-    final RegionView.Stamp stamp;
+    final long number;
     final List<Run> runs;
     final List<StoredObject> objects;
     private int pins;
 
-    private Version(RegionView.Stamp stamp, List<Run> runs) {
-      this.stamp = stamp;
+    private Version(long number, List<Run> runs) {
+      this.number = number;
       this.runs = runs;
       objects = Run.objectsOf(runs);
     }
   }
 
-  Versions(long region, List<Run> runs) {
-    current = new Version(new RegionView.Stamp(region, 0), runs);
+  Versions(List<Run> runs) {
+    current = new Version(0, runs);
   }
 
   Version current() {
@@ -49,8 +48,7 @@ final class Versions {
   void install(List<Run> runs) {
     Version previous = pin();
     retired.add(previous);
-    RegionView.Stamp stamp = previous.stamp;
-    current = new Version(new RegionView.Stamp(stamp.region(), stamp.version() + 1), runs);
+    current = new Version(previous.number + 1, runs);
     release(previous);
   }
 

@@ -52,6 +52,8 @@ final class EngineBenchmark {
   private final byte[][] farms;
   private final byte[][] turbines;
   private final Map<Integer, List<int[]>> lateRowsByTick = new HashMap<>();
+  private final LongArrayList farmNanos = new LongArrayList();
+  private final LongArrayList fleetNanos = new LongArrayList();
   private long samples;
 
   private EngineBenchmark(int[] arguments) {
@@ -88,6 +90,9 @@ final class EngineBenchmark {
         nanos[1] += time(() -> region.flush(Turbines.SCHEMA, now));
         nanos[2] += time(() -> region.compact(Turbines.SCHEMA, now, false));
       }
+      if (tick * period >= 3000 * SECOND) {
+        queryBetweenWrites(now);
+      }
     }
     System.out.printf(
         "ns a sample: apply %.1f, flush %.1f, compact %.1f; bytes a sample: log %.2f, written %.3f,"
@@ -99,10 +104,39 @@ final class EngineBenchmark {
         perSample(region.folder.bytesWritten.get()),
         perSample(region.engine.cachedBytes()),
         mostUnflushed / 1e6);
+    System.out.printf(
+        "  between writes, in microseconds (median, mean, longest): farm %s, fleet %s%n",
+        spread(farmNanos), spread(fleetNanos));
     query("as written");
     region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
     region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
     query("compacted to %.3f bytes a sample".formatted(perSample(region.folder.storedBytes())));
+  }
+
+  /** Asks for the last 50 minutes, so each query meets new rows and a new start. */
+  private void queryBetweenWrites(long now) {
+    Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
+    var totals =
+        new ScanPlan.Groups(
+            List.of(FARM, new Expression.Bucket(TIME, 300 * SECOND, 0)),
+            List.of(
+                Turbines.aggregate(Function.COUNT, value), Turbines.aggregate(Function.AVG, value)),
+            1 << 22);
+    ScanPlan fleet = Turbines.plan(totals).within(now - 2950 * SECOND, now);
+    List<ScanPlan.TagFilter> one = List.of(new ScanPlan.TagFilter(FARM.id(), List.of("farm0")));
+    ScanPlan farm = ScanPlan.of(Turbines.SCHEMA, fleet.minTime(), now, one, null, null, totals);
+    farmNanos.add(time(() -> scan(farm)));
+    fleetNanos.add(time(() -> scan(fleet)));
+  }
+
+  /** Leaves out the first, which finds nothing prepared. */
+  private static String spread(LongArrayList nanos) {
+    long[] sorted = nanos.longStream().skip(1).map(each -> each / 1000).sorted().toArray();
+    return "%d, %d, %d"
+        .formatted(
+            sorted[sorted.length / 2],
+            Arrays.stream(sorted).sum() / sorted.length,
+            sorted[sorted.length - 1]);
   }
 
   private double perSample(long total) {

@@ -67,6 +67,11 @@ final class RandomPlans {
   }
 
   ScanPlan dashboard(long now) {
+    long maxTime = random.nextBoolean() ? Long.MAX_VALUE : now - random.nextLong(now / 4 + 1);
+    return dashboard(random.nextLong(now / 4 + 1), maxTime);
+  }
+
+  ScanPlan dashboard(long minTime, long maxTime) {
     long minute = TimeUnit.MINUTES.toNanos(1);
     int width = random.nextInt(1, 4);
     List<Expression> keys =
@@ -80,10 +85,9 @@ final class RandomPlans {
             Turbines.aggregate(Function.AVG, Turbines.POWER),
             Turbines.aggregate(Function.MAX, STATUS),
             Turbines.aggregate(Function.FIRST, Turbines.POWER));
-    long maxTime = random.nextBoolean() ? Long.MAX_VALUE : now - random.nextLong(now / 4 + 1);
     return ScanPlan.of(
         Turbines.SCHEMA,
-        random.nextLong(now / 4 + 1),
+        minTime,
         maxTime,
         List.of(),
         null,

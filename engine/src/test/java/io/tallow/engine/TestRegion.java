@@ -99,6 +99,12 @@ final class TestRegion {
     return rows;
   }
 
+  long rowsRead(ScanPlan plan) {
+    try (RegionStore.Snapshot snapshot = store.pin()) {
+      return engine.scan(plan, List.of(snapshot)).join().statistics().rows();
+    }
+  }
+
   private static List<Object> rowOf(ScanResult.Page page, int row) {
     List<Object> values = new ArrayList<>();
     for (Vector column : page.columns()) {

@@ -14,12 +14,15 @@ import java.util.Arrays;
  */
 public final class Memtable {
   static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
+  static final VarHandle TIMES = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final RowArena arena = new RowArena();
   private final long seed;
+  private final int generation;
   private final SeriesDictionary dictionary;
   private final long inheritedBytes;
   private final ByteInterner shapes;
+  private long[] earliestTimes = {};
   private long[] latestTimes = {};
   private int[] heads = {};
   private int[] largestRows = {};
@@ -32,10 +35,11 @@ public final class Memtable {
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
   public Memtable(long seed) {
-    this(seed, new SeriesDictionary(seed));
+    this(seed, 0, new SeriesDictionary(seed));
   }
 
-  private Memtable(long seed, SeriesDictionary dictionary) {
+  private Memtable(long seed, int generation, SeriesDictionary dictionary) {
+    this.generation = generation;
     this.seed = seed;
     this.dictionary = dictionary;
     inheritedBytes = dictionary.heapBytes();
@@ -45,7 +49,8 @@ public final class Memtable {
   /** Returns an empty memtable to take this one's place. This one must take no more rows. */
   public Memtable successor() {
     boolean seriesRecur = seriesCount * 2L > dictionary.size();
-    return seriesRecur ? new Memtable(seed, dictionary) : new Memtable(seed);
+    return new Memtable(
+        seed, generation + 1, seriesRecur ? dictionary : new SeriesDictionary(seed));
   }
 
   public void apply(byte[] batch) {
@@ -64,6 +69,7 @@ public final class Memtable {
   private void append(int series, byte[] batch, RowBatchReader row) {
     if (series >= heads.length) {
       heads = Arrays.copyOf(heads, Math.max(dictionary.size(), heads.length * 2));
+      earliestTimes = Arrays.copyOf(earliestTimes, heads.length);
       latestTimes = Arrays.copyOf(latestTimes, heads.length);
     }
     if (row.cellsLength() > MemtableView.ORDINARY_ROW_BYTES) {
@@ -75,6 +81,9 @@ public final class Memtable {
     boolean isLatest = previous == RowArena.NONE || time > latestTimes[series];
     if (isLatest) {
       latestTimes[series] = time;
+    }
+    if (previous == RowArena.NONE || (!isLatest && time < earliestTimes[series])) {
+      TIMES.setOpaque(earliestTimes, series, time);
     }
     int shape = shapeOfBatchShape[row.shape()];
     lastAddress =
@@ -95,13 +104,20 @@ public final class Memtable {
     return dictionary.size();
   }
 
+  /**
+   * Returns how far the region's writes have got. It grows with each row, also across memtables.
+   */
+  public long position() {
+    return (long) generation << Integer.SIZE | lastAddress;
+  }
+
   public boolean isEmpty() {
     return rowCount == 0;
   }
 
   /** Returns the memory that these rows have added. */
   public long heapBytes() {
-    long seriesBytes = dictionary.heapBytes() - inheritedBytes + 12L * heads.length;
+    long seriesBytes = dictionary.heapBytes() - inheritedBytes + 20L * heads.length;
     return isEmpty() ? 0 : arena.heapBytes() + shapes.heapBytes() + seriesBytes;
   }
 
@@ -110,6 +126,13 @@ public final class Memtable {
     Extent extent =
         new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, seriesCount, rowCount);
     return new MemtableView(
-        arena, lastAddress, heads, largestRows, dictionary.view(), shapes.strings(), extent);
+        arena,
+        position(),
+        heads,
+        earliestTimes,
+        largestRows,
+        dictionary.view(),
+        shapes.strings(),
+        extent);
   }
 }

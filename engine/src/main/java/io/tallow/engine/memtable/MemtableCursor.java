@@ -83,6 +83,16 @@ final class MemtableCursor extends SeriesSource {
   }
 
   @Override
+  public boolean mayHold(long minTime, long maxTime) {
+    return minTime <= view.extent().maxTime() && maxTime >= view.earliestTime(series);
+  }
+
+  @Override
+  public long earliestWrittenSince(long since) {
+    return view.earliestWrittenSince(since, series);
+  }
+
+  @Override
   public long windowEnd(long minTime) {
     Samples times = load(minTime);
     int end = times.firstAtOrAfter(minTime) + view.rowsAsLargeAs(WINDOW_ROWS, series);

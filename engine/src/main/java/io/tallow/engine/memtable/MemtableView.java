@@ -26,8 +26,10 @@ public final class MemtableView {
 
   private final RowArena arena;
   private final byte[][] pages;
+  private final long position;
   private final int lastAddress;
   private final int[] heads;
+  private final long[] earliestTimes;
   private final int[] largestRows;
   private final SeriesDictionary.View series;
   private final Extent extent;
@@ -35,15 +37,18 @@ public final class MemtableView {
 
   MemtableView(
       RowArena arena,
-      int lastAddress,
+      long position,
       int[] heads,
+      long[] earliestTimes,
       int[] largestRows,
       SeriesDictionary.View series,
       ByteInterner.Strings shapes,
       Extent extent) {
     this.arena = arena;
     this.pages = arena.pages();
-    this.lastAddress = lastAddress;
+    this.position = position;
+    this.lastAddress = (int) position;
+    this.earliestTimes = earliestTimes;
     this.heads = heads;
     this.largestRows = largestRows;
     this.series = series;
@@ -101,6 +106,11 @@ public final class MemtableView {
     return lastAddress;
   }
 
+  /** Returns the {@link Memtable#position} of its last row. */
+  public long position() {
+    return position;
+  }
+
   /** Opens only the series that have a row after a mark, with all their rows. */
   public SeriesSource openWrittenSince(int mark, Selection selection) {
     return new MemtableCursor(this, series.order(), selection, mark);
@@ -120,6 +130,28 @@ public final class MemtableView {
     int largest =
         Math.max(ORDINARY_ROW_BYTES, number < largestRows.length ? largestRows[number] : 0);
     return Math.max(1, ordinaryRows * ORDINARY_ROW_BYTES / largest);
+  }
+
+  /** Returns a time before which a series, which has rows in this view, has none. */
+  long earliestTime(int number) {
+    return (long) Memtable.TIMES.getOpaque(earliestTimes, number);
+  }
+
+  /** Returns the earliest time of a series' rows that came after a position, if there are any. */
+  long earliestWrittenSince(long since, int number) {
+    if (since >= position) {
+      return Long.MAX_VALUE;
+    }
+    if (since <= position - lastAddress) {
+      return earliestTime(number);
+    }
+    long earliest = Long.MAX_VALUE;
+    for (int address = head(number); address > (int) since; ) {
+      byte[] page = page(address);
+      earliest = Math.min(earliest, RowArena.time(page, RowArena.offset(address)));
+      address = RowArena.previous(page, RowArena.offset(address));
+    }
+    return earliest;
   }
 
   int meanRowBytes() {

@@ -95,6 +95,16 @@ final class ObjectCursor extends SeriesSource {
   }
 
   @Override
+  public boolean mayHold(long minTime, long maxTime) {
+    return minTime <= stripeMaxTime && maxTime >= stripeMinTime;
+  }
+
+  @Override
+  public long earliestWrittenSince(long since) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public long windowEnd(long minTime) {
     if (nextChunk - firstChunk <= WINDOW_CHUNKS || minTime > stripeMaxTime) {
       return Long.MAX_VALUE;
@@ -106,7 +116,7 @@ final class ObjectCursor extends SeriesSource {
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
-    if (minTime > stripeMaxTime || maxTime < stripeMinTime) {
+    if (!mayHold(minTime, maxTime)) {
       return;
     }
     openChunks();

@@ -26,6 +26,7 @@ public final class RunWriter {
   public static final int CHUNK_ROWS = 1024;
 
   private static final int SHORT_CHUNK_ROWS = 256;
+  private static final int FAST_ROWS_PER_MINUTE = 20;
   private static final int SERIES_BYTES = 12;
   private static final int STRIPE_SERIES = 128;
   private static final int STRIPE_ROWS = 64 << 10;
@@ -168,7 +169,7 @@ public final class RunWriter {
    */
   private static int chunkRows(Samples rows) {
     double rate = Extent.rowsPerMinute(rows.size, rows.times[0], rows.times[rows.size - 1]);
-    return rate < Extent.FAST_ROWS_PER_MINUTE
+    return rate < FAST_ROWS_PER_MINUTE
         ? CHUNK_ROWS
         : Math.clamp((long) (rate * 4), SHORT_CHUNK_ROWS, CHUNK_ROWS);
   }

@@ -3,20 +3,25 @@ package io.tallow.engine.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.engine.series.SeriesMerger;
+import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
+import io.tallow.model.scan.MinuteStates;
+import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
-import java.util.Arrays;
+import io.tallow.model.scan.SeriesSink;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates each series by the cheapest means that the plan allows. */
 final class GroupCollector extends SeriesCollector {
   private final Aggregator aggregator;
+  private final SeriesGroups groups = new SeriesGroups();
   private final SeriesFeeder feeder;
   private final MinuteSummaries summaries;
   private final List<Aggregate> aggregates;
@@ -41,33 +46,26 @@ final class GroupCollector extends SeriesCollector {
             && aggregates.stream()
                 .allMatch(each -> each.order() == null || columns.isTime(each.order()));
 
-    summaryName = bySeries && columns.canUseMinutes() ? nameOf(aggregates) : null;
-  }
-
-  /** Aggregates of plain columns are the same if their functions and column ids are. */
-  private static String nameOf(List<Aggregate> aggregates) {
-    StringBuilder name = new StringBuilder();
-    for (Aggregate aggregate : aggregates) {
-      name.append(aggregate.function());
-      name.append(aggregate.input() instanceof Expression.Column column ? column.id() : -1);
-    }
-    return name.toString();
+    summaryName = bySeries && columns.canUseMinutes() ? MinuteSummaries.nameOf(aggregates) : null;
   }
 
   @Override
   boolean addAll(Slice slice, SeriesMerger series) {
     view = slice.view();
     summarized =
-        summaryName == null ? null : MinuteSummaries.spanOf(slice.objects(), slice.selection());
+        summaryName == null
+            ? null
+            : MinuteSummaries.spanOf(view, slice.objects(), slice.selection());
     return super.addAll(slice, series);
   }
 
   @Override
   boolean addSeries(SeriesMerger series) {
+    groups.key = SeriesGroups.UNKNOWN;
     if (summarized != null) {
       addSummarized(series, summarized);
     } else if (bySeries) {
-      feeder.feedWindows(series, aggregator);
+      feeder.feedWindows(series, groups);
     } else {
       while (series.nextWindow()) {
         aggregator.add(window(series).filtered());
@@ -78,46 +76,54 @@ final class GroupCollector extends SeriesCollector {
   }
 
   private void addSummarized(SeriesMerger series, MinuteSummaries.Span span) {
-    long rewritten = Math.min(series.firstRewrittenTime(span.start(), span.lastTime()), span.end());
-    long end = rewritten - Math.floorMod(rewritten, MinuteSummaries.MINUTE);
-    ScanResult.Partial minutes =
+    series.restrictTo(Long.MIN_VALUE, span.start() - 1);
+    feeder.feedWindows(series, groups);
+    SeriesMinutes minutes =
         summaries.of(
-            requireNonNull(view),
-            series.series(),
-            requireNonNull(summaryName),
-            span,
-            () -> summarize(series, span));
-    addRows(series, series.selection().minTime(), span.start() - 1, SeriesMerger.Sources.ALL);
-    int from = positionOf(minutes, span.start());
-    int to = positionOf(minutes, end);
-    if (from < to) {
-      aggregator.mergeSeries(feeder.keyIn(aggregator), minutes, from, to);
+            requireNonNull(view), series.series(), requireNonNull(summaryName), aggregates, span);
+    long merged = span.last();
+    synchronized (minutes) {
+      minutes.update(view, series, span, feeder);
+      if (minutes.states.through() > merged) {
+        // The last minute may hold rows that only another scan selected.
+        merged -= Math.floorMod(merged + 1, MinuteStates.MINUTE);
+      }
+      aggregator.mergeMinutes(groups, minutes.states, span.start(), merged);
+    }
+    account();
+    series.restrictTo(merged + 1, span.last());
+    feeder.feedWindows(series, groups);
+  }
+
+  /** The current series' groups in the answer. Its key is numbered only once it has a row. */
+  private final class SeriesGroups implements SeriesSink, IntSupplier {
+    static final int UNKNOWN = -1;
+
+    int key = UNKNOWN;
+
+    @Override
+    public int getAsInt() {
+      if (key == UNKNOWN) {
+        List<Expression> keys = aggregator.plainKeys();
+        Vector[] values = new Vector[keys.size()];
+        for (int i = 0; i < values.length; i++) {
+          values[i] = Evaluator.evaluate(keys.get(i), tags);
+        }
+        key = aggregator.keyOf(values, 0);
+      }
+      return key;
+    }
+
+    @Override
+    public void startRows(Samples rows) {
+      aggregator.startSeries(getAsInt(), rows);
       account();
     }
-    addRows(series, span.start(), end - 1, SeriesMerger.Sources.UNFLUSHED);
-    addRows(series, end, series.selection().maxTime(), SeriesMerger.Sources.ALL);
-  }
 
-  private void addRows(
-      SeriesMerger series, long minTime, long maxTime, SeriesMerger.Sources sources) {
-    series.restrictTo(minTime, maxTime, sources);
-    feeder.feedWindows(series, aggregator);
-  }
-
-  private static int positionOf(ScanResult.Partial minutes, long minute) {
-    int found = Arrays.binarySearch(minutes.bucketOfGroup(), minute);
-    return found < 0 ? ~found : found;
-  }
-
-  private ScanResult.Partial summarize(SeriesMerger series, MinuteSummaries.Span span) {
-    Expression time = new Expression.Column(columns.timeId(), ValueType.TIMESTAMP);
-    List<Expression> minute = List.of(new Expression.Bucket(time, MinuteSummaries.MINUTE, 0));
-    Aggregator byMinute =
-        new Aggregator(
-            new ScanPlan.Groups(minute, aggregates, Integer.MAX_VALUE), columns.timeId());
-    series.restrictTo(span.start(), span.end() - 1, SeriesMerger.Sources.STORED);
-    feeder.feedWindows(series, byMinute);
-    return byMinute.toPartial(ScanStatistics.NONE);
+    @Override
+    public void addInputs(int aggregate, Samples inputs) {
+      aggregator.addSeries(aggregate, inputs);
+    }
   }
 
   @Override

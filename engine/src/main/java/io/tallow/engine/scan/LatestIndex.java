@@ -103,11 +103,9 @@ final class LatestIndex {
   private static Entry readStored(Slice slice, SeriesMerger series) {
     LatestRows rows = new LatestRows(slice.selection());
     Samples[] scratch = rows.newScratch();
+    series.dropUnflushed();
     while (series.nextSeries()) {
-      if (series.series().isStored()) {
-        series.restrictTo(Long.MIN_VALUE, Long.MAX_VALUE, SeriesMerger.Sources.STORED);
-        rows.append(series, scratch);
-      }
+      rows.append(series, scratch);
     }
     long maxTime = Long.MIN_VALUE;
     for (StoredObject object : slice.view().objects()) {

@@ -1,92 +1,97 @@
 package io.tallow.engine.scan;
 
+import static io.tallow.model.scan.MinuteStates.MINUTE;
+
 import com.github.benmanes.caffeine.cache.Cache;
+import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Caches;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
-import io.tallow.model.scan.ScanResult;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.MinuteStates;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Per-minute partial aggregates of fast series, made from stored rows when a scan first needs them.
- *
- * <p>An entry belongs to one list of objects, which never changes. Scans add unflushed rows on top,
- * and go back to the rows themselves from where one replaces a stored row. So no write has to find
- * or correct a summary.
+ * A node's {@link SeriesMinutes}. A scan makes one when it first needs it, and later scans bring it
+ * up to date, so no write has to find or correct one.
  */
 final class MinuteSummaries {
-  static final long MINUTE = TimeUnit.MINUTES.toNanos(1);
-
   private static final int FEWEST_MINUTES = 3;
   private static final int MOST_MINUTES = 180;
-  private static final int ENTRY_BYTES = 300;
+  private static final int FEWEST_ROWS_PER_MINUTE = 4;
 
-  private final Cache<Key, Entry> entries;
+  /** A window that slides touches one minute more or less, and clients' clocks differ. */
+  private static final int SPARE_MINUTES = 4;
 
-  /** Leaves the version out, so that a flush's new summaries take the place of the old. */
-  record Key(long region, long seriesKey, String aggregates) {}
+  /** Keeps sums of times and minutes from overflowing. */
+  private static final long FURTHEST_TIME = Long.MAX_VALUE - 2 * MOST_MINUTES * MINUTE;
 
-  record Entry(long version, byte[] tagSet, Span span, ScanResult.Partial minutes) {}
+  private final Cache<Key, SeriesMinutes> entries;
 
-  /**
-   * Whole minutes, up to but without {@code end}, in which no stored row is after {@code lastTime}.
-   */
-  record Span(long start, long end, long lastTime) {}
+  private record Key(long region, long seriesKey, String aggregates) {}
+
+  /** From the start of a minute up to a time, included, after which no row is selected. */
+  record Span(long start, long last) {
+    int minutes() {
+      return (int) ((last - start) / MINUTE) + 1;
+    }
+  }
 
   MinuteSummaries(long capacity) {
-    entries = Caches.weighing(capacity, MinuteSummaries::weight);
+    entries = Caches.weighing(capacity, SeriesMinutes::heapBytes);
   }
 
-  private static int weight(Entry entry) {
-    int bytes = ENTRY_BYTES + entry.tagSet.length + entry.minutes.keyOfGroup().length * 12;
-    for (ScanResult.State state : entry.minutes.states()) {
-      bytes += state.cells().length * Long.BYTES;
+  /** Aggregates of plain columns are the same if their functions and column ids are. */
+  static String nameOf(List<Aggregate> aggregates) {
+    StringBuilder name = new StringBuilder();
+    for (Aggregate aggregate : aggregates) {
+      name.append(aggregate.function());
+      name.append(aggregate.input() instanceof Expression.Column column ? column.id() : -1);
     }
-    return bytes;
+    return name.toString();
   }
 
-  /** Returns the minutes of a selection that are worth summarizing, if any. */
-  static @Nullable Span spanOf(List<RegionView.Indexed> objects, Selection selection) {
+  /** Returns the part of a selection that is worth summarizing, if any. */
+  static @Nullable Span spanOf(
+      RegionView view, List<RegionView.Indexed> objects, Selection selection) {
+    List<Extent> extents = new ArrayList<>();
+    objects.forEach(object -> extents.add(object.object().extent()));
+    for (MemtableView memtable : view.memtables()) {
+      extents.add(memtable.extent());
+    }
     long minTime = Long.MAX_VALUE;
     long maxTime = Long.MIN_VALUE;
-    boolean isFast = false;
-    for (RegionView.Indexed object : objects) {
-      Extent extent = object.object().extent();
-      minTime = Math.min(minTime, Math.max(extent.minTime(), selection.minTime()));
-      maxTime = Math.max(maxTime, Math.min(extent.maxTime(), selection.maxTime()));
-      isFast |= extent.isFast();
+    boolean isDense = false;
+    for (Extent extent : extents) {
+      if (selection.overlaps(extent)) {
+        minTime = Math.min(minTime, extent.minTime());
+        maxTime = Math.max(maxTime, Math.min(extent.maxTime(), selection.maxTime()));
+        isDense |= extent.rowsPerSeriesMinute() >= FEWEST_ROWS_PER_MINUTE;
+      }
     }
-    // Rounding inwards cannot overflow once there are minutes between the two.
-    long first = Math.ceilDiv(minTime, MINUTE);
-    long end =
-        Math.min(Math.floorDiv(maxTime, MINUTE) + 1, Math.floorDiv(selection.maxTime(), MINUTE));
-    boolean pays = isFast && end - first >= FEWEST_MINUTES && end - first <= MOST_MINUTES;
-    return pays
-        ? new Span(first * MINUTE, end * MINUTE, Math.min(maxTime, end * MINUTE - 1))
+    long first =
+        Math.max(Math.floorDiv(minTime, MINUTE), Math.ceilDiv(selection.minTime(), MINUTE));
+    long minutes = Math.floorDiv(maxTime, MINUTE) - first + 1;
+    boolean pays = isDense && minutes >= FEWEST_MINUTES && minutes <= MOST_MINUTES;
+    return pays && minTime > -FURTHEST_TIME && maxTime < FURTHEST_TIME
+        ? new Span(first * MINUTE, maxTime)
         : null;
   }
 
-  /** Returns summaries of a series' stored rows that cover at least the span. */
-  ScanResult.Partial of(
-      RegionView view,
-      SeriesSource series,
-      String aggregates,
-      Span span,
-      Supplier<ScanResult.Partial> summarize) {
-    Key key = new Key(view.stamp().region(), series.key(), aggregates);
-    Entry entry = entries.getIfPresent(key);
-    if (entry == null
-        || entry.version != view.stamp().version()
-        || entry.span.start > span.start
-        || entry.span.end < span.end
-        || series.compareSeries(series.key(), entry.tagSet, 0, entry.tagSet.length) != 0) {
-      entry = new Entry(view.stamp().version(), series.copyOfTags(), span, summarize.get());
+  /** Returns a series' summaries, with room for a span. They may be out of date, or empty. */
+  SeriesMinutes of(
+      RegionView view, SeriesSource series, String name, List<Aggregate> aggregates, Span span) {
+    Key key = new Key(view.stamp().region(), series.key(), name);
+    SeriesMinutes entry = entries.getIfPresent(key);
+    if (entry == null || !entry.isOf(series) || entry.states.minutes() < span.minutes()) {
+      MinuteStates states = new MinuteStates(aggregates, span.minutes() + SPARE_MINUTES);
+      entry = new SeriesMinutes(series.copyOfTags(), states);
       entries.put(key, entry);
     }
-    return entry.minutes;
+    return entry;
   }
 }

@@ -12,14 +12,35 @@ import java.util.concurrent.CompletableFuture;
 /** The places that hold a region's rows at one moment, oldest first. Any thread may read it. */
 public record RegionView(
     KeyRange range, Stamp stamp, List<StoredObject> objects, List<MemtableView> memtables) {
-  /** Tells this region from the engine's others, and this list of objects from its other lists. */
-  public record Stamp(long region, long version) {
+  /**
+   * Places a view among all others.
+   *
+   * @param region tells this region from the engine's others
+   * @param version tells this list of objects from the region's other lists
+   * @param position how far the region's writes had got
+   */
+  public record Stamp(long region, long version, long position, FlushHistory flushes) {
     /** For a view that no scan reads. */
-    public static final Stamp NONE = new Stamp(-1, -1);
+    public static final Stamp NONE = new Stamp(-1, -1, -1, FlushHistory.EMPTY);
   }
 
   /** An object whose index is at hand. */
   public record Indexed(StoredObject object, ObjectIndex index) {}
+
+  /**
+   * Returns a time before which no row lies that came after a position, counting only rows that the
+   * memtable cursors of a selection cannot tell of.
+   */
+  long earliestWrittenElsewhere(long since, Selection selection) {
+    long earliest = stamp.flushes.earliestWrittenSince(since);
+    for (int i = 0; i < memtables.size(); i++) {
+      MemtableView memtable = memtables.get(i);
+      if (memtable.position() > since && !selection.overlaps(memtable.extent())) {
+        earliest = Math.min(earliest, memtable.extent().minTime());
+      }
+    }
+    return earliest;
+  }
 
   /** Reads the indexes of the objects that can hold selected rows. */
   public CompletableFuture<List<Indexed>> indexes(Selection selection) {

@@ -4,6 +4,7 @@ import io.tallow.model.batch.FieldKind;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.MinuteStates;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -126,8 +127,8 @@ final class ScanColumns {
     return readsOnlyTags(key)
         || (key instanceof Expression.Bucket bucket
             && isTime(bucket.input())
-            && bucket.width() % MinuteSummaries.MINUTE == 0
-            && bucket.origin() % MinuteSummaries.MINUTE == 0);
+            && bucket.width() % MinuteStates.MINUTE == 0
+            && bucket.origin() % MinuteStates.MINUTE == 0);
   }
 
   private boolean isOfPlainNumbers(Aggregate aggregate) {

@@ -74,7 +74,7 @@ public final class Scanner {
       regions.add(
           view.indexes(all)
               .thenApply(objects ->
-                  cut(view, objects, all, ranges, WorkEstimate.of(columns, objects, all))));
+                  cut(view, objects, all, ranges, WorkEstimate.of(columns, view, objects, all))));
     }
 
     return Futures.all(regions)

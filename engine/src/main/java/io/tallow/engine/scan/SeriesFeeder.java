@@ -6,16 +6,13 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.SeriesSink;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Feeds an aggregator whose keys are tags and a time bucket. It finds groups once for each series
- * and bucket, and hands decoded samples over as they are.
- */
+/** Reads the inputs of aggregates, series by series, and hands decoded samples over as they are. */
 final class SeriesFeeder {
   private final SeriesCollector collector;
   private final ScanColumns columns;
@@ -35,53 +32,41 @@ final class SeriesFeeder {
     decoded = new boolean[columns.fields.length];
   }
 
-  /** Returns the current series' key in an aggregator. */
-  int keyIn(Aggregator aggregator) {
-    List<Expression> keys = aggregator.plainKeys();
-    Vector[] values = new Vector[keys.size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = Evaluator.evaluate(keys.get(i), collector.tags);
-    }
-    return aggregator.keyOf(values, 0);
-  }
-
-  void feedWindows(SeriesMerger series, Aggregator aggregator) {
+  void feedWindows(SeriesMerger series, SeriesSink sink) {
     while (series.nextWindow()) {
       Arrays.fill(decoded, false);
       if (columns.plan.rowFilter() == null) {
-        feed(series, aggregator, series.rowTimes(), null);
+        feed(series, sink, series.rowTimes(), null);
       } else {
-        feedFiltered(series, aggregator, collector.window(series).filtered());
+        feedFiltered(series, sink, collector.window(series).filtered());
       }
     }
   }
 
-  private void feedFiltered(SeriesMerger series, Aggregator aggregator, Rows filtered) {
+  private void feedFiltered(SeriesMerger series, SeriesSink sink, Rows filtered) {
     if (filtered.size() > 0) {
       rows.reserve(filtered.size());
       System.arraycopy(collector.timesOf(filtered), 0, rows.times, 0, filtered.size());
       rows.size = filtered.size();
-      feed(series, aggregator, rows, filtered);
+      feed(series, sink, rows, filtered);
     }
   }
 
   private void feed(
-      SeriesMerger series, Aggregator aggregator, Samples rowTimes, @Nullable Rows filtered) {
-    aggregator.startSeries(keyIn(aggregator), rowTimes);
-    collector.account();
+      SeriesMerger series, SeriesSink sink, Samples rowTimes, @Nullable Rows filtered) {
+    sink.startRows(rowTimes);
     Rows general = filtered;
     for (int i = 0; i < bareFields.length; i++) {
       Expression input = aggregates.get(i).input();
       if (input == null) {
-        aggregator.addSeries(i, rowTimes);
+        sink.addInputs(i, rowTimes);
       } else if (bareFields[i] >= 0 && filtered == null) {
-        aggregator.addSeries(i, field(series, bareFields[i]));
+        sink.addInputs(i, field(series, bareFields[i]));
       } else if (columns.isTime(input)) {
-        aggregator.addSeries(
-            i, present(new Vector.Longs(rowTimes.times, null, rowTimes.size), rowTimes));
+        sink.addInputs(i, present(new Vector.Longs(rowTimes.times, null, rowTimes.size), rowTimes));
       } else {
         general = general == null ? collector.window(series) : general;
-        aggregator.addSeries(i, present(Evaluator.evaluate(input, general), rowTimes));
+        sink.addInputs(i, present(Evaluator.evaluate(input, general), rowTimes));
       }
     }
   }

@@ -57,9 +57,7 @@ final class TopRowsCollector extends SeriesCollector {
     if (byTime && keysToBeat != null) {
       long time = ((Vector.Longs) keysToBeat[0]).values()[0];
       series.restrictTo(
-          descending ? time : Long.MIN_VALUE,
-          descending ? series.selection().maxTime() : time,
-          SeriesMerger.Sources.ALL);
+          descending ? time : Long.MIN_VALUE, descending ? series.selection().maxTime() : time);
     }
     while (series.nextWindow()) {
       add(window(series).filtered());

@@ -21,11 +21,13 @@ public record WorkEstimate(double share, int perSeries) {
   private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
   private static final int PER_MEMTABLE_ROW = 6;
 
-  static WorkEstimate of(ScanColumns columns, List<RegionView.Indexed> objects, Selection all) {
+  static WorkEstimate of(
+      ScanColumns columns, RegionView view, List<RegionView.Indexed> objects, Selection all) {
     if (columns.needsOnlyLast()) {
       return new WorkEstimate(0, Math.max(PER_PASSED_SERIES, 2 + all.fields().length));
     }
-    boolean summarized = columns.canUseMinutes() && MinuteSummaries.spanOf(objects, all) != null;
+    boolean summarized =
+        columns.canUseMinutes() && MinuteSummaries.spanOf(view, objects, all) != null;
     double share = summarized ? SHARE_WITH_SUMMARIES : 1;
     int perSeries = EVERYTHING.perSeries;
     for (ScanPlan.TagFilter filter : columns.plan.tagFilters()) {

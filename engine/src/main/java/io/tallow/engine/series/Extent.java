@@ -8,15 +8,12 @@ import java.util.concurrent.TimeUnit;
 /** The keys and times that some stored rows span, all included, and how many they are. */
 public record Extent(
     long firstKey, long lastKey, long minTime, long maxTime, long seriesCount, long rowCount) {
-  /** From this rate on, a summary of each minute takes less memory than the rows. */
-  public static final int FAST_ROWS_PER_MINUTE = 20;
-
   public static double rowsPerMinute(double rows, long minTime, long maxTime) {
     return rows / Math.max(1, ((double) maxTime - minTime) / TimeUnit.MINUTES.toNanos(1));
   }
 
-  public boolean isFast() {
-    return rowsPerMinute((double) rowCount / seriesCount, minTime, maxTime) >= FAST_ROWS_PER_MINUTE;
+  public double rowsPerSeriesMinute() {
+    return rowsPerMinute((double) rowCount / seriesCount, minTime, maxTime);
   }
 
   public KeyRange keys() {

@@ -9,17 +9,21 @@ import java.util.List;
  * bounded number of rows. For each field and time, the newest source that has a value wins.
  */
 public final class SeriesMerger {
+  private static final int UNCHOSEN = -1;
+
   private final Selection selection;
   private final List<SeriesSource> sources;
   private final SeriesSource[] live;
   private final SeriesSource[] current;
+
+  /** Those of the current sources that may have rows in the wanted times. */
+  private final SeriesSource[] reading;
+
   private final Samples rowTimes = new Samples(Samples.Holds.ONLY_TIMES);
-  private final Samples probe = new Samples(Samples.Holds.ONLY_TIMES);
   private final Overlay overlay = new Overlay();
   private int liveCount;
   private int currentCount;
-  private int firstRead;
-  private int endRead;
+  private int readingCount;
   private long lastTime;
   private long windowStart;
   private long windowEnd;
@@ -28,21 +32,23 @@ public final class SeriesMerger {
   private long seriesCount;
   private long rowCount;
 
-  /** Which sources the windows draw on. */
-  public enum Sources {
-    ALL,
-    STORED,
-    UNFLUSHED
-  }
-
   /** Takes unstarted sources, oldest first. */
   public SeriesMerger(Selection selection, List<SeriesSource> sources) {
     this.selection = selection;
     this.sources = sources;
     live = sources.toArray(SeriesSource[]::new);
     current = live.clone();
+    reading = live.clone();
     liveCount = live.length;
     currentCount = live.length;
+  }
+
+  /** Leaves out the memtables. No series has been moved to yet. */
+  public void dropUnflushed() {
+    while (liveCount > 0 && !live[liveCount - 1].isStored()) {
+      liveCount--;
+    }
+    currentCount = liveCount;
   }
 
   public Selection selection() {
@@ -65,7 +71,7 @@ public final class SeriesMerger {
         current[currentCount++] = source;
       }
     }
-    restrictTo(selection.minTime(), selection.maxTime(), Sources.ALL);
+    restrictTo(selection.minTime(), selection.maxTime());
     seriesCount += currentCount > 0 ? 1 : 0;
     return currentCount > 0;
   }
@@ -90,57 +96,47 @@ public final class SeriesMerger {
     return current[0];
   }
 
-  /** Starts the current series' windows again, over part of the selected times or sources. */
-  public void restrictTo(long minTime, long maxTime, Sources wanted) {
+  /** Starts the current series' windows again, over part of the selected times. */
+  public void restrictTo(long minTime, long maxTime) {
     nextWindowStart = Math.max(minTime, selection.minTime());
     lastTime = maxTime;
-    int storedCount = wanted == Sources.ALL ? 0 : storedCount();
-    firstRead = wanted == Sources.UNFLUSHED ? storedCount : 0;
-    endRead = wanted == Sources.STORED ? storedCount : currentCount;
-    windowsLeft = nextWindowStart <= maxTime && firstRead < endRead;
+    readingCount = UNCHOSEN;
+    windowsLeft = nextWindowStart <= maxTime && currentCount > 0;
   }
 
-  private int storedCount() {
-    int count = currentCount;
-    while (count > 0 && !current[count - 1].isStored()) {
-      count--;
+  private void chooseSources() {
+    readingCount = 0;
+    for (int i = 0; i < currentCount; i++) {
+      if (current[i].mayHold(nextWindowStart, lastTime)) {
+        reading[readingCount++] = current[i];
+      }
     }
-    return count;
   }
 
   /** Leaves out the current series' rows before a time. */
   public void skipBefore(long time) {
-    restrictTo(time, selection.maxTime(), Sources.ALL);
+    restrictTo(time, selection.maxTime());
   }
 
-  /**
-   * Returns the first time in a range that has both a stored and an unflushed row, or else the
-   * greatest time. It uses up the series' windows.
-   */
-  public long firstRewrittenTime(long minTime, long maxTime) {
-    restrictTo(minTime, maxTime, Sources.UNFLUSHED);
-    probe.size = 0;
-    while (nextWindow()) {
-      for (int row = 0; row < rowTimes.size; row++) {
-        long time = rowTimes.times[row];
-        for (int i = 0; i < firstRead; i++) {
-          current[i].read(SeriesSource.ROW_TIMES, time, time, probe);
-        }
-        if (probe.size > 0) {
-          return time;
-        }
-      }
+  /** See {@link SeriesSource#earliestWrittenSince}. */
+  public long earliestWrittenSince(long since) {
+    long earliest = Long.MAX_VALUE;
+    for (int i = currentCount - 1; i >= 0 && !current[i].isStored(); i--) {
+      earliest = Math.min(earliest, current[i].earliestWrittenSince(since));
     }
-    return Long.MAX_VALUE;
+    return earliest;
   }
 
   /** Moves to the current series' next window that has rows. */
   public boolean nextWindow() {
+    if (windowsLeft && readingCount == UNCHOSEN) {
+      chooseSources();
+    }
     while (windowsLeft) {
       windowStart = nextWindowStart;
       windowEnd = lastTime;
-      for (int i = firstRead; i < endRead; i++) {
-        windowEnd = Math.min(windowEnd, current[i].windowEnd(windowStart));
+      for (int i = 0; i < readingCount; i++) {
+        windowEnd = Math.min(windowEnd, reading[i].windowEnd(windowStart));
       }
       windowsLeft = windowEnd < lastTime;
       nextWindowStart = windowEnd + 1;
@@ -164,9 +160,9 @@ public final class SeriesMerger {
   /** Replaces a buffer's contents with one field's samples in the window. */
   public void read(int field, Samples into) {
     into.size = 0;
-    for (int i = firstRead; i < endRead; i++) {
+    for (int i = 0; i < readingCount; i++) {
       int older = into.size;
-      current[i].read(field, windowStart, windowEnd, into);
+      reading[i].read(field, windowStart, windowEnd, into);
       if (older > 0 && into.size > older && into.times[older] <= into.times[older - 1]) {
         overlay.merge(into, older);
       }
@@ -177,7 +173,7 @@ public final class SeriesMerger {
   public void readLast(int field, Samples into) {
     into.size = 0;
     long minTime = selection.minTime();
-    for (int i = endRead - 1; i >= firstRead; i--) {
+    for (int i = currentCount - 1; i >= 0; i--) {
       current[i].readLast(field, minTime, selection.maxTime(), into);
       if (into.size > 0) {
         into.set(0, into, into.size - 1);

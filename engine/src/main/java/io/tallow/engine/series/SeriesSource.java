@@ -24,6 +24,15 @@ public abstract class SeriesSource {
   /** Moves to the next series, if there is one. */
   public abstract boolean next();
 
+  /** Returns false if it is plain that the series has no row between two times, both included. */
+  public abstract boolean mayHold(long minTime, long maxTime);
+
+  /**
+   * Returns a time before which none of the series' unflushed rows lies that came after a position
+   * in the region's writes. It counts rows outside the selected times too.
+   */
+  public abstract long earliestWrittenSince(long since);
+
   /** Returns a time up to which this source has at most a window of rows, from {@code minTime}. */
   public abstract long windowEnd(long minTime);
 

@@ -72,13 +72,24 @@ abstract sealed class Accumulator
     }
   }
 
-  /** Adds consecutive groups of another state, from {@code first} on. */
-  final void mergeAll(int[] ownGroups, ScanResult.State other, int first) {
-    for (int i = 0; i < ownGroups.length; i++) {
-      if (other.cells()[(first + i) * width] > 0) {
-        merge(ownGroups[i], other, first + i);
+  /**
+   * Adds a range of the groups of another state. Each goes to the group that {@code ownGroups} has
+   * at its number.
+   */
+  final void mergeAll(int[] ownGroups, ScanResult.State other, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (other.cells()[i * width] > 0) {
+        merge(ownGroups[i], other, i);
       }
     }
+  }
+
+  /** Moves a range of groups that keep no text to the front, and empties the rest. */
+  final void keep(int from, int to) {
+    if (from > 0) {
+      System.arraycopy(cells, from * width, cells, 0, (to - from) * width);
+    }
+    Arrays.fill(cells, (to - from) * width, cells.length, 0);
   }
 
   final Vector finish(ScanResult.State state, int groupCount) {

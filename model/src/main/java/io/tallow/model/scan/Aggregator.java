@@ -7,6 +7,7 @@ import io.tallow.model.expression.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class Aggregator {
   private final Accumulator[] accumulators;
   private final BucketRuns runs;
   private final long bytesPerGroup;
+  private int[] groupOfMinute = {};
 
   /** Takes the id of a time column that is never null, or -1 if the rows have none. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
@@ -138,27 +140,42 @@ public final class Aggregator {
     }
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
-      accumulators[i].mergeAll(ownGroups, other.states().get(i), 0);
+      accumulators[i].mergeAll(ownGroups, other.states().get(i), 0, ownGroups.length);
     }
   }
 
   /**
-   * Adds a range of the groups of another result, all under one key. That result has the same
-   * aggregates, and ascending time buckets that each lie within one bucket of this plan.
+   * Adds the minutes of a series that start between two times, both included. They have the same
+   * aggregates, and each lies within one bucket of this plan.
+   *
+   * @param key is asked for only if one of those minutes has rows
    */
-  public void mergeSeries(int key, ScanResult.Partial other, int from, int to) {
-    Samples starts = new Samples(Samples.Holds.ONLY_TIMES);
-    starts.times = Arrays.copyOfRange(other.bucketOfGroup(), from, to);
-    starts.size = to - from;
-    startSeries(key, starts);
-    int[] ownGroups = new int[starts.size];
-    for (int run = 0, start = 0; run < runs.count; run++) {
-      for (int end = runs.end(run, starts, start); start < end; start++) {
-        ownGroups[start] = runs.groups[run];
+  public void mergeMinutes(IntSupplier key, MinuteStates minutes, long minTime, long maxTime) {
+    int from = minutes.indexOf(minTime);
+    int to = minutes.indexOf(maxTime) + 1;
+    groupOfMinute = groupOfMinute.length < to ? new int[minutes.minutes()] : groupOfMinute;
+    int group = -1;
+    int ownKey = -1;
+    long bucketStart = 0;
+    for (int i = from; i < to; i++) {
+      if (minutes.hasRows[i]) {
+        if (group < 0) {
+          ownKey = key.getAsInt();
+          bucketStart = bucket == null ? 0 : bucket.floor(minutes.timeOf(i));
+          group = groups.numberOf(ownKey, bucketStart);
+        } else if (bucket != null
+            && !BucketRuns.within(minutes.timeOf(i), bucketStart, bucket.width())) {
+          bucketStart = BucketRuns.bucketAfter(bucketStart, minutes.timeOf(i), bucket);
+          group = groups.numberOf(ownKey, bucketStart);
+        }
+        groupOfMinute[i] = group;
       }
     }
+    reserve();
     for (int i = 0; i < accumulators.length; i++) {
-      accumulators[i].mergeAll(ownGroups, other.states().get(i), from);
+      Accumulator theirs = minutes.accumulators[i];
+      accumulators[i].mergeAll(
+          groupOfMinute, new ScanResult.State(theirs.cells, theirs.texts), from, to);
     }
   }
 

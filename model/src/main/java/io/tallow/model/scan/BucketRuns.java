@@ -31,8 +31,7 @@ final class BucketRuns {
     int length = 1;
     for (int from = 0; from < rowCount; from += length) {
       if (!within(times[from], start, width)) {
-        boolean isNext = Long.compareUnsigned(times[from] - start, 2 * width) < 0;
-        start = isNext ? start + width : bucket.floor(times[from]);
+        start = bucketAfter(start, times[from], bucket);
       }
       length = endOfBucket(times, from, from + length - 1, start, width) - from;
       add(start, from + length);
@@ -51,7 +50,13 @@ final class BucketRuns {
     return end;
   }
 
-  private static boolean within(long time, long start, long width) {
+  /** Returns the start of a time's bucket, which is most often the next after a known one. */
+  static long bucketAfter(long start, long time, Expression.Bucket bucket) {
+    boolean isNext = Long.compareUnsigned(time - start, 2 * bucket.width()) < 0;
+    return isNext ? start + bucket.width() : bucket.floor(time);
+  }
+
+  static boolean within(long time, long start, long width) {
     return Long.compareUnsigned(time - start, width) < 0;
   }
 

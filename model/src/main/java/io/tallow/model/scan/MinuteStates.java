@@ -1,0 +1,119 @@
+package io.tallow.model.scan;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Aggregates of numbers for each of a fixed count of consecutive minutes of one series. They hold
+ * the rows from {@link #start} up to {@link #through}, and grow and shrink at the newer end.
+ */
+public final class MinuteStates implements SeriesSink {
+  public static final long MINUTE = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int BYTES_PER_ACCUMULATOR = 64;
+
+  final Accumulator[] accumulators;
+  final boolean[] hasRows;
+
+  private long start;
+  private long through = -1;
+
+  public MinuteStates(List<Aggregate> aggregates, int minutes) {
+    hasRows = new boolean[minutes];
+    accumulators = new Accumulator[aggregates.size()];
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i] = Accumulator.of(aggregates.get(i));
+      accumulators[i].reserve(minutes);
+    }
+  }
+
+  public int minutes() {
+    return hasRows.length;
+  }
+
+  public long start() {
+    return start;
+  }
+
+  /** Returns the time after which rows are yet to be added. */
+  public long through() {
+    return through;
+  }
+
+  public long heapBytes() {
+    long bytes = hasRows.length;
+    for (Accumulator accumulator : accumulators) {
+      bytes += BYTES_PER_ACCUMULATOR + (long) accumulator.cells.length * Long.BYTES;
+    }
+    return bytes;
+  }
+
+  /** Forgets everything, and goes on from the start of a minute. */
+  public void restartAt(long minute) {
+    keep(0, 0);
+    start = minute;
+    through = minute - 1;
+  }
+
+  /** Forgets a time's minute and all later ones. */
+  public void forgetFrom(long time) {
+    if (time <= through) {
+      int kept = time < start ? 0 : indexOf(time);
+      keep(0, kept);
+      through = timeOf(kept) - 1;
+    }
+  }
+
+  /** Forgets the oldest minutes, all of which have been added, to make room for as many new. */
+  public void advance(int minutes) {
+    keep(minutes, hasRows.length);
+    start = timeOf(minutes);
+  }
+
+  /** Moves some minutes to the front, and empties the rest. */
+  private void keep(int from, int to) {
+    if (from > 0) {
+      System.arraycopy(hasRows, from, hasRows, 0, to - from);
+    }
+    Arrays.fill(hasRows, to - from, hasRows.length, false);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.keep(from, to);
+    }
+  }
+
+  int indexOf(long time) {
+    return (int) ((time - start) / MINUTE);
+  }
+
+  long timeOf(int index) {
+    return start + index * MINUTE;
+  }
+
+  /** The rows must follow those so far, and lie within the minutes. */
+  @Override
+  public void startRows(Samples rows) {
+    for (int from = 0; from < rows.size; from = endOfMinute(rows, from)) {
+      hasRows[indexOf(rows.times[from])] = true;
+    }
+    through = rows.times[rows.size - 1];
+  }
+
+  @Override
+  public void addInputs(int aggregate, Samples inputs) {
+    for (int from = 0, to; from < inputs.size; from = to) {
+      to = endOfMinute(inputs, from);
+      accumulators[aggregate].add(indexOf(inputs.times[from]), inputs, from, to);
+    }
+  }
+
+  private int endOfMinute(Samples samples, int from) {
+    long[] times = samples.times;
+    long next = timeOf(indexOf(times[from]) + 1);
+    int end = from + 1;
+    while (end < samples.size && times[end] < next) {
+      end++;
+    }
+    return end;
+  }
+}

@@ -82,14 +82,24 @@ public final class NettyNetwork implements Network {
       loop.execute(() -> reply.completeExceptionally(new CallFailure(Kind.UNSENT, to)));
       return reply;
     }
-    Lane lane = new Lane(to, request.bulk());
+    return connection(new Lane(to, request.bulk())).call(request, timeout);
+  }
+
+  @Override
+  public void connect(Address to) {
+    if (transport.neighbour(to) == null && !to.host().equals(Transport.IN_PROCESS)) {
+      connection(new Lane(to, false));
+    }
+  }
+
+  private Outbound connection(Lane lane) {
     Outbound connection = connections.get(lane);
     if (connection == null) {
-      connection = new Outbound(transport, loop, to, () -> connections.remove(lane));
+      connection = new Outbound(transport, loop, lane.to(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }
-    return connection.call(request, timeout);
+    return connection;
   }
 
   /** Asks a node of any cluster for its cluster's id, which is empty until it has learned it. */

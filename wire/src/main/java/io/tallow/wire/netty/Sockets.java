@@ -83,7 +83,8 @@ public final class Sockets {
         new WriteBufferWaterMark(MAX_QUEUED_BYTES * 3 / 4, MAX_QUEUED_BYTES));
     if (EPOLL) {
       put(options, EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-      put(options, EpollChannelOption.TCP_KEEPIDLE, 30);
+      // Sooner than the half minute after which firewalls and tunnels may forget an idle path.
+      put(options, EpollChannelOption.TCP_KEEPIDLE, 20);
       put(options, EpollChannelOption.TCP_KEEPINTVL, 2);
     }
     return options;

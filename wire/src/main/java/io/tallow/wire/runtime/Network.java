@@ -25,4 +25,7 @@ public interface Network {
 
   /** Starts answering at this node's address. */
   void serve(Handler handler);
+
+  /** Opens the connection that a later call would need, where that takes time. */
+  default void connect(Address to) {}
 }

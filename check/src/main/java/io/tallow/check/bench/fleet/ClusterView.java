@@ -6,10 +6,7 @@ import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.Sql;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -38,16 +35,13 @@ final class ClusterView {
         .toList();
   }
 
-  /** The regions of these tables, without those that schema changes come and go with. */
-  Map<String, Set<Long>> regionsByDatabase(List<Table> tables) throws IOException {
+  /** A gateway answers this itself, whereas {@code system.regions} has the leader list them all. */
+  int countRegions(Tenant tenant, List<Table> tables) throws IOException {
     String names = tables.stream().map(table -> Sql.literal(table.name())).collect(joining(", "));
-    Rows rows =
-        ask("SELECT database, region_id FROM system.regions WHERE table_name IN (" + names + ")");
-    var regions = new HashMap<String, Set<Long>>();
-    for (int row = 0; row < rows.size(); row++) {
-      regions.computeIfAbsent(rows.text(row, 0), _ -> new HashSet<>()).add(rows.integer(row, 1));
-    }
-    return regions;
+    String query =
+        "SELECT sum(regions) FROM information_schema.tables WHERE table_catalog = %s AND table_name IN (%s)"
+            .formatted(Sql.literal(tenant.database()), names);
+    return (int) gateways.execute(tenant.database(), query).integer(0, 0);
   }
 
   List<String> storageNodes() throws IOException {
@@ -63,7 +57,7 @@ final class ClusterView {
         && column("SELECT region_id FROM system.regions WHERE state <> 'open'").isEmpty();
   }
 
-  /** The node failovers seen so far. Results expire, so this must be asked every few minutes. */
+  /** The node failovers seen so far. Only the latest 2,000 results are listed, so ask often. */
   int countFailovers() throws IOException {
     if (!counting) {
       return 0;

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -85,18 +84,14 @@ public final class FleetRun implements AutoCloseable {
         format(fleet.regions()),
         format(fleet.farms().size() * fleet.samplesPerFarmSecond()));
     createTables();
-    Map<String, Set<Long>> regions =
-        probes.isEmpty() ? Map.of() : view.regionsByDatabase(fleet.tables());
     Parallel.forEach(
-        probes,
-        8,
-        probe -> probe.findFarmNames(regions.getOrDefault(probe.tenant().database(), Set.of())));
+        probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
     earlierFailovers = view.countFailovers();
     writes.start();
     queries.start(options.queries);
     schemaChanges.start(options.changes);
-    repeat(Clock.now() + 60 * Clock.SECOND, 60_000, view::countFailovers);
+    repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::countFailovers);
   }
 
   /** Lets the load warm up, and then measures it. */

@@ -45,20 +45,22 @@ final class TenantProbe {
   }
 
   /** Tries made-up farm names until it has one for each region. */
-  void findFarmNames(Set<Long> regions) throws IOException {
-    var missing = new HashSet<>(regions);
+  void findFarmNames(int regions) throws IOException {
+    var reached = new HashSet<Long>();
     Parallel.forEach(
-        IntStream.range(0, 100 + 10 * regions.size()).boxed().toList(),
+        IntStream.range(0, 100 + 10 * regions).boxed().toList(),
         8,
-        index -> tryFarmName("probe" + index, missing));
-    if (regions.isEmpty() || !missing.isEmpty()) {
-      throw new IOException("no write to " + tenant.database() + " reached regions " + missing);
+        index -> tryFarmName("probe" + index, reached, regions));
+    if (reached.size() < regions) {
+      throw new IOException(
+          "writes reached only %d of the %d regions of %s"
+              .formatted(reached.size(), regions, tenant.database()));
     }
   }
 
-  private void tryFarmName(String name, Set<Long> missing) throws IOException {
+  private void tryFarmName(String name, Set<Long> reached, int regions) throws IOException {
     synchronized (this) {
-      if (missing.isEmpty()) {
+      if (reached.size() >= regions) {
         return;
       }
     }
@@ -66,7 +68,7 @@ final class TenantProbe {
     Request write = write(List.of(name), (load.origin - 1) * Clock.SECOND);
     Reply reply = load.gateways.send(Collector.traced(write)).orThrow();
     synchronized (this) {
-      if (missing.removeAll(Collector.tracedRegions(reply))) {
+      if (reached.addAll(Collector.tracedRegions(reply))) {
         farmNames.add(name);
       }
     }

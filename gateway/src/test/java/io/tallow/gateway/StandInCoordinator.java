@@ -163,7 +163,8 @@ public final class StandInCoordinator {
     CompletableFuture<Void> poll = loop.sleep(Duration.ofMillis(fetch.waitMillis()));
     polls.add(poll);
     var nothing =
-        new CatalogDelta(since, false, List.of(), List.of(), List.of(), List.of(), List.of());
+        new CatalogDelta(
+            since, false, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
 
@@ -175,7 +176,8 @@ public final class StandInCoordinator {
         all(TableSchema.class, since),
         all(Route.class, since),
         all(Token.class, since),
-        changedSince(since).filter(id -> entries.get(id) == null).toList());
+        changedSince(since).filter(id -> entries.get(id) == null).toList(),
+        List.of());
   }
 
   private <T> List<T> all(Class<T> kind, long since) {

@@ -91,7 +91,9 @@ final class CommittedCatalog {
       delta.routes().forEach(route -> removed.remove(route.regionId()));
       delta.tables().forEach(table -> removed.remove(table.id()));
     }
-    delta.tables().forEach(table -> addVersion(table, removed));
+    delta
+        .schemas(id -> versions.get(id).getLast().schema())
+        .forEach(table -> addVersion(table, removed));
     delta.routes().forEach(this::addRoute);
     for (TableSchema table : liveTables()) {
       if (removed.contains(table.id()) || removed.contains(table.databaseId())) {

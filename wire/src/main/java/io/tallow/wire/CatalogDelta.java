@@ -1,8 +1,13 @@
 package io.tallow.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The visible catalog entries that changed after some index, as they stand at {@code index}. Hidden
@@ -11,6 +16,7 @@ import java.util.List;
  * @param complete true when this is the whole catalog, and replaces what the receiver has
  * @param removed the ids of databases, tables, regions and tokens that are gone; they share one
  *     sequence
+ * @param revisions changed tables of which the receiver has the version before
  */
 public record CatalogDelta(
     long index,
@@ -19,5 +25,16 @@ public record CatalogDelta(
     List<TableSchema> tables,
     List<Route> routes,
     List<Token> tokens,
-    List<Long> removed)
-    implements SharedReply {}
+    List<Long> removed,
+    List<TableRevision> revisions)
+    implements SharedReply {
+
+  /** The tables that are new or changed, whole. {@code known} gives the receiver's by id. */
+  public List<TableSchema> schemas(LongFunction<@Nullable TableSchema> known) {
+    List<TableSchema> schemas = new ArrayList<>(tables);
+    for (TableRevision revision : revisions) {
+      schemas.add(revision.applyTo(requireNonNull(known.apply(revision.outline().id()))));
+    }
+    return schemas;
+  }
+}

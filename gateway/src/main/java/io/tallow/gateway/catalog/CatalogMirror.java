@@ -141,6 +141,7 @@ public final class CatalogMirror {
   private static boolean isEmpty(CatalogDelta delta) {
     return delta.databases().isEmpty()
         && delta.tables().isEmpty()
+        && delta.revisions().isEmpty()
         && delta.routes().isEmpty()
         && delta.tokens().isEmpty()
         && delta.removed().isEmpty();

@@ -45,7 +45,7 @@ final class CatalogState {
       databases.put(database.id(), database);
       databaseViews.remove(database.id());
     }
-    for (TableSchema table : delta.tables()) {
+    for (TableSchema table : delta.schemas(tables::get)) {
       tables.put(table.id(), table);
       childrenOf(table.databaseId()).add(table.id());
       invalidateTable(table.id());

@@ -1,0 +1,65 @@
+package io.tallow.wire;
+
+import io.tallow.model.Column;
+import io.tallow.model.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A table's version as its difference from an earlier one. Every gateway hears of every change, so
+ * a change to one column of a thousand must not send them all.
+ *
+ * @param outline the new version, with only the columns between those that are kept
+ * @param keptFirst how many columns at the start are those of the earlier version
+ * @param keptLast the same at the end
+ */
+public record TableRevision(long baseVersion, TableSchema outline, int keptFirst, int keptLast) {
+  public static TableRevision between(TableSchema base, TableSchema next) {
+    List<Column> columns = next.columns();
+    int first = commonStart(base.columns(), columns);
+    int last =
+        commonStart(
+            base.columns().subList(first, base.columns().size()).reversed(),
+            columns.subList(first, columns.size()).reversed());
+    TableSchema outline = withColumns(next, columns.subList(first, columns.size() - last));
+    return new TableRevision(base.version(), outline, first, last);
+  }
+
+  /** Gives the new version. The receiver may have it already, since replies can overlap. */
+  TableSchema applyTo(TableSchema known) {
+    if (known.version() == outline.version()) {
+      return known;
+    }
+    if (known.version() != baseVersion) {
+      throw new IllegalStateException(
+          "table %d is at version %d, not %d".formatted(known.id(), known.version(), baseVersion));
+    }
+    List<Column> earlier = known.columns();
+    List<Column> columns = new ArrayList<>(earlier.subList(0, keptFirst));
+    columns.addAll(outline.columns());
+    columns.addAll(earlier.subList(earlier.size() - keptLast, earlier.size()));
+    return withColumns(outline, columns);
+  }
+
+  private static int commonStart(List<Column> one, List<Column> other) {
+    int count = 0;
+    while (count < Math.min(one.size(), other.size()) && one.get(count).equals(other.get(count))) {
+      count++;
+    }
+    return count;
+  }
+
+  private static TableSchema withColumns(TableSchema table, List<Column> columns) {
+    return new TableSchema(
+        table.id(),
+        table.databaseId(),
+        table.name(),
+        table.version(),
+        table.additiveSince(),
+        columns,
+        table.firstTagId(),
+        table.nextColumnId(),
+        table.ttlNanos(),
+        table.expiredBefore());
+  }
+}

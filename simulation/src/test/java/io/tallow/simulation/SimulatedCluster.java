@@ -77,8 +77,12 @@ final class SimulatedCluster {
   }
 
   Machine addDisk(String name, String host) {
+    return addNode(name, Role.DISK, host);
+  }
+
+  Machine addNode(String name, Role role, String host) {
     Machine machine = world.machine(name);
-    nodes.put(machine, new Node(name, Role.DISK, host));
+    nodes.put(machine, new Node(name, role, host));
     bootIfDown(machine);
     return machine;
   }

@@ -2,6 +2,7 @@ package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** Every few seconds, splits the regions that are too much for a node, or else evens nodes out. */
@@ -140,7 +142,10 @@ public final class Balancer {
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
     int most = Math.max(FEWEST_MOVES_A_ROUND, leases.size() / 32);
-    for (MovePlanner.Move move : MovePlanner.plan(carriers, most)) {
+    TenantSpread spread = new TenantSpread(state.regions());
+    BiPredicate<MovePlanner.Item, String> suits =
+        (item, node) -> spread.allows(item.group().databaseId(), state.node(node).lease());
+    for (MovePlanner.Move move : MovePlanner.plan(carriers, most, suits)) {
       begin(move.regionId(), MoveRegion.of(move.regionId(), move.target()));
     }
   }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -29,8 +30,11 @@ final class MovePlanner {
 
   private MovePlanner() {}
 
-  /** Pairs the heaviest nodes with the lightest, each node at most once. */
-  static List<Move> plan(List<Carrier> carriers, int mostMoves) {
+  /**
+   * Pairs the heaviest nodes with the lightest, each node at most once. Regions that do not suit
+   * the lighter node go there only if no others can.
+   */
+  static List<Move> plan(List<Carrier> carriers, int mostMoves, BiPredicate<Item, String> suits) {
     double average = carriers.stream().mapToDouble(Carrier::weight).average().orElse(0);
     List<Carrier> lightestFirst =
         carriers.stream().sorted(Comparator.comparingDouble(Carrier::weight)).toList();
@@ -44,9 +48,16 @@ final class MovePlanner {
           || (heavy.weight() < HEAVY * average && light.weight() > LIGHT * average)) {
         break;
       }
-      List<Item> chosen = choose(heavy, heavy.weight() - light.weight());
+      String target = light.node();
+      double gap = heavy.weight() - light.weight();
+      List<Item> movable = heavy.items().get().stream().filter(Item::movable).toList();
+      List<Item> chosen =
+          choose(movable.stream().filter(item -> suits.test(item, target)).toList(), gap);
+      if (chosen.isEmpty()) {
+        chosen = choose(movable, gap);
+      }
       for (Item item : chosen) {
-        moves.add(new Move(item.regionId(), light.node()));
+        moves.add(new Move(item.regionId(), target));
       }
       if (!chosen.isEmpty()) {
         light = receivers.hasNext() ? receivers.next() : null;
@@ -59,8 +70,7 @@ final class MovePlanner {
    * Takes up to half of the gap, in whole groups if any fits and else in regions. Failing that, one
    * region that overshoots still narrows the gap, and lighter ones can then come the other way.
    */
-  private static List<Item> choose(Carrier from, double gap) {
-    List<Item> movable = from.items().get().stream().filter(Item::movable).toList();
+  private static List<Item> choose(List<Item> movable, double gap) {
     Collection<List<Item>> groups =
         movable.stream()
             .collect(Collectors.groupingBy(Item::group, LinkedHashMap::new, Collectors.toList()))

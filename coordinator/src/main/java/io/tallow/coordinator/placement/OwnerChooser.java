@@ -17,14 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks leases for a batch of regions. A region joins others of its group, so that one request
- * reaches one node, unless that would unbalance the cluster. Otherwise it goes to the emptiest. It
- * looks at only as many leases as it needs, so its cost does not grow with the cluster.
+ * reaches one node, unless that would unbalance the cluster. Otherwise it goes to the emptiest, of
+ * its tenant's nodes if those are many. It looks at only as many leases as it needs, so its cost
+ * does not grow with the cluster.
  */
 public final class OwnerChooser {
   /** How far above the average a node may be filled for the sake of keeping a group together. */
   private static final double TOLERANCE = 1.25;
 
   private static final int SLACK = 8;
+
+  private static final Comparator<Candidate> BY_EMPTINESS =
+      Comparator.<Candidate>comparingInt(c -> c.regions)
+          .thenComparingInt(c -> c.taken)
+          .thenComparingLong(c -> c.lease);
 
   private static final class Candidate {
     final long lease;
@@ -41,11 +47,8 @@ public final class OwnerChooser {
   private final Predicate<Lease> allowed;
   private final Iterator<Long> unseen;
   private final Map<Long, Candidate> seen = new LinkedHashMap<>();
-  private final NavigableSet<Candidate> emptiestFirst =
-      new TreeSet<>(
-          Comparator.<Candidate>comparingInt(c -> c.regions)
-              .thenComparingInt(c -> c.taken)
-              .thenComparingLong(c -> c.lease));
+  private final NavigableSet<Candidate> emptiestFirst = new TreeSet<>(BY_EMPTINESS);
+  private final TenantSpread spread;
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
   private final double ceiling;
 
@@ -57,6 +60,7 @@ public final class OwnerChooser {
   private OwnerChooser(ClusterState state, Predicate<Lease> allowed, int count) {
     this.state = state;
     this.allowed = allowed;
+    spread = new TenantSpread(state.regions());
     unseen = state.regions().ownersEmptiestFirst();
     int owners = Math.max(1, state.regions().countOwners());
     ceiling = TOLERANCE * (state.regions().all().size() + count) / owners + SLACK;
@@ -84,6 +88,9 @@ public final class OwnerChooser {
 
   public long choose(Region.Group group) {
     Candidate chosen = companion(group);
+    if (chosen == null && spread.isAtLimit(group.databaseId())) {
+      chosen = emptiestOfTenant(group.databaseId());
+    }
     if (chosen == null) {
       chosen = emptiest();
     }
@@ -94,6 +101,7 @@ public final class OwnerChooser {
       emptiestFirst.add(chosen);
     }
     lastChoice.put(group, chosen);
+    spread.add(group.databaseId(), chosen.lease);
     return chosen.lease;
   }
 
@@ -109,6 +117,14 @@ public final class OwnerChooser {
       }
     }
     return null;
+  }
+
+  private @Nullable Candidate emptiestOfTenant(long databaseId) {
+    return spread.leases(databaseId).stream()
+        .map(this::see)
+        .filter(candidate -> candidate != null && hasRoom(candidate))
+        .min(BY_EMPTINESS)
+        .orElse(null);
   }
 
   private Candidate emptiest() {

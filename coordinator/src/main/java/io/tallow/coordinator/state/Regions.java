@@ -3,15 +3,12 @@ package io.tallow.coordinator.state;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +21,8 @@ public final class Regions {
   private final IdIndex<Long> byOwner = new IdIndex<>();
   private final IdIndex<Long> byReplayedLease = new IdIndex<>();
   private final IdIndex<String> byDisk = new IdIndex<>();
-  private final Map<Region.Group, NavigableMap<Long, Integer>> ownersByGroup = new HashMap<>();
+  private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
+  private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final NavigableSet<Long> unconfirmed = new TreeSet<>();
 
   private final NavigableSet<Owner> liveOwners =
@@ -85,7 +83,11 @@ public final class Regions {
 
   /** The leases that own regions of a group. */
   public List<Long> ownersOf(Region.Group group) {
-    return List.copyOf(ownersByGroup.getOrDefault(group, Collections.emptyNavigableMap()).keySet());
+    return ownersByGroup.get(group);
+  }
+
+  public List<Long> ownersOfDatabase(long databaseId) {
+    return ownersByDatabase.get(databaseId);
   }
 
   /** Those whose owners have yet to confirm their current orders. */
@@ -134,9 +136,8 @@ public final class Regions {
     recount(region.lease(), () -> byOwner.add(region.lease(), id));
     region.contents().replay().forEach(span -> byReplayedLease.add(span.lease(), id));
     region.contents().disks().forEach(disk -> byDisk.add(disk, id));
-    ownersByGroup
-        .computeIfAbsent(region.group(), _ -> new TreeMap<>())
-        .merge(region.lease(), 1, Integer::sum);
+    ownersByGroup.add(region.group(), region.lease());
+    ownersByDatabase.add(region.databaseId(), region.lease());
   }
 
   private void unfile(Region region) {
@@ -145,11 +146,8 @@ public final class Regions {
     recount(region.lease(), () -> byOwner.remove(region.lease(), id));
     region.contents().replay().forEach(span -> byReplayedLease.remove(span.lease(), id));
     region.contents().disks().forEach(disk -> byDisk.remove(disk, id));
-    NavigableMap<Long, Integer> owners = Objects.requireNonNull(ownersByGroup.get(region.group()));
-    owners.computeIfPresent(region.lease(), (_, count) -> count == 1 ? null : count - 1);
-    if (owners.isEmpty()) {
-      ownersByGroup.remove(region.group());
-    }
+    ownersByGroup.remove(region.group(), region.lease());
+    ownersByDatabase.remove(region.databaseId(), region.lease());
   }
 
   private void recount(long lease, Runnable change) {

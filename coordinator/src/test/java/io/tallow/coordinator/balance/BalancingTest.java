@@ -40,9 +40,22 @@ class BalancingTest {
                 carrier("full", true, items),
                 carrier("flapping", false, List.of()),
                 carrier("new", true, List.of())),
-            16);
+            16,
+            (_, _) -> true);
 
     assertThat(moves).containsExactly(new Move(1, "new"), new Move(3, "new"));
+  }
+
+  @Test
+  void spreadsATenantFurtherOnlyWhenNothingElseCanMove() {
+    List<Carrier> carriers =
+        List.of(
+            carrier("full", true, List.of(item(1, 1, 1), item(2, 2, 1))),
+            carrier("new", true, List.of()));
+
+    assertThat(MovePlanner.plan(carriers, 16, (item, _) -> item.regionId() == 2))
+        .containsExactly(new Move(2, "new"));
+    assertThat(MovePlanner.plan(carriers, 16, (_, _) -> false)).containsExactly(new Move(1, "new"));
   }
 
   @Test
@@ -63,7 +76,7 @@ class BalancingTest {
       do {
         carriers =
             nodes.entrySet().stream().map(e -> carrier(e.getKey(), true, e.getValue())).toList();
-        moves = MovePlanner.plan(carriers, 16);
+        moves = MovePlanner.plan(carriers, 16, (_, _) -> true);
         for (Move move : moves) {
           nodes.values().forEach(held -> held.remove(items.get(move.regionId())));
           nodes.get(move.target()).add(items.get(move.regionId()));

@@ -1,0 +1,95 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.AlterAction;
+import io.tallow.model.Column;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What must not grow with the cluster. */
+final class LargeClusterTest {
+  private final Stage stage = new Stage(3);
+
+  @Test
+  void aTenantStaysOnSomeNodesThroughAFailover() {
+    growTo(100);
+    stage.await(stage.change(Stage.createTable("wide", 200)));
+    List<Long> owners = owners();
+    assertThat(owners).hasSize(64);
+
+    stage.owner(stage.regions("wide").getFirst()).kill();
+    stage.world.runFor(Duration.ofMillis(500));
+
+    assertThat(owners()).hasSize(63).isSubsetOf(owners);
+  }
+
+  @Test
+  void aTenantThatFillsItsNodesTakesMore() {
+    growTo(100);
+    stage.await(stage.change(Stage.createTable("wide", 3000)));
+
+    double average = stage.state().regions().all().size() / 100.0;
+    assertThat(owners())
+        .hasSizeGreaterThan(64)
+        .allMatch(lease -> stage.state().regions().countOwnedBy(lease) <= 1.25 * average + 9);
+  }
+
+  @Test
+  void aStorageNodesRegionsAreOnFewDisks() {
+    growTo(100);
+    stage.await(stage.change(Stage.createTable("wide", 1024)));
+
+    for (long owner : owners()) {
+      assertThat(
+              stage.regions("wide").stream()
+                  .filter(region -> region.lease() == owner)
+                  .flatMap(region -> region.contents().disks().stream())
+                  .distinct())
+          .hasSizeBetween(3, 24);
+    }
+  }
+
+  @Test
+  void gatewaysAreSentOnlyTheColumnsThatChanged() {
+    AlterAction[] many =
+        IntStream.range(0, 50)
+            .mapToObj(index -> new AlterAction.AddColumn(Stage.field("signal_" + index), false))
+            .toArray(AlterAction[]::new);
+    long twoBehind = stage.state().index();
+    stage.await(stage.change(Stage.alter(many)));
+    TableSchema known = stage.schema("fleet");
+    long oneBehind = stage.state().index();
+
+    stage.await(stage.change(Stage.alter(new AlterAction.RenameColumn("signal_20", "pitch"))));
+
+    TableSchema latest = stage.schema("fleet");
+    CatalogDelta delta = stage.cluster.committedSince(oneBehind);
+    assertThat(delta.tables()).isEmpty();
+    assertThat(delta.revisions().getFirst().outline().columns())
+        .extracting(Column::name)
+        .containsExactly("pitch");
+    assertThat(delta.schemas(_ -> known)).containsExactly(latest);
+    assertThat(delta.schemas(_ -> latest)).containsExactly(latest);
+    assertThat(stage.cluster.committedSince(twoBehind).tables()).containsExactly(latest);
+  }
+
+  private void growTo(int hosts) {
+    stage.stopLoad();
+    for (int host = stage.cluster.machines(Role.STORAGE).size() + 1; host <= hosts; host++) {
+      stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
+      stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
+    }
+    stage.world.runFor(Duration.ofSeconds(2));
+  }
+
+  private List<Long> owners() {
+    return stage.state().regions().all().stream().map(Region::lease).distinct().toList();
+  }
+}

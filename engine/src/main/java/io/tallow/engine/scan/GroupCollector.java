@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupCollector extends SeriesCollector {
   private final Aggregator aggregator;
   private final SeriesGroups groups = new SeriesGroups();
+  private final Samples buffer = new Samples(Samples.Holds.NUMBERS);
   private final SeriesFeeder feeder;
   private final MinuteSummaries summaries;
   private final List<Aggregate> aggregates;
@@ -76,14 +77,17 @@ final class GroupCollector extends SeriesCollector {
   }
 
   private void addSummarized(SeriesMerger series, MinuteSummaries.Span span) {
-    series.restrictTo(Long.MIN_VALUE, span.start() - 1);
-    feeder.feedWindows(series, groups);
     SeriesMinutes minutes =
         summaries.of(
             requireNonNull(view), series.series(), requireNonNull(summaryName), aggregates, span);
     long merged = span.last();
     synchronized (minutes) {
       minutes.update(view, series, span, feeder);
+      if (minutes.leading.hasOverflowed()) {
+        addRows(series, span.first(), span.start() - 1);
+      } else {
+        minutes.leading.feed(span.first(), groups, buffer);
+      }
       if (minutes.states.through() > merged) {
         // The last minute may hold rows that only another scan selected.
         merged -= Math.floorMod(merged + 1, MinuteStates.MINUTE);
@@ -91,7 +95,11 @@ final class GroupCollector extends SeriesCollector {
       aggregator.mergeMinutes(groups, minutes.states, span.start(), merged);
     }
     account();
-    series.restrictTo(merged + 1, span.last());
+    addRows(series, merged + 1, span.last());
+  }
+
+  private void addRows(SeriesMerger series, long minTime, long maxTime) {
+    series.restrictTo(minTime, maxTime);
     feeder.feedWindows(series, groups);
   }
 

@@ -10,7 +10,6 @@ import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.MinuteStates;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,12 @@ final class MinuteSummaries {
 
   private record Key(long region, long seriesKey, String aggregates) {}
 
-  /** From the start of a minute up to a time, included, after which no row is selected. */
-  record Span(long start, long last) {
+  /**
+   * The times in which a selection can have rows, both included.
+   *
+   * @param start the start of the first minute that it selects whole
+   */
+  record Span(long first, long start, long last) {
     int minutes() {
       return (int) ((last - start) / MINUTE) + 1;
     }
@@ -78,7 +81,7 @@ final class MinuteSummaries {
     long minutes = Math.floorDiv(maxTime, MINUTE) - first + 1;
     boolean pays = isDense && minutes >= FEWEST_MINUTES && minutes <= MOST_MINUTES;
     return pays && minTime > -FURTHEST_TIME && maxTime < FURTHEST_TIME
-        ? new Span(first * MINUTE, maxTime)
+        ? new Span(Math.max(selection.minTime(), (first - 1) * MINUTE), first * MINUTE, maxTime)
         : null;
   }
 
@@ -88,8 +91,7 @@ final class MinuteSummaries {
     Key key = new Key(view.stamp().region(), series.key(), name);
     SeriesMinutes entry = entries.getIfPresent(key);
     if (entry == null || !entry.isOf(series) || entry.states.minutes() < span.minutes()) {
-      MinuteStates states = new MinuteStates(aggregates, span.minutes() + SPARE_MINUTES);
-      entry = new SeriesMinutes(series.copyOfTags(), states);
+      entry = new SeriesMinutes(series.copyOfTags(), aggregates, span.minutes() + SPARE_MINUTES);
       entries.put(key, entry);
     }
     return entry;

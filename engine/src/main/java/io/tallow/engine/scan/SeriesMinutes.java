@@ -2,7 +2,9 @@ package io.tallow.engine.scan;
 
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.MinuteStates;
+import java.util.List;
 
 /**
  * One series' {@link MinuteStates}, which are exact as of one position in the region's writes.
@@ -15,6 +17,7 @@ final class SeriesMinutes {
   private static final int OWN_BYTES = 200;
 
   final MinuteStates states;
+  final LeadingRows leading;
 
   private final byte[] tagSet;
   private long position = UNKNOWN;
@@ -24,9 +27,10 @@ final class SeriesMinutes {
 
   private long changedFrom;
 
-  SeriesMinutes(byte[] tagSet, MinuteStates states) {
+  SeriesMinutes(byte[] tagSet, List<Aggregate> aggregates, int minutes) {
     this.tagSet = tagSet;
-    this.states = states;
+    states = new MinuteStates(aggregates, minutes);
+    leading = new LeadingRows(aggregates.size());
   }
 
   boolean isOf(SeriesSource series) {
@@ -34,15 +38,20 @@ final class SeriesMinutes {
   }
 
   long heapBytes() {
-    return OWN_BYTES + tagSet.length + states.heapBytes();
+    return OWN_BYTES + tagSet.length + states.heapBytes() + leading.heapBytes();
   }
 
-  /** Makes the states hold a span of the merger's current series, exactly as a view has it. */
+  /** Makes it hold a span of the merger's current series, exactly as a view has it. */
   void update(
       RegionView view, SeriesMerger series, MinuteSummaries.Span span, SeriesFeeder feeder) {
     forgetChanges(view, series);
     // If reading fails halfway, the next scan starts afresh.
     position = UNKNOWN;
+    if (!leading.hasOverflowed() && !leading.holds(span.first(), span.start() - 1)) {
+      leading.restart(span.first(), span.start() - 1);
+      series.restrictTo(span.first(), span.start() - 1);
+      feeder.feedWindows(series, leading);
+    }
     makeRoom(span);
     if (states.through() < span.last()) {
       series.restrictTo(states.through() + 1, span.last());
@@ -54,23 +63,28 @@ final class SeriesMinutes {
   private void forgetChanges(RegionView view, SeriesMerger series) {
     long wanted = view.stamp().position();
     if (position == UNKNOWN || wanted < earlierPosition) {
-      states.forgetFrom(Long.MIN_VALUE);
+      forgetFrom(Long.MIN_VALUE);
       earlierPosition = wanted;
       changedFrom = Long.MAX_VALUE;
     } else if (wanted < position) {
       // A scan with a later snapshot has overtaken this one.
-      states.forgetFrom(changedFrom);
+      forgetFrom(changedFrom);
     } else if (wanted > position) {
       long earliest =
           Math.min(
               series.earliestWrittenSince(position),
               view.earliestWrittenElsewhere(position, series.selection()));
       if (earliest != Long.MAX_VALUE) {
-        states.forgetFrom(earliest);
+        forgetFrom(earliest);
         earlierPosition = position;
         changedFrom = earliest;
       }
     }
+  }
+
+  private void forgetFrom(long time) {
+    states.forgetFrom(time);
+    leading.forgetFrom(time);
   }
 
   private void makeRoom(MinuteSummaries.Span span) {

@@ -82,12 +82,12 @@ public final class Samples {
     }
   }
 
-  /** Appends a range of samples. The source may be this buffer. */
+  /** Appends a range of samples. The source may be this buffer, or have only times. */
   public void append(Samples source, int from, int to) {
     int count = to - from;
     reserve(size + count);
     System.arraycopy(source.times, from, times, size, count);
-    if (holds == Holds.NUMBERS) {
+    if (holds == Holds.NUMBERS && source.holds != Holds.ONLY_TIMES) {
       System.arraycopy(source.numbers, from, numbers, size, count);
     } else if (holds == Holds.TEXTS) {
       System.arraycopy(source.texts, from, texts, size, count);

@@ -1,0 +1,90 @@
+package io.tallow.engine.scan;
+
+import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.SeriesSink;
+import java.util.Arrays;
+
+/**
+ * A series' decoded inputs from where a window starts to its first whole minute. A sliding window
+ * starts in the same minute many times, and finding those rows costs more than all its minutes.
+ */
+final class LeadingRows implements SeriesSink {
+  /** More rows are not worth their memory, since decoding them outweighs finding them. */
+  private static final int MOST_ROWS = 128;
+
+  private static final int BYTES_PER_COLUMN = 64;
+
+  private final Samples rows = new Samples(Samples.Holds.ONLY_TIMES);
+  private final Samples[] inputs;
+  private long minTime = Long.MAX_VALUE;
+  private long maxTime = Long.MIN_VALUE;
+  private boolean overflowed;
+
+  LeadingRows(int aggregateCount) {
+    inputs = new Samples[aggregateCount];
+    Arrays.setAll(inputs, _ -> new Samples(Samples.Holds.NUMBERS));
+  }
+
+  /** Returns what it takes when half full, since the cache weighs an entry only once. */
+  long heapBytes() {
+    return (inputs.length + 1L) * (BYTES_PER_COLUMN + MOST_ROWS * Long.BYTES);
+  }
+
+  /** Tells whether the series has ever had too many rows to keep. */
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  boolean holds(long from, long through) {
+    return !overflowed && from >= minTime && through == maxTime;
+  }
+
+  void forgetFrom(long time) {
+    if (time <= maxTime) {
+      minTime = Long.MAX_VALUE;
+    }
+  }
+
+  /** Empties it, to take the rows between two times. */
+  void restart(long from, long through) {
+    minTime = from;
+    maxTime = through;
+    rows.size = 0;
+    for (Samples input : inputs) {
+      input.size = 0;
+    }
+  }
+
+  @Override
+  public void startRows(Samples added) {
+    overflowed |= rows.size + added.size > MOST_ROWS;
+    if (!overflowed) {
+      rows.append(added, 0, added.size);
+    }
+  }
+
+  @Override
+  public void addInputs(int aggregate, Samples added) {
+    if (!overflowed) {
+      inputs[aggregate].append(added, 0, added.size);
+    }
+  }
+
+  /** Hands on the rows from a time on, by way of a buffer for numbers. */
+  void feed(long from, SeriesSink sink, Samples buffer) {
+    int first = rows.firstAtOrAfter(from);
+    if (first == rows.size) {
+      return;
+    }
+    buffer.size = 0;
+    buffer.append(rows, first, rows.size);
+    sink.startRows(buffer);
+    for (int i = 0; i < inputs.length; i++) {
+      buffer.size = 0;
+      Samples input = inputs[i];
+      buffer.append(
+          input, input.size == rows.size ? first : input.firstAtOrAfter(from), input.size);
+      sink.addInputs(i, buffer);
+    }
+  }
+}

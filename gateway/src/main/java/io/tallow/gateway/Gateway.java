@@ -17,6 +17,7 @@ import io.tallow.gateway.endpoints.WriteEndpoints;
 import io.tallow.gateway.http.BrowserGuard;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpServer;
+import io.tallow.gateway.http.WarmUp;
 import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.postgres.PostgresServer;
 import io.tallow.gateway.query.Backends;
@@ -45,6 +46,8 @@ public final class Gateway {
   private static final int HEAP_PER_BODY_BYTE = 4;
 
   private static final int HEAP_PER_QUERY_BYTE = 3;
+  private static final int WARM_UP_BODY_BYTES = 1 << 20;
+
   private final NettyLoop loop;
   private final GatewayConfig config;
   private final Router router;
@@ -91,10 +94,11 @@ public final class Gateway {
             config.clientTls());
   }
 
-  /** Opens the ports and starts to join the cluster. Call it from outside the loop. */
+  /** Warms up, opens the ports and starts to join the cluster. Call it from outside the loop. */
   public void start() throws IOException {
-    loop.execute(router::start);
     loop.workers().execute(engine::warmUp);
+    CompletableFuture.runAsync(this::warmUp, loop).join();
+    loop.execute(router::start);
     listen(config.http(), http);
     listen(
         config.postgres(),
@@ -115,6 +119,15 @@ public final class Gateway {
   /** Call it on the loop. */
   public List<Metric> metrics() {
     return writer.counts().metrics();
+  }
+
+  /** The server here is on no port, and its statement reads no table. */
+  private void warmUp() {
+    var onlySql = new Endpoints();
+    new SqlEndpoint(engine, backends).addTo(onlySql);
+    var anyone = new Authenticator(router.mirror(), null);
+    WarmUp.run(
+        new HttpServer(loop, onlySql, new BrowserGuard(true), anyone, WARM_UP_BODY_BYTES, null));
   }
 
   private void listen(InetSocketAddress address, ChannelHandler initializer) throws IOException {

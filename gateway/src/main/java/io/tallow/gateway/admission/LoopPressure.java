@@ -14,6 +14,9 @@ public final class LoopPressure {
   private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
   private static final int LATE_TICKS_IN_OVERLOAD = 2;
 
+  /** No timer fires and no socket is polled during a turn, so deadlines hold only if it ends. */
+  private static final long LONGEST_TURN_NANOS = Duration.ofMillis(500).toNanos();
+
   /** However slow the loop is, it makes progress. */
   private static final int ALWAYS_ADMITTED_A_TICK = 8;
 
@@ -22,17 +25,24 @@ public final class LoopPressure {
   private long due;
   private int lateTicks;
   private int admitted;
+  private long lastRequest;
+  private long longestPause;
 
   public LoopPressure(Loop loop) {
     this.loop = loop;
   }
 
-  /** Throws OVERLOADED if this turn of the loop is late already, as the last ones were. */
+  /** Throws OVERLOADED if this turn of the loop is very long, or is late as the last ones were. */
   public void admit() {
     if (!ticking) {
       tickLater();
     }
-    if (admitted >= ALWAYS_ADMITTED_A_TICK && lateTicks >= LATE_TICKS_IN_OVERLOAD && isLate()) {
+    long now = loop.nanoTime();
+    longestPause = Math.max(longestPause, now - lastRequest);
+    lastRequest = now;
+    boolean longTurn = now - due - longestPause > LONGEST_TURN_NANOS;
+    boolean lateAgain = lateTicks >= LATE_TICKS_IN_OVERLOAD && isLate();
+    if (admitted >= ALWAYS_ADMITTED_A_TICK && (longTurn || lateAgain)) {
       throw new TallowException(ErrorCode.OVERLOADED, "the gateway is short of processor time");
     }
     admitted++;
@@ -45,7 +55,9 @@ public final class LoopPressure {
   private void tickLater() {
     ticking = true;
     admitted = 0;
-    due = loop.nanoTime() + TICK.toNanos();
+    longestPause = 0;
+    lastRequest = loop.nanoTime();
+    due = lastRequest + TICK.toNanos();
     loop.schedule(TICK, this::tick);
   }
 

@@ -60,6 +60,23 @@ class OverloadTest {
     assertThat(IntStream.range(0, 100).allMatch(_ -> passes(pressure::admit))).isTrue();
   }
 
+  @Test
+  void theFirstLongTurnIsCutShortAlready() {
+    LoopPressure pressure = new LoopPressure(loop);
+    pressure.admit();
+    machine.pause();
+    int admitted = 0;
+    for (int request = 0; request < 500; request++) {
+      world.runFor(Duration.ofMillis(20));
+      admitted += passes(pressure::admit) ? 1 : 0;
+    }
+    machine.resume();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(admitted).isBetween(25, 35);
+    assertThat(IntStream.range(0, 100).allMatch(_ -> passes(pressure::admit))).isTrue();
+  }
+
   /** Offers a write to a cluster that serves them in order, and that also serves expired ones. */
   private boolean offer(String tenant) {
     if (!passes(() -> backlog.admit(tenant))) {

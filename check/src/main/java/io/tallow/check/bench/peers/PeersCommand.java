@@ -77,6 +77,9 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(names = "--cache", paramLabel = "DIR", description = "Where the peers are unpacked.")
   private Path cache = Path.of(System.getProperty("user.home"), ".cache", "tallow", "peers");
 
+  @Option(names = "--debian", description = "The release of Debian that has two of the peers.")
+  private String debianRelease = "trixie";
+
   @Override
   public Integer call() throws IOException {
     var out = new PrintWriter(System.out, true, UTF_8);
@@ -130,8 +133,9 @@ public final class PeersCommand implements Callable<Integer> {
       case TALLOW3 -> TallowDatabase.withThreeCopies(site, regions);
       case QUESTDB -> new QuestDb(site, installer.questDb());
       case VICTORIAMETRICS ->
-          new VictoriaMetrics(site, installer.debian("victoria-metrics", "victoria-metrics"));
-      case INFLUXDB -> new InfluxDb(site, installer.debian("influxdb", "influxd"));
+          new VictoriaMetrics(
+              site, installer.debian(debianRelease, "victoria-metrics", "victoria-metrics"));
+      case INFLUXDB -> new InfluxDb(site, installer.debian(debianRelease, "influxdb", "influxd"));
     };
   }
 

@@ -1,15 +1,21 @@
 package io.tallow.check.bench.load;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tallow.check.client.Reply;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpHeaders;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -20,7 +26,6 @@ import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.apache.hc.core5.io.CloseMode;
@@ -35,6 +40,9 @@ public final class Endpoint implements AutoCloseable {
 
   private static final Http1Config CONFIG = Http1Config.custom().setBufferSize(1 << 14).build();
   private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
+  private static final int FIRST_BUFFER_BYTES = 4 << 10;
+  private static final int LARGEST_SPARE_BYTES = 4 << 20;
+  private static final Queue<byte[]> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
 
   private final URI url;
   private final int timeoutMillis;
@@ -97,11 +105,29 @@ public final class Endpoint implements AutoCloseable {
 
   private static Reply read(ClassicHttpResponse response) throws IOException {
     byte[] body =
-        response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
+        response.getEntity() == null ? new byte[0] : readAll(response.getEntity().getContent());
     Header regions = response.getFirstHeader(REGIONS_HEADER);
     Map<String, List<String>> kept =
         regions == null ? Map.of() : Map.of(REGIONS_HEADER, List.of(regions.getValue()));
     return new Reply(response.getCode(), HttpHeaders.of(kept, (_, _) -> true), body);
+  }
+
+  /**
+   * Takes what the socket has in one go, whether or not the server states a length. Small reads
+   * into a new buffer would add a tenth of a millisecond to every large answer.
+   */
+  private static byte[] readAll(InputStream content) throws IOException {
+    byte[] buffer = requireNonNullElseGet(SPARE_BUFFERS.poll(), () -> new byte[FIRST_BUFFER_BYTES]);
+    int size = content.readNBytes(buffer, 0, buffer.length);
+    while (size == buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.multiplyExact(size, 2));
+      size += content.readNBytes(buffer, size, buffer.length - size);
+    }
+    byte[] body = Arrays.copyOf(buffer, size);
+    if (buffer.length <= LARGEST_SPARE_BYTES) {
+      SPARE_BUFFERS.offer(buffer);
+    }
+    return body;
   }
 
   private DefaultBHttpClientConnection connect() throws IOException {

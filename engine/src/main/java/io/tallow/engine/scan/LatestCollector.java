@@ -15,12 +15,15 @@ import java.util.List;
 
 /** Answers plans that need only each series' last values, a whole slice at a time. */
 final class LatestCollector extends Collector {
-  private final LatestIndex index;
+  private final LatestIndex.Reader index;
   private final Aggregator aggregator;
   private long largestSliceBytes;
 
   LatestCollector(
-      ScanColumns columns, ScanLimits.Account account, ScanPlan.Groups plan, LatestIndex index) {
+      ScanColumns columns,
+      ScanLimits.Account account,
+      ScanPlan.Groups plan,
+      LatestIndex.Reader index) {
     super(columns, account);
     this.index = index;
     List<Aggregate> aggregates = new ArrayList<>();
@@ -40,7 +43,7 @@ final class LatestCollector extends Collector {
     // A slice's work counts a unit for each series and field, and each of those gets a place.
     largestSliceBytes = Math.max(largestSliceBytes, slice.work() * Long.BYTES);
     account();
-    for (LatestRows rows : index.of(slice, series, columns.plan.tagFilters())) {
+    for (LatestRows rows : index.of(slice, series)) {
       add(rows.since(slice.selection().minTime(), columns));
     }
     return true;

@@ -12,6 +12,7 @@ import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -52,21 +53,53 @@ final class LatestIndex {
     entries = Caches.weighing(capacity, Entry::heapBytes);
   }
 
-  /** Returns the slice's series, in two parts. They can include values from before its times. */
-  List<LatestRows> of(Slice slice, SeriesMerger series, List<ScanPlan.TagFilter> filters) {
-    Selection selection = slice.selection();
-    RegionView view = slice.view();
-    Key key =
-        new Key(
-            view.stamp().region(),
-            selection.keys(),
-            filters,
-            IntArrayList.wrap(selection.fields()));
-    Entry entry = entries.getIfPresent(key);
-    if (entry == null || !entry.isStartFor(slice)) {
-      entry = readStored(slice, series);
-      keepIfWhole(key, entry, selection);
+  /** One scan's use of the index. It holds on to the entries that it finds. */
+  final class Reader {
+    private final List<ScanPlan.TagFilter> filters;
+    private final IdentityHashMap<Slice, Entry> found = new IdentityHashMap<>();
+
+    private Reader(List<ScanPlan.TagFilter> filters) {
+      this.filters = filters;
     }
+
+    /** Returns the slice to read in place of this one: without its objects, if they are indexed. */
+    Slice lighten(Slice slice, WorkEstimate estimate) {
+      Entry entry = entries.getIfPresent(keyOf(slice));
+      if (entry == null || !entry.isStartFor(slice)) {
+        return slice;
+      }
+      long work =
+          (long) entry.rows.size() * estimate.perSeries()
+              + estimate.ofUnflushed(slice.view(), slice.selection());
+      Slice light = new Slice(slice.view(), List.of(), slice.selection(), work, 0);
+      found.put(light, entry);
+      return light;
+    }
+
+    /** Returns the slice's series, in two parts. They can include values from before its times. */
+    List<LatestRows> of(Slice slice, SeriesMerger series) {
+      Key key = keyOf(slice);
+      Entry entry = found.get(slice);
+      if (entry == null) {
+        entry = readStored(slice, series);
+        keepIfWhole(key, entry, slice.selection());
+      }
+      return bringUpToDate(key, entry, slice.view(), slice.selection());
+    }
+
+    private Key keyOf(Slice slice) {
+      Selection selection = slice.selection();
+      IntArrayList fields = IntArrayList.wrap(selection.fields());
+      return new Key(slice.view().stamp().region(), selection.keys(), filters, fields);
+    }
+  }
+
+  Reader reader(List<ScanPlan.TagFilter> filters) {
+    return new Reader(filters);
+  }
+
+  private List<LatestRows> bringUpToDate(
+      Key key, Entry entry, RegionView view, Selection selection) {
     List<SeriesSource> changes = new ArrayList<>();
     int[] marks = new int[view.memtables().size()];
     long maxTime = entry.maxTime;

@@ -168,12 +168,15 @@ final class LatestRows {
   }
 
   private boolean @Nullable [] nulls(int column, long minTime) {
-    boolean[] nulls = new boolean[size()];
-    boolean any = false;
-    for (int place = 0; place < nulls.length; place++) {
-      nulls[place] = absent[column][place] || columns[column].times[place] < minTime;
-      any |= nulls[place];
+    boolean[] missing = absent[column];
+    long[] times = columns[column].times;
+    boolean[] nulls = null;
+    for (int place = 0, size = size(); place < size; place++) {
+      if (missing[place] || times[place] < minTime) {
+        nulls = nulls == null ? new boolean[size] : nulls;
+        nulls[place] = true;
+      }
     }
-    return any ? nulls : null;
+    return nulls;
   }
 }

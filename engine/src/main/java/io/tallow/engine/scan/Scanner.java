@@ -66,6 +66,7 @@ public final class Scanner {
     ScanColumns columns = new ScanColumns(plan);
     TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
 
+    LatestIndex.Reader lastValues = latest.reader(plan.tagFilters());
     List<CompletableFuture<List<Slice>>> regions = new ArrayList<>();
     for (RegionView view : views) {
       Selection all =
@@ -78,7 +79,7 @@ public final class Scanner {
     }
 
     return Futures.all(regions)
-        .thenCompose(slices -> run(columns, slices, account))
+        .thenCompose(slices -> run(columns, slices, lastValues, account))
         .thenApply(parts -> ScanResults.merge(plan, parts));
   }
 
@@ -94,16 +95,24 @@ public final class Scanner {
   }
 
   private CompletableFuture<List<ScanResult>> run(
-      ScanColumns columns, List<List<Slice>> regions, ScanLimits.Account account) {
+      ScanColumns columns,
+      List<List<Slice>> regions,
+      LatestIndex.Reader lastValues,
+      ScanLimits.Account account) {
     List<Slice> slices = new ArrayList<>();
     regions.forEach(slices::addAll);
+    if (columns.needsOnlyLast()) {
+      slices.replaceAll(slice ->
+          lastValues.lighten(slice, WorkEstimate.of(columns, slice.objects(), slice.selection())));
+    }
     long work = slices.stream().mapToLong(Slice::work).sum();
     List<List<Slice>> shares = divide(slices, work);
     // Calls, such as patterns, can cost anything.
     boolean isSmall = work <= MOST_WORK_ON_CALLER && !columns.hasCalls();
     List<CompletableFuture<ScanResult>> parts = new ArrayList<>();
     for (List<Slice> share : shares) {
-      ScanPart part = new ScanPart(collector(columns, shares.size(), account), share, workers);
+      ScanPart part =
+          new ScanPart(collector(columns, shares.size(), lastValues, account), share, workers);
       int regionCount = parts.isEmpty() ? regions.size() : 0;
       parts.add(
           completedFuture(regionCount)
@@ -130,10 +139,14 @@ public final class Scanner {
     return shares;
   }
 
-  private Collector collector(ScanColumns columns, int partCount, ScanLimits.Account account) {
+  private Collector collector(
+      ScanColumns columns,
+      int partCount,
+      LatestIndex.Reader lastValues,
+      ScanLimits.Account account) {
     return switch (columns.plan.output()) {
       case ScanPlan.Groups groups when columns.needsOnlyLast() ->
-          new LatestCollector(columns, account, groups, latest);
+          new LatestCollector(columns, account, groups, lastValues);
       case ScanPlan.Groups groups -> new GroupCollector(columns, account, groups, summaries);
       case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() ->
           new PageCollector(

@@ -117,7 +117,7 @@ final class GroupCollector extends SeriesCollector {
         for (int i = 0; i < values.length; i++) {
           values[i] = Evaluator.evaluate(keys.get(i), tags);
         }
-        key = aggregator.keyOf(values, 0);
+        key = aggregator.keyOf(values);
       }
       return key;
     }

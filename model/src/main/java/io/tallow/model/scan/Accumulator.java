@@ -56,6 +56,11 @@ abstract sealed class Accumulator
     Expression order = aggregate.order();
     Vector values = Evaluator.evaluate(input == null ? Expression.Constant.TRUE : input, rows);
     Vector times = order == null ? null : Evaluator.evaluate(order, rows);
+    add(groupOfRow, values, times);
+  }
+
+  /** Adds each value that is not null, and whose time, if the aggregate takes one, is not. */
+  void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
     Samples run = Samples.of(inputType);
     run.reserve(groupOfRow.length);
     for (int row = 0; row < groupOfRow.length; row++) {
@@ -114,7 +119,8 @@ abstract sealed class Accumulator
 
   final ScanResult.State state(int groupCount) {
     return new ScanResult.State(
-        Arrays.copyOf(cells, groupCount * width), Arrays.copyOf(texts, keepsText ? groupCount : 0));
+        cells.length == groupCount * width ? cells : Arrays.copyOf(cells, groupCount * width),
+        Arrays.copyOf(texts, keepsText ? groupCount : 0));
   }
 
   static double toDouble(long bits) {

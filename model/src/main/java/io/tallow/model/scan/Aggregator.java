@@ -33,14 +33,14 @@ public final class Aggregator {
     plainKeys = new ArrayList<>(plan.keys());
     bucket = bucketIndex < 0 ? null : (Expression.Bucket) plainKeys.remove(bucketIndex);
     keys = new KeyTable(plainKeys);
-    groups = new GroupTable(plan.maxGroups());
+    groups = new GroupTable(plan.maxGroups(), bucket != null);
     runs = new BucketRuns(bucket);
     accumulators = new Accumulator[plan.aggregates().size()];
     Arrays.setAll(accumulators, i -> Accumulator.of(plan.aggregates().get(i)));
     bytesPerGroup = BYTES_PER_GROUP_PART * (1L + accumulators.length);
     if (plan.keys().isEmpty()) {
       // Without GROUP BY there is one group, even over no rows.
-      groups.numberOf(keyOf(new Vector[0], 0), 0);
+      groups.numberOf(keyOf(new Vector[0]), 0);
       reserve();
     }
   }
@@ -77,8 +77,8 @@ public final class Aggregator {
   }
 
   /** Numbers one row of values of the plain keys. A group must be started with it next. */
-  public int keyOf(Vector[] values, int row) {
-    return keys.numberOf(values, row);
+  public int keyOf(Vector[] values) {
+    return keys.numbersOf(values, 1)[0];
   }
 
   /** Starts the groups of one series' rows, whose times are ascending and at least one. */
@@ -114,30 +114,36 @@ public final class Aggregator {
   private int[] groupsOf(Rows rows) {
     Vector[] values = new Vector[plainKeys.size()];
     Arrays.setAll(values, i -> Evaluator.evaluate(plainKeys.get(i), rows));
-    long[] buckets =
-        bucket == null
-            ? new long[rows.size()]
-            : ((Vector.Longs) Evaluator.evaluate(bucket, rows)).values();
-    int[] groupOfRow = new int[rows.size()];
-    for (int row = 0; row < groupOfRow.length; row++) {
-      groupOfRow[row] = groups.numberOf(keyOf(values, row), buckets[row]);
+    int[] numbers = keys.numbersOf(values, rows.size());
+    if (bucket == null) {
+      groups.holdKeys(keys.size());
+      return numbers;
     }
-    return groupOfRow;
+    long[] buckets = ((Vector.Longs) Evaluator.evaluate(bucket, rows)).values();
+    for (int row = 0; row < numbers.length; row++) {
+      numbers[row] = groups.numberOf(numbers[row], buckets[row]);
+    }
+    return numbers;
   }
 
-  public void merge(ScanResult.Partial other) {
+  private int[] groupsOf(ScanResult.Partial other) {
     keys.expect(keys.size() + other.keyCount());
-    groups.expect(groups.size() + other.keyOfGroup().length);
-    Vector[] values = other.keys().toArray(Vector[]::new);
-    int[] ownKeys = new int[other.keyCount()];
-    for (int key = 0; key < ownKeys.length; key++) {
-      ownKeys[key] = keyOf(values, key);
+    int[] ownKeys = keys.numbersOf(other.keys().toArray(Vector[]::new), other.keyCount());
+    if (bucket == null) {
+      groups.holdKeys(keys.size());
+      return ownKeys;
     }
-    int[] ownGroups = new int[other.keyOfGroup().length];
+    groups.expect(groups.size() + other.groupCount());
+    int[] ownGroups = new int[other.groupCount()];
     for (int group = 0; group < ownGroups.length; group++) {
       ownGroups[group] =
           groups.numberOf(ownKeys[other.keyOfGroup()[group]], other.bucketOfGroup()[group]);
     }
+    return ownGroups;
+  }
+
+  public void merge(ScanResult.Partial other) {
+    int[] ownGroups = groupsOf(other);
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
       accumulators[i].mergeAll(ownGroups, other.states().get(i), 0, ownGroups.length);
@@ -185,6 +191,7 @@ public final class Aggregator {
     }
   }
 
+  /** The result may share this aggregator's arrays, so add nothing afterwards. */
   public ScanResult.Partial toPartial(ScanStatistics statistics) {
     List<ScanResult.State> states = new ArrayList<>();
     for (Accumulator accumulator : accumulators) {
@@ -201,9 +208,11 @@ public final class Aggregator {
 
   /** Finishes any partial result of this plan, leaving this aggregator's own groups alone. */
   ScanResult.Page finish(ScanResult.Partial partial) {
-    int size = partial.keyOfGroup().length;
+    int size = partial.groupCount();
     List<Vector> columns = new ArrayList<>();
-    partial.keys().forEach(key -> columns.add(key.take(partial.keyOfGroup())));
+    partial
+        .keys()
+        .forEach(key -> columns.add(bucket == null ? key : key.take(partial.keyOfGroup())));
     if (bucketIndex >= 0) {
       columns.add(bucketIndex, new Vector.Longs(partial.bucketOfGroup(), null, size));
     }

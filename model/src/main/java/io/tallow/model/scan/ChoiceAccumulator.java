@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,25 @@ final class ChoiceAccumulator extends Accumulator {
       offer(group, time, 0, samples.texts[best]);
     } else {
       offer(group, time, samples.numbers[best], null);
+    }
+  }
+
+  @Override
+  void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
+    if (!(times instanceof Vector.Longs order)) {
+      super.add(groupOfRow, values, times);
+      return;
+    }
+    for (int row = 0; row < groupOfRow.length; row++) {
+      if (!values.isNull(row) && !order.isNull(row)) {
+        long time = order.values()[row];
+        switch (values) {
+          case Vector.Doubles doubles ->
+              offer(groupOfRow[row], time, toBits(doubles.values()[row]), null);
+          case Vector.Longs longs -> offer(groupOfRow[row], time, longs.values()[row], null);
+          case Vector.Texts strings -> offer(groupOfRow[row], time, 0, strings.get(row));
+        }
+      }
     }
   }
 

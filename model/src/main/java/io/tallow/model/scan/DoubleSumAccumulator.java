@@ -1,6 +1,8 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** SUM and AVG of doubles. The cells are the count and the sum. */
 final class DoubleSumAccumulator extends Accumulator {
@@ -20,6 +22,16 @@ final class DoubleSumAccumulator extends Accumulator {
       even += toDouble(numbers[index + 1]);
     }
     add(group, to - from, even + (index < to ? odd + toDouble(numbers[index]) : odd));
+  }
+
+  @Override
+  void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
+    Vector.Doubles doubles = (Vector.Doubles) values;
+    for (int row = 0; row < groupOfRow.length; row++) {
+      if (!doubles.isNull(row)) {
+        add(groupOfRow[row], 1, doubles.values()[row]);
+      }
+    }
   }
 
   private void add(int group, long count, double sum) {

@@ -5,11 +5,15 @@ import io.tallow.model.TallowException;
 import io.tallow.model.bytes.HashSlots;
 import java.util.Arrays;
 
-/** Numbers pairs of a key and a time bucket, in order of first appearance. */
+/**
+ * Numbers pairs of a key and a time bucket, in order of first appearance. Without buckets each key
+ * is a group, and only their count is kept.
+ */
 final class GroupTable {
   private static final int ABSENT = -1;
 
   private final int maxGroups;
+  private final boolean hasBuckets;
   private int[] keys = new int[16];
   private long[] buckets = new long[16];
   private int size;
@@ -23,7 +27,8 @@ final class GroupTable {
   private long[] lastBucketOfKey = new long[16];
   private int keyCount;
 
-  GroupTable(int maxGroups) {
+  GroupTable(int maxGroups, boolean hasBuckets) {
+    this.hasBuckets = hasBuckets;
     this.maxGroups = maxGroups;
   }
 
@@ -32,7 +37,7 @@ final class GroupTable {
   }
 
   void expect(int groupCount) {
-    if (groupCount > keys.length) {
+    if (hasBuckets && groupCount > keys.length) {
       grow(Math.max(groupCount, keys.length * 2));
     }
   }
@@ -43,11 +48,11 @@ final class GroupTable {
   }
 
   int[] keys() {
-    return Arrays.copyOf(keys, size);
+    return Arrays.copyOf(keys, hasBuckets ? size : 0);
   }
 
   long[] buckets() {
-    return Arrays.copyOf(buckets, size);
+    return Arrays.copyOf(buckets, hasBuckets ? size : 0);
   }
 
   /**
@@ -55,6 +60,10 @@ final class GroupTable {
    * through the same buckets, so most pairs are found, or known to be new, without hashing.
    */
   int numberOf(int key, long bucket) {
+    if (!hasBuckets) {
+      holdKeys(key + 1);
+      return key;
+    }
     if (key >= keyCount || bucket > lastBucketOfKey[key]) {
       latest = add(key, bucket);
     } else if (holds(latest + 1, key, bucket)) {
@@ -68,18 +77,30 @@ final class GroupTable {
     return latest;
   }
 
+  /** Without buckets, makes a group of each of the first keys. */
+  void holdKeys(int count) {
+    if (count > size) {
+      requireRoomFor(count);
+      size = count;
+    }
+  }
+
   private boolean holds(int group, int key, long bucket) {
     return group < size && buckets[group] == bucket && keys[group] == key;
   }
 
-  private int add(int key, long bucket) {
-    if (size == maxGroups) {
+  private void requireRoomFor(int groupCount) {
+    if (groupCount > maxGroups) {
       throw new TallowException(
           ErrorCode.LIMIT_EXCEEDED,
           "the query makes more than "
               + maxGroups
               + " groups: narrow its time range or use wider buckets");
     }
+  }
+
+  private int add(int key, long bucket) {
+    requireRoomFor(size + 1);
     expect(size + 1);
     if (key >= keyCount) {
       addKey(key, bucket);

@@ -7,6 +7,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
@@ -45,61 +46,108 @@ final class KeyTable {
     return built;
   }
 
+  /** Returns the number of each of the first rows. It works a column at a time where it can. */
+  int[] numbersOf(Vector[] values, int count) {
+    int[] numbers = new int[count];
+    for (Vector column : values) {
+      mixIn(column, numbers);
+    }
+    Batch batch = new Batch(values, count);
+    for (int row = 0; row < count; row++) {
+      numbers[row] = batch.numberOf(row, numbers[row]);
+    }
+    batch.keepNewKeys();
+    return numbers;
+  }
+
+  /** Makes room for this many keys, to save growing step by step. */
   void expect(int keyCount) {
     slots = HashSlots.withRoomFor(keyCount, slots);
-    for (int i = 0; i < columns.length && size == 0; i++) {
-      columns[i] = new VectorBuilder(types[i], keyCount);
-    }
   }
 
-  int numberOf(Vector[] values, int row) {
-    int hash = hash(values, row);
-    int mask = slots.length - 1;
-    int index = hash & mask;
-    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
-      if ((int) (slot >>> 32) == hash && holds((int) slot - 1, values, row)) {
-        return (int) slot - 1;
+  /** Rows being numbered. A new key stays in its row until all are done. */
+  private final class Batch {
+    private final Vector[] values;
+    private final Vector[] known = new Vector[columns.length];
+    private final int knownCount = size;
+    private final int[] newRows;
+
+    Batch(Vector[] values, int count) {
+      this.values = values;
+      newRows = new int[count];
+      Arrays.setAll(known, i -> columns[i].build());
+    }
+
+    int numberOf(int row, int hash) {
+      int mask = slots.length - 1;
+      int index = hash & mask;
+      for (long slot = slots[index]; slot != 0; slot = slots[index]) {
+        if ((int) (slot >>> 32) == hash && holds((int) slot - 1, row)) {
+          return (int) slot - 1;
+        }
+        index = (index + 1) & mask;
       }
-      index = (index + 1) & mask;
+      newRows[size - knownCount] = row;
+      slots[index] = (long) hash << 32 | ++size;
+      expect(size);
+      return size - 1;
     }
-    for (int i = 0; i < columns.length; i++) {
-      columns[i].add(values[i], row);
-      heapBytes +=
-          values[i] instanceof Vector.Texts texts && !texts.isNull(row)
-              ? BYTES_PER_VALUE + texts.get(row).length()
-              : BYTES_PER_VALUE;
-    }
-    slots[index] = (long) hash << 32 | ++size;
-    slots = HashSlots.withRoomFor(size, slots);
-    return size - 1;
-  }
 
-  private boolean holds(int number, Vector[] values, int row) {
-    for (int i = 0; i < columns.length; i++) {
-      Vector known = columns[i].build();
-      boolean isNull = values[i].isNull(row);
-      if (isNull != known.isNull(number)
-          || (!isNull && ValueOrder.compare(types[i], known, number, values[i], row) != 0)) {
-        return false;
+    private boolean holds(int number, int row) {
+      Vector[] keys = number < knownCount ? known : values;
+      int place = number < knownCount ? number : newRows[number - knownCount];
+      for (int i = 0; i < keys.length; i++) {
+        boolean isNull = values[i].isNull(row);
+        if (isNull != keys[i].isNull(place)
+            || (!isNull && ValueOrder.compare(types[i], keys[i], place, values[i], row) != 0)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    void keepNewKeys() {
+      int count = size - knownCount;
+      for (int i = 0; i < columns.length && count > 0; i++) {
+        Vector added =
+            count == values[i].size() ? values[i] : values[i].take(Arrays.copyOf(newRows, count));
+        columns[i].addAll(added);
+        heapBytes += (long) count * BYTES_PER_VALUE + characters(added);
       }
     }
-    return true;
   }
 
-  private static int hash(Vector[] values, int row) {
-    long hash = 0;
-    for (Vector column : values) {
-      hash = HashSlots.mix(hash + (column.isNull(row) ? 1 : bits(column, row)));
+  private static long characters(Vector column) {
+    long characters = 0;
+    for (int row = 0; column instanceof Vector.Texts texts && row < texts.size(); row++) {
+      characters += texts.isNull(row) ? 0 : texts.get(row).length();
     }
-    return (int) hash;
+    return characters;
   }
 
-  private static long bits(Vector column, int row) {
-    return switch (column) {
-      case Vector.Longs longs -> longs.values()[row];
-      // Both zeros are one group, and so are all NaNs.
-      case Vector.Doubles doubles -> Double.doubleToLongBits(doubles.values()[row] + 0.0);
-      case Vector.Texts texts -> texts.get(row).hashCode();
-    };
+  private static void mixIn(Vector column, int[] hashes) {
+    switch (column) {
+      case Vector.Longs longs -> {
+        for (int row = 0; row < hashes.length; row++) {
+          hashes[row] = mix(hashes[row], longs.isNull(row) ? 1 : longs.values()[row]);
+        }
+      }
+      case Vector.Doubles doubles -> {
+        for (int row = 0; row < hashes.length; row++) {
+          // Both zeros are one group, and so are all NaNs.
+          long bits = doubles.isNull(row) ? 1 : ValueOrder.rank(doubles.values()[row]);
+          hashes[row] = mix(hashes[row], bits);
+        }
+      }
+      case Vector.Texts texts -> {
+        for (int row = 0; row < hashes.length; row++) {
+          hashes[row] = mix(hashes[row], texts.isNull(row) ? 1 : texts.get(row).hashCode());
+        }
+      }
+    }
+  }
+
+  private static int mix(int hash, long bits) {
+    return (int) HashSlots.mix(hash + bits);
   }
 }

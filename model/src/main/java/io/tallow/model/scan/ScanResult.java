@@ -16,7 +16,8 @@ public sealed interface ScanResult {
    * Groups whose aggregates can still be merged. A group is a key and a time bucket.
    *
    * @param keys the distinct values of the plan's keys, without its time bucket
-   * @param keyOfGroup for each group, a row of {@code keys}
+   * @param keyOfGroup for each group, a row of {@code keys}. Without a time bucket this and {@code
+   *     bucketOfGroup} are empty, and each key is a group.
    * @param states one for each aggregate
    */
   record Partial(
@@ -26,7 +27,11 @@ public sealed interface ScanResult {
       long[] bucketOfGroup,
       List<State> states,
       ScanStatistics statistics)
-      implements ScanResult {}
+      implements ScanResult {
+    public int groupCount() {
+      return Math.max(keyCount, keyOfGroup.length);
+    }
+  }
 
   /** One aggregate's state: a fixed number of cells for each group, and a text if it keeps one. */
   record State(long[] cells, @Nullable String[] texts) {}

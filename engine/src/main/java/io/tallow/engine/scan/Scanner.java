@@ -103,7 +103,8 @@ public final class Scanner {
     regions.forEach(slices::addAll);
     if (columns.needsOnlyLast()) {
       slices.replaceAll(slice ->
-          lastValues.lighten(slice, WorkEstimate.of(columns, slice.view(), slice.objects(), slice.selection())));
+          lastValues.lighten(
+              slice, WorkEstimate.of(columns, slice.view(), slice.objects(), slice.selection())));
     }
     long work = slices.stream().mapToLong(Slice::work).sum();
     List<List<Slice>> shares = divide(slices, work);

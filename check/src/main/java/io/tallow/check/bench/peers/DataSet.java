@@ -87,6 +87,10 @@ final class DataSet {
     return layout == Layout.NARROW ? List.of("value") : fields.stream().map(Field::name).toList();
   }
 
+  String field(int index) {
+    return fields.get(index).name();
+  }
+
   String sensor(int table, int field) {
     return TABLE_NAMES.get(table) + "_" + fields.get(field).name();
   }

@@ -74,13 +74,16 @@ final class InfluxDb implements Database {
     String hour = SqlAnswers.hour(data);
     String query =
         switch (question) {
-          case Question.Latest _ -> "SELECT last(f00) FROM m00 WHERE " + hour + " GROUP BY turbine";
+          case Question.Latest(int field) ->
+              "SELECT last(%s) FROM m00 WHERE %s GROUP BY turbine"
+                  .formatted(data.field(field), hour);
           case Question.Raw raw -> SqlAnswers.raw(raw, data);
-          case Question.FarmAverages(int farm) ->
-              "SELECT mean(f00) FROM m00 WHERE farm = '%s' AND %s GROUP BY time(1m), turbine"
-                  .formatted(DataSet.farm(farm), hour);
-          case Question.FleetSums _ ->
-              "SELECT sum(f00) FROM m00 WHERE " + hour + " GROUP BY time(1m), farm";
+          case Question.FarmAverages(int farm, int field) ->
+              "SELECT mean(%s) FROM m00 WHERE farm = '%s' AND %s GROUP BY time(1m), turbine"
+                  .formatted(data.field(field), DataSet.farm(farm), hour);
+          case Question.FleetSums(int field) ->
+              "SELECT sum(%s) FROM m00 WHERE %s GROUP BY time(1m), farm"
+                  .formatted(data.field(field), hour);
           case Question.Totals totals -> SqlAnswers.totals("", totals, data) + " GROUP BY farm";
         };
     return http.get("/query?db=peers&epoch=s&q=" + Database.encode(query));

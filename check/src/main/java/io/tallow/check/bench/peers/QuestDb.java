@@ -97,14 +97,16 @@ final class QuestDb implements Database {
     String hour = SqlAnswers.hour(data);
     return run(
         switch (question) {
-          case Question.Latest _ ->
-              "SELECT turbine, f00 FROM m00 WHERE " + hour + " LATEST ON time PARTITION BY turbine";
+          case Question.Latest(int field) ->
+              "SELECT turbine, %s FROM m00 WHERE %s LATEST ON time PARTITION BY turbine"
+                  .formatted(data.field(field), hour);
           case Question.Raw raw -> SqlAnswers.raw(raw, data);
-          case Question.FarmAverages(int farm) ->
-              "SELECT turbine, time, avg(f00) FROM m00 WHERE farm = '%s' AND %s SAMPLE BY 1m"
-                  .formatted(DataSet.farm(farm), hour);
-          case Question.FleetSums _ ->
-              "SELECT farm, timestamp_floor('m', time), sum(f00) FROM m00 WHERE " + hour;
+          case Question.FarmAverages(int farm, int field) ->
+              "SELECT turbine, time, avg(%s) FROM m00 WHERE farm = '%s' AND %s SAMPLE BY 1m"
+                  .formatted(data.field(field), DataSet.farm(farm), hour);
+          case Question.FleetSums(int field) ->
+              "SELECT farm, timestamp_floor('m', time), sum(%s) FROM m00 WHERE %s"
+                  .formatted(data.field(field), hour);
           case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data);
         });
   }

@@ -7,12 +7,12 @@ sealed interface Question {
   Points expected(DataSet data);
 
   /** The last value of each turbine. */
-  record Latest() implements Question {
+  record Latest(int field) implements Question {
     @Override
     public Points expected(DataSet data) {
       var points = new Points();
       for (int turbine = 0; turbine < DataSet.TURBINES; turbine++) {
-        double value = value(data, 0, turbine, DataSet.TICKS_AN_HOUR - 1);
+        double value = value(data, field, turbine, DataSet.TICKS_AN_HOUR - 1);
         points.add(DataSet.turbine(turbine), Points.TIMELESS, value);
       }
       return points;
@@ -39,13 +39,14 @@ sealed interface Question {
   }
 
   /** The average for each minute and each turbine of one farm. */
-  record FarmAverages(int farm) implements Question {
+  record FarmAverages(int farm, int field) implements Question {
     @Override
     public Points expected(DataSet data) {
       var points = new Points();
       for (int each = farm * DataSet.FARM_SIZE; each < (farm + 1) * DataSet.FARM_SIZE; each++) {
         for (int minute = 0; minute < 60; minute++) {
-          double average = sum(data, each, minute) / (firstTick(minute + 1) - firstTick(minute));
+          double average =
+              sum(data, field, each, minute) / (firstTick(minute + 1) - firstTick(minute));
           points.add(DataSet.turbine(each), data.origin + 60L * minute, average);
         }
       }
@@ -54,14 +55,14 @@ sealed interface Question {
   }
 
   /** The sum for each minute and each farm. */
-  record FleetSums() implements Question {
+  record FleetSums(int field) implements Question {
     @Override
     public Points expected(DataSet data) {
       var points = new Points();
       for (int each = 0; each < DataSet.TURBINES; each++) {
         for (int minute = 0; minute < 60; minute++) {
           String farm = DataSet.farm(each / DataSet.FARM_SIZE);
-          points.add(farm, data.origin + 60L * minute, sum(data, each, minute));
+          points.add(farm, data.origin + 60L * minute, sum(data, field, each, minute));
         }
       }
       return points;
@@ -92,10 +93,10 @@ sealed interface Question {
     return data.fields.get(field).value(data.position(0, turbine, tick));
   }
 
-  private static double sum(DataSet data, int turbine, int minute) {
+  private static double sum(DataSet data, int field, int turbine, int minute) {
     int first = firstTick(minute);
     return data.fields
-        .getFirst()
+        .get(field)
         .sum(data.position(0, turbine, first), firstTick(minute + 1) - first);
   }
 

@@ -134,14 +134,16 @@ final class TallowDatabase implements Database {
     String minute = "date_bin(INTERVAL '1 minute', time)";
     String sql =
         switch (question) {
-          case Question.Latest _ ->
-              "SELECT turbine, last(f00, time) FROM m00 WHERE " + hour + " GROUP BY turbine";
+          case Question.Latest(int field) ->
+              "SELECT turbine, last(%s, time) FROM m00 WHERE %s GROUP BY turbine"
+                  .formatted(data.field(field), hour);
           case Question.Raw raw -> SqlAnswers.raw(raw, data);
-          case Question.FarmAverages(int farm) ->
-              "SELECT turbine, %s, avg(f00) FROM m00 WHERE farm = '%s' AND %s GROUP BY 1, 2"
-                  .formatted(minute, DataSet.farm(farm), hour);
-          case Question.FleetSums _ ->
-              "SELECT farm, %s, sum(f00) FROM m00 WHERE %s GROUP BY 1, 2".formatted(minute, hour);
+          case Question.FarmAverages(int farm, int field) ->
+              "SELECT turbine, %s, avg(%s) FROM m00 WHERE farm = '%s' AND %s GROUP BY 1, 2"
+                  .formatted(minute, data.field(field), DataSet.farm(farm), hour);
+          case Question.FleetSums(int field) ->
+              "SELECT farm, %s, sum(%s) FROM m00 WHERE %s GROUP BY 1, 2"
+                  .formatted(minute, data.field(field), hour);
           case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data) + " GROUP BY 1";
         };
     return gateway.send(Request.sql(name, sql));

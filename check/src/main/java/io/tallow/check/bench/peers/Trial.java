@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** The measurements made of one freshly started database. */
@@ -22,6 +23,8 @@ record Trial(
     Duration time) {
   /** Twelve hours, which keeps every row in the past. */
   static final int MOST_TICKS = 12 * DataSet.TICKS_AN_HOUR;
+
+  private static final int UNASKED_FIELDS = 6;
 
   /** The warm-up creates every series, so that the timed part is the steady state. */
   void ingest() throws IOException {
@@ -45,24 +48,40 @@ record Trial(
   /** Times the queries on an hour of data as it was written, and again after compaction. */
   void query() throws IOException {
     new Ingest(database, data).run(Duration.ofHours(1), DataSet.TICKS_AN_HOUR);
-    timeAll("as written");
+    timeAll("as written", 1);
     double bytes = (double) database.compact();
-    timeAll("compacted");
+    timeAll("compacted", 1 + UNASKED_FIELDS);
     if (bytes > 0) {
       double samples = (double) DataSet.TICKS_AN_HOUR * data.samplesPerTick();
       scores.add(contender, new Measure("Bytes a sample, compacted", false), bytes / samples);
     }
   }
 
-  private void timeAll(String state) throws IOException {
+  private void timeAll(String state, int firstUnaskedField) throws IOException {
     var random = new SplittableRandom(1);
+    IntFunction<Question> anyFarm =
+        field ->
+            new Question.FarmAverages(random.nextInt(DataSet.TURBINES / DataSet.FARM_SIZE), field);
     String unit = ", " + state + ", ms";
-    time("Last values" + unit, Question.Latest::new);
+    time("Last values" + unit, () -> new Question.Latest(0));
     time("One turbine" + unit, () -> new Question.Raw(random.nextInt(DataSet.TURBINES)));
-    time(
-        "One farm" + unit,
-        () -> new Question.FarmAverages(random.nextInt(DataSet.TURBINES / DataSet.FARM_SIZE)));
-    time("Whole fleet" + unit, Question.FleetSums::new);
+    time("One farm" + unit, () -> anyFarm.apply(0));
+    time("Whole fleet" + unit, () -> new Question.FleetSums(0));
+
+    timeUnasked("Last values, first time" + unit, Question.Latest::new, firstUnaskedField);
+    timeUnasked("One farm, first time" + unit, anyFarm, firstUnaskedField);
+    timeUnasked("Whole fleet, first time" + unit, Question.FleetSums::new, firstUnaskedField);
+  }
+
+  /** Asks once about each of some other fields, so that no index made by earlier queries helps. */
+  private void timeUnasked(String name, IntFunction<Question> questionOn, int firstField)
+      throws IOException {
+    var millis = new Figures();
+    for (int field = firstField; field < firstField + UNASKED_FIELDS; field++) {
+      Question question = questionOn.apply(field);
+      millis.add(medianMillis(() -> question, Duration.ZERO));
+    }
+    scores.add(contender, new Measure(name, false), millis.median());
   }
 
   private void time(String name, Supplier<Question> questions) throws IOException {

@@ -73,15 +73,20 @@ final class VictoriaMetrics implements Database {
     String instant = "query?time=" + end;
     String minutes = "query_range?step=60&start=" + (data.origin + 59) + ".999&end=" + end;
     return switch (question) {
-      case Question.Latest _ -> run(instant, "last_over_time(m00_f00[1h])");
+      case Question.Latest(int field) ->
+          run(instant, "last_over_time(m00_" + data.field(field) + "[1h])");
       case Question.Raw raw ->
           run(
               instant,
               "{__name__=~'m00_f00|m00_f01|m00_f02|m00_f03|m00_f04',farm='%s',turbine='%s'}[1h]"
                   .formatted(raw.farmName(), DataSet.turbine(raw.turbine())));
-      case Question.FarmAverages(int farm) ->
-          run(minutes, "avg_over_time(m00_f00{farm='" + DataSet.farm(farm) + "'}[1m])");
-      case Question.FleetSums _ -> run(minutes, "sum by (farm) (sum_over_time(m00_f00[1m]))");
+      case Question.FarmAverages(int farm, int field) ->
+          run(
+              minutes,
+              "avg_over_time(m00_%s{farm='%s'}[1m])"
+                  .formatted(data.field(field), DataSet.farm(farm)));
+      case Question.FleetSums(int field) ->
+          run(minutes, "sum by (farm) (sum_over_time(m00_" + data.field(field) + "[1m]))");
       case Question.Totals totals -> {
         String series = data.storedIn(totals.table()) + "_" + totals.column(data);
         String sensor = "{sensor='" + data.sensor(totals.table(), totals.table()) + "'}";

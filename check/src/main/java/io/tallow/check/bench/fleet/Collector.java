@@ -70,41 +70,60 @@ final class Collector {
 
   /** Sends one request of history, as cheaply as it can be sent. */
   void preloadUpTo(long batch) throws IOException {
-    sendUpTo(batch, true);
+    long last = lastOfRequest(batch);
+    if (last > acknowledged) {
+      LineBuffer lines = render(last);
+      send(last, traced(Request.post(target(), lines.array(), lines.length())));
+      recycle(lines);
+    }
   }
 
   /** Sends one request as the farm's real collector would. */
   void sendUpTo(long batch) throws IOException {
-    sendUpTo(batch, false);
+    long last = lastOfRequest(batch);
+    if (last > acknowledged) {
+      send(last, prepare(last));
+    }
   }
 
-  private void sendUpTo(long batch, boolean history) throws IOException {
-    long last = Math.min(batch, acknowledged + MOST_BATCHES_A_REQUEST);
-    if (last <= acknowledged) {
-      return;
-    }
+  /** Makes the request for the batches after the last acknowledged one, up to {@code last}. */
+  Request prepare(long last) throws IOException {
+    LineBuffer lines = render(last);
+    Request request =
+        farm.usesGzip()
+            ? Request.post(target(), lines.gzipped()).with("Content-Encoding", "gzip")
+            : Request.post(target(), lines.toBytes());
+    recycle(lines);
+    return request;
+  }
+
+  void send(long last, Request request) throws IOException {
+    sent = last;
+    Reply reply = gateways.send(farm.index(), request).orThrow();
+    acknowledged = last;
+    regions.addAll(tracedRegions(reply));
+  }
+
+  private long lastOfRequest(long batch) {
+    return Math.min(batch, acknowledged + MOST_BATCHES_A_REQUEST);
+  }
+
+  private String target() {
+    return "/write?db=" + farm.tenant().database();
+  }
+
+  private LineBuffer render(long last) {
     LineBuffer spare = SPARE_BUFFERS.poll();
     LineBuffer lines = spare != null ? spare : new LineBuffer();
     for (long next = acknowledged + 1; next <= last; next++) {
       batches.append(lines, next);
     }
-    sent = last;
-    Reply reply = gateways.send(farm.index(), request(lines, history)).orThrow();
-    acknowledged = last;
-    regions.addAll(tracedRegions(reply));
-    lines.clear();
-    SPARE_BUFFERS.offer(lines);
+    return lines;
   }
 
-  private Request request(LineBuffer lines, boolean history) throws IOException {
-    String target = "/write?db=" + farm.tenant().database();
-    Request plain = Request.post(target, lines.array(), lines.length());
-    if (history) {
-      return traced(plain);
-    }
-    return farm.usesGzip()
-        ? Request.post(target, lines.gzipped()).with("Content-Encoding", "gzip")
-        : plain;
+  private static void recycle(LineBuffer lines) {
+    lines.clear();
+    SPARE_BUFFERS.offer(lines);
   }
 
   static Request traced(Request write) {

@@ -54,6 +54,9 @@ public final class FleetReport {
     if (!faults.isEmpty()) {
       out.println(blindTimes());
     }
+    Map<String, Long> retries = new TreeMap<>();
+    results.forEach(each -> each.retries().forEach((why, n) -> retries.merge(why, n, Long::sum)));
+    retries.forEach((cause, count) -> out.printf("%s retries after %s%n", format(count), cause));
     for (Problem kind : Problem.values()) {
       results.stream()
           .flatMap(each -> each.problems().getOrDefault(kind, List.of()).stream())
@@ -67,7 +70,7 @@ public final class FleetReport {
         format(count(Problem.WRONG_ANSWER)),
         format(count(Problem.TIME_OUT)),
         format(count(Problem.OTHER_FAILURE)),
-        format(sum(FleetResult::retries)),
+        format(retries.values().stream().mapToLong(Long::longValue).sum()),
         format(results.stream().mapToDouble(each -> each.steady().generatorCores()).sum()));
     int failovers = results.stream().mapToInt(FleetResult::failovers).max().orElse(0);
     int justified = faults.stream().mapToInt(Fault::failovers).sum();

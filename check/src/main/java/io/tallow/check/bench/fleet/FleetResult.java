@@ -16,6 +16,7 @@ import org.HdrHistogram.Histogram;
  * Everything that one generator measured, as it is saved. Times are microseconds since 1970.
  *
  * @param latencies compressed histograms of microseconds
+ * @param retries by cause
  * @param problems the first few of each kind
  * @param failovers the node failovers that began during the run
  */
@@ -24,7 +25,7 @@ public record FleetResult(
     Steady steady,
     Map<String, byte[]> latencies,
     long checkedAnswers,
-    long retries,
+    Map<String, Long> retries,
     Map<Problem, Long> problemCounts,
     Map<Problem, List<String>> problems,
     List<Round> rounds,

@@ -190,7 +190,7 @@ public final class FleetRun implements AutoCloseable {
         steady,
         FleetResult.pack(measured.latencies()),
         measured.checkedAnswers(),
-        load.gateways.retries(),
+        load.gateways.retriesByCause(),
         measured.problemCounts(),
         measured.problems(),
         rounds(),

@@ -2,7 +2,9 @@ package io.tallow.check.bench.fleet;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.tallow.check.bench.data.Hashes;
 import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Request;
 import io.tallow.check.client.Parallel;
 import java.io.IOException;
 import java.util.List;
@@ -99,10 +101,26 @@ final class WriteLoad {
     running.add(load.start(() -> collect(collector)));
   }
 
+  /**
+   * Real collectors have their own processors. Making the body ahead keeps that work, for all those
+   * that send on the tick, out of the latency and off the cores that the servers need just then.
+   */
+  private static void sendWhenDue(Collector collector, long batch) throws IOException {
+    long due = collector.dueTime(batch);
+    long aheadMillis = 100 + Hashes.below(700, collector.farm().seed(), batch);
+    Clock.sleepUntil(due - aheadMillis * 1000);
+    Request request = collector.prepare(batch);
+    Clock.sleepUntil(due);
+    collector.send(batch, request);
+  }
+
   private void collect(Collector collector) throws IOException {
     for (long next; (next = collector.acknowledged() + 1) <= lastBatch; ) {
-      Clock.sleepUntil(collector.dueTime(next));
-      collector.sendUpTo(Math.min(lastBatch, Math.max(next, collector.newestDueBatch())));
+      if (collector.newestDueBatch() > next) {
+        collector.sendUpTo(Math.min(lastBatch, collector.newestDueBatch()));
+      } else {
+        sendWhenDue(collector, next);
+      }
       long answered = Clock.now();
       for (long batch = next; batch <= collector.acknowledged(); batch++) {
         load.measurements.record(

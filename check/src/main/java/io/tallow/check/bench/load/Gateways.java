@@ -7,13 +7,14 @@ import io.tallow.check.client.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class Gateways implements AutoCloseable {
   private static final int MOST_COPIES = 4;
 
   private final List<Gateway> gateways;
-  private final LongAdder retries = new LongAdder();
+  private final Map<String, Long> retries = new ConcurrentHashMap<>();
 
   public Gateways(List<Endpoint> endpoints) {
     this.gateways = endpoints.stream().map(Gateway::new).toList();
@@ -38,7 +39,12 @@ public final class Gateways implements AutoCloseable {
 
   /** How many tries met a 503, a time-out or a broken connection. */
   public long retries() {
-    return retries.sum();
+    return retries.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** How often each failure, with its numbers left out, made a client try again. */
+  public Map<String, Long> retriesByCause() {
+    return Map.copyOf(retries);
   }
 
   /** Returns the first reply that is not temporary. Prefers the gateway that the lane picks. */
@@ -102,7 +108,7 @@ public final class Gateways implements AutoCloseable {
         gateway.avoid();
         failure = String.valueOf(lost.getMessage());
       }
-      retries.increment();
+      retries.merge(failure.replaceAll("(?<=[ :-])(?<!HTTP )\\d+\\b", "N"), 1L, Long::sum);
       if (Clock.now() > deadline) {
         throw new GaveUpException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
       }

@@ -39,7 +39,7 @@ class FleetReportTest {
         new FleetResult.Steady(1, 0, 0, Map.of()),
         Map.of(),
         0,
-        0,
+        Map.of(),
         measured.problemCounts(),
         measured.problems(),
         List.of(),

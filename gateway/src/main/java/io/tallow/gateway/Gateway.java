@@ -75,7 +75,7 @@ public final class Gateway {
             router, writer, authenticator, workers, config.memoryBytes() / HEAP_PER_QUERY_BYTE);
 
     new WriteEndpoints(writer, workers, new WriteBacklog(loop)).addTo(endpoints);
-    new HandshakeEndpoints(router).addTo(endpoints);
+    new HandshakeEndpoints(router, this::wantsClients).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);
     new ProcedureEndpoints(router).addTo(endpoints);
@@ -105,10 +105,21 @@ public final class Gateway {
         new PostgresServer(engine, backends::open, backends.needsToken(), config.clientTls()));
   }
 
-  /** Takes no more connections, and completes when all HTTP requests are answered. Any thread. */
+  /**
+   * Fails its health check for a while, then takes no more connections, and completes when all HTTP
+   * requests are answered. Any thread.
+   */
   public CompletableFuture<?> drain() {
-    listeners.forEach(Channel::close);
-    return CompletableFuture.completedFuture(http).thenComposeAsync(HttpServer::drain, loop);
+    return CompletableFuture.completedFuture(http)
+        .thenComposeAsync(HttpServer::giveNotice, loop)
+        .thenCompose(_ -> {
+          listeners.forEach(Channel::close);
+          return http.drain();
+        });
+  }
+
+  private boolean wantsClients() {
+    return isReady() && !http.isStopping();
   }
 
   /** Whether the catalog is loaded. Any thread may ask. */

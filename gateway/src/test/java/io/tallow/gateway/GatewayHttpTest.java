@@ -222,6 +222,10 @@ class GatewayHttpTest {
 
       CompletableFuture<?> drained = gateway.drain();
       onLoop(() -> assertThat(drained).isNotDone());
+      try (Socket balancer = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        balancer.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        assertThat(balancer.getInputStream().readAllBytes()).asString().contains(" 503 ");
+      }
       sending.getOutputStream().write("m v=2".getBytes(UTF_8));
 
       assertThat(sending.getInputStream().readAllBytes())

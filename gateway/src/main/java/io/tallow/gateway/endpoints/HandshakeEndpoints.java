@@ -17,6 +17,7 @@ import io.tallow.sql.api.Backend.Access;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,9 +31,11 @@ public final class HandshakeEndpoints {
           "(?i)\\s*CREATE\\s+DATABASE\\s+(?:\"((?:[^\"\\\\]|\\\\.)++)\"|(\\w+))\\s*;?\\s*");
 
   private final Router router;
+  private final BooleanSupplier healthy;
 
-  public HandshakeEndpoints(Router router) {
+  public HandshakeEndpoints(Router router, BooleanSupplier healthy) {
     this.router = router;
+    this.healthy = healthy;
   }
 
   public void addTo(Endpoints endpoints) {
@@ -43,7 +46,7 @@ public final class HandshakeEndpoints {
   }
 
   private Response health() {
-    return router.mirror().isLoaded()
+    return healthy.getAsBoolean()
         ? Response.json(200, Map.of("name", "tallow", "status", "pass"))
         : Response.json(503, Map.of("name", "tallow", "status", "fail")).with("Retry-After", "1");
   }

@@ -33,8 +33,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private static final int MAX_SPARE_BYTES = 32 << 20;
   private static final int MAX_HEAD_BYTES = 16 << 10;
 
-  /** Closing an idle connection can cross a request, so a regular client gets to send one more. */
-  private static final Duration IDLE_GRACE = Duration.ofMillis(1200);
+  /** Time for regular clients to send one more request, and for balancers to check the health. */
+  private static final Duration NOTICE = Duration.ofSeconds(2);
 
   /** A request that may send its body. */
   record Admitted(Endpoint endpoint, HttpCall call) {}
@@ -50,6 +50,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
   private boolean stopping;
+  private boolean draining;
 
   public HttpServer(
       Loop loop,
@@ -93,21 +94,30 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     channel.pipeline().addLast(new HttpServerCodec(limits), connection);
   }
 
-  /** Ends each connection after its next reply, or soon if it is idle. Call it on the loop. */
-  public CompletableFuture<?> drain() {
+  /**
+   * Ends each connection after its next reply, and gives any clients time to go elsewhere. Call it
+   * on the loop.
+   */
+  public CompletableFuture<?> giveNotice() {
     stopping = true;
-    loop.schedule(
-        IDLE_GRACE, () -> List.copyOf(connections).forEach(HttpConnection::closeWhenIdle));
+    return connections.isEmpty() ? completedFuture(Done.DONE) : loop.sleep(NOTICE);
+  }
+
+  /** After the notice, ends the idle connections and waits for the rest. Call it on the loop. */
+  public CompletableFuture<?> drain() {
+    draining = true;
+    List.copyOf(connections).forEach(HttpConnection::closeWhenIdle);
     checkDrained();
     return drained;
   }
 
-  boolean isStopping() {
+  /** Ask it on the loop. */
+  public boolean isStopping() {
     return stopping;
   }
 
   private void checkDrained() {
-    if (stopping && connections.isEmpty()) {
+    if (draining && connections.isEmpty()) {
       drained.complete(Done.DONE);
     }
   }

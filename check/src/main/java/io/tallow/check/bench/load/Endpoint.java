@@ -50,6 +50,8 @@ public final class Endpoint implements AutoCloseable {
   private final @Nullable SSLContext tls;
   private final Deque<DefaultBHttpClientConnection> idle = new ConcurrentLinkedDeque<>();
 
+  private volatile Runnable onFarewell = () -> {};
+
   public Endpoint(URI url, Duration timeout) {
     this(url, timeout, null, null);
   }
@@ -63,6 +65,11 @@ public final class Endpoint implements AutoCloseable {
     this.timeoutMillis = (int) timeout.toMillis();
     this.token = token;
     this.tls = tls;
+  }
+
+  /** Runs whenever the server ends a connection with its reply. */
+  void onFarewell(Runnable listener) {
+    onFarewell = listener;
   }
 
   public Reply post(Request request) throws IOException {
@@ -91,6 +98,9 @@ public final class Endpoint implements AutoCloseable {
       if (response.containsHeader("Connection")
           && response.getFirstHeader("Connection").getValue().equalsIgnoreCase("close")) {
         connection.close(CloseMode.IMMEDIATE);
+        // It may be about to stop, which would leave the idle connections dead.
+        close();
+        onFarewell.run();
       } else {
         idle.addFirst(connection);
       }

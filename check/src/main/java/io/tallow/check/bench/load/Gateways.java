@@ -150,7 +150,7 @@ public final class Gateways implements AutoCloseable {
     return ThreadLocalRandom.current().nextInt(gateways.size());
   }
 
-  /** One that has failed is avoided until it answers a ping again. */
+  /** One that has failed, or may be stopping, is avoided until it passes its health check. */
   private static final class Gateway {
     private final Endpoint endpoint;
     private volatile boolean avoided;
@@ -158,6 +158,7 @@ public final class Gateways implements AutoCloseable {
 
     Gateway(Endpoint endpoint) {
       this.endpoint = endpoint;
+      endpoint.onFarewell(this::avoid);
     }
 
     void avoid() {

@@ -8,7 +8,9 @@ import io.tallow.check.client.Programs;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +28,7 @@ class ReshapingTest {
 
   @Test
   void answersSurviveSplitsADrainAndARestoreElsewhere(@TempDir Path backup) throws IOException {
+    Files.delete(backup);
     try (var cluster = LocalCluster.start(new ClusterShape(1, 3, 2, 1, 3))) {
       TallowClient client = cluster.client();
       client.execute(null, "CREATE DATABASE north");
@@ -55,6 +58,8 @@ class ReshapingTest {
           Programs.tallow(
               List.of("backup", "--url=" + client.url(), "--db=north", backup.toString())));
     }
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+        .isEqualTo("rwx------");
 
     try (var cluster = LocalCluster.start(new ClusterShape(1, 1, 1, 1, 1))) {
       TallowClient client = cluster.client();

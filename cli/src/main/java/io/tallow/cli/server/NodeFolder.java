@@ -11,12 +11,10 @@ import java.io.StringWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import org.slf4j.LoggerFactory;
 
 /** A node's folder: locked against a second process, and labelled with whose it is. */
 final class NodeFolder {
@@ -37,7 +35,7 @@ final class NodeFolder {
     this.name = name;
     FileVolume volume = new FileVolume(path);
     if (volume.list("").isEmpty()) {
-      keepToOwner(path);
+      volume.keepToOwner();
     }
     volume.syncFolder("");
     lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
@@ -46,16 +44,6 @@ final class NodeFolder {
     } catch (IOException held) {
       lock.close();
       throw new IOException("another process is running a node in " + path, held);
-    }
-  }
-
-  /** Tokens would guard nothing if any user of the machine could read the rows. */
-  private static void keepToOwner(Path folder) {
-    try {
-      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
-    } catch (IOException | UnsupportedOperationException refused) {
-      LoggerFactory.getLogger(NodeFolder.class)
-          .warn("other users may be able to read {}: {}", folder, refused.toString());
     }
   }
 

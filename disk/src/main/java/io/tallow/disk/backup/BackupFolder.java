@@ -29,7 +29,7 @@ public record BackupFolder(Loop loop, String path) {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private interface Work<T> {
-    T on(Volume volume) throws IOException;
+    T on(FileVolume volume) throws IOException;
   }
 
   /** Where a region's object is kept. */
@@ -46,6 +46,7 @@ public record BackupFolder(Loop loop, String path) {
           if (!present.isEmpty() && !present.contains(marker(backupId))) {
             throw new IOException("it is not empty");
           }
+          volume.keepToOwner();
           volume.create(marker(backupId)).close();
           volume.syncFolder("");
           return Done.DONE;

@@ -41,6 +41,10 @@ final class ObjectFiles {
                 .toList());
       }
     }
+    if (!regions.isEmpty()) {
+      // A killed process may have made a region's folder and not yet synced its name.
+      volume.syncFolder(ROOT);
+    }
     return regions;
   }
 

@@ -14,9 +14,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** A volume in a real folder. */
 public final class FileVolume implements Volume {
@@ -88,6 +90,16 @@ public final class FileVolume implements Volume {
     }
   }
 
+  /** Tokens would guard nothing if any user of the machine could read the rows. */
+  public void keepToOwner() {
+    try {
+      Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException | UnsupportedOperationException refused) {
+      LoggerFactory.getLogger(FileVolume.class)
+          .warn("other users may be able to read {}: {}", root, refused.toString());
+    }
+  }
+
   private Path resolve(String path) {
     Path resolved = root.resolve(path).normalize();
     if (!resolved.startsWith(root)) {
@@ -108,7 +120,13 @@ public final class FileVolume implements Volume {
     if (parent != null && !Files.isDirectory(folder)) {
       makeFolder(parent);
       Files.createDirectories(folder);
-      sync(parent);
+      try {
+        sync(parent);
+      } catch (IOException failure) {
+        // The next try would take the folder for a synced one.
+        Files.deleteIfExists(folder);
+        throw failure;
+      }
     }
   }
 

@@ -93,8 +93,15 @@ final class DiskCluster {
     return starts.get(number);
   }
 
-  boolean failedToStart(int number) {
-    return starts.get(number).isCompletedExceptionally();
+  /** Whether its start failed for this reason. Any other failure is the node's own fault. */
+  boolean failedToStart(int number, String injected) {
+    CompletableFuture<Done> start = starts.get(number);
+    if (start.isCompletedExceptionally()) {
+      assertThat(start.exceptionNow())
+          .as("the start of disk %d", number)
+          .hasMessageContaining(injected);
+    }
+    return start.isCompletedExceptionally();
   }
 
   void restart(int number) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class LogFaultsTest {
   private static final int DISKS = 5;
+  private static final String BROKEN = "the sync was made to fail";
 
   private final List<String> sent = new ArrayList<>();
   private int acknowledged;
@@ -114,7 +115,7 @@ class LogFaultsTest {
       case 9 ->
           disk.volume()
               .beforeEachSync(() -> {
-                throw new IOException("broken");
+                throw new IOException(BROKEN);
               });
       default -> repair();
     }
@@ -127,7 +128,7 @@ class LogFaultsTest {
       Machine disk = cluster.disk(number);
       disk.volume().beforeEachSync(() -> {});
       disk.resume();
-      if (!disk.isRunning() || cluster.failedToStart(number)) {
+      if (!disk.isRunning() || cluster.failedToStart(number, BROKEN)) {
         cluster.boot(number);
       }
     }

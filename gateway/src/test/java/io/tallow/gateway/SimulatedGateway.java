@@ -73,10 +73,14 @@ public final class SimulatedGateway {
   }
 
   public List<String> reportedUnreachable() {
-    var probe = new Probe(coordinatorMachine.address(), 0, 0, 0, 0);
-    return world
-        .await(
-            coordinatorSide.network().call(gatewayMachine.address(), probe, Duration.ofSeconds(1)))
-        .unreachable();
+    return probe().unreachable();
+  }
+
+  /** Probes the gateway as the leader does, with the leader's time. */
+  public Probe.Reply probe() {
+    var probe =
+        new Probe(coordinatorMachine.address(), 0, 0, 0, coordinatorSide.loop().wallNanos());
+    return world.await(
+        coordinatorSide.network().call(gatewayMachine.address(), probe, Duration.ofSeconds(1)));
   }
 }

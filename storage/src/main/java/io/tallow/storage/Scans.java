@@ -6,7 +6,6 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.StorageRequest.Target;
-import io.tallow.wire.WitnessedClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +85,7 @@ final class Scans {
 
   private CompletableFuture<Scanned> read(
       Scan request, List<Region> targets, List<RegionStore.Snapshot> snapshots) {
-    long oldest = targets.getFirst().schema().oldestLiveTime(now());
+    long oldest = targets.getFirst().schema().oldestLiveTime(services.clock().wallNanosOrOwn());
     return services
         .loop()
         .adopt(
@@ -98,12 +97,6 @@ final class Scans {
             request.targets().stream().anyMatch(target -> regions.serving(target) == null)
                 ? refusal(Outcome.NOT_SERVING)
                 : CompletableFuture.failedFuture(failure));
-  }
-
-  /** A scan deletes nothing, so the node's own clock will do until a leader has sent its time. */
-  private long now() {
-    long witnessed = services.clock().wallNanos();
-    return witnessed == WitnessedClock.UNKNOWN ? services.loop().wallNanos() : witnessed;
   }
 
   private static CompletableFuture<Scanned> refusal(Outcome outcome) {

@@ -32,6 +32,11 @@ public final class WitnessedClock {
     }
   }
 
+  /** For what deletes nothing: the node's own clock will do until there is a witness. */
+  public long wallNanosOrOwn() {
+    return reading == UNKNOWN ? loop.wallNanos() : wallNanos();
+  }
+
   public long wallNanos() {
     return reading == UNKNOWN
         ? UNKNOWN

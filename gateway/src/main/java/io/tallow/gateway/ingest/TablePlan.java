@@ -46,8 +46,7 @@ public final class TablePlan {
     this.activeSeries = plan.activeSeries();
     this.table = table;
 
-    oldestLiveTime =
-        table == null ? Long.MIN_VALUE : table.schema().oldestLiveTime(plan.nowNanos());
+    oldestLiveTime = plan.oldestLiveTime(table);
     firstTagId = table == null ? TableSchema.NO_TAG : table.schema().firstTagId();
     writers = new RowBatchWriter[table == null ? 0 : table.routes().size()];
   }

@@ -1,6 +1,7 @@
 package io.tallow.gateway.ingest;
 
 import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
@@ -26,6 +27,7 @@ public final class WritePlan {
   private final List<RegionBatch> batches = new ArrayList<>();
   private @Nullable ActiveSeries activeSeries;
   private final List<ByteSink> sinks = new ArrayList<>();
+  private long expiryNanos;
   private long samples;
   private int wantedColumns;
 
@@ -33,6 +35,7 @@ public final class WritePlan {
   public WritePlan(DatabaseView database, long nowNanos, Map<String, String> unalterable) {
     this.database = database;
     this.nowNanos = nowNanos;
+    this.expiryNanos = nowNanos;
     this.unalterable = unalterable;
   }
 
@@ -71,6 +74,19 @@ public final class WritePlan {
     return database.database().options().autoCreate()
         ? unalterable.get(table)
         : "auto_create is off";
+  }
+
+  void expireBy(long nanos) {
+    expiryNanos = nanos;
+  }
+
+  /** The earliest time that a table takes, or that a new one would. */
+  long oldestLiveTime(@Nullable TableView table) {
+    if (table != null) {
+      return table.schema().oldestLiveTime(expiryNanos);
+    }
+    long ttlNanos = database().options().ttlNanos();
+    return ttlNanos == 0 ? Long.MIN_VALUE : expiryNanos - ttlNanos;
   }
 
   void limitTo(@Nullable ActiveSeries series) {

@@ -73,6 +73,7 @@ public final class Writer {
     final Executor encoder;
     final Deadline deadline = Deadline.after(loop, Router.PATIENCE);
     final long nowNanos = loop.wallNanos();
+    final long expiryNanos = router.expiryNanos();
     final CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     final Map<String, String> unalterable = new HashMap<>();
     boolean confirmed;
@@ -92,6 +93,7 @@ public final class Writer {
         return;
       }
       WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
+      plan.expireBy(expiryNanos);
       plan.limitTo(quotas.seriesOf(catalog, plan.database()));
       waitingFor = "a free thread; the gateway is overloaded";
       then(

@@ -21,6 +21,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -50,6 +51,7 @@ public final class Router {
   private final CatalogMirror mirror;
   private final StorageNodes nodes;
   private final Presence presence;
+  private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
 
   public Router(Loop loop, Network network, NodeIdentity self, List<Address> coordinators) {
@@ -58,6 +60,7 @@ public final class Router {
     this.self = self;
     coordinator = new CoordinatorClient(loop, network, coordinators);
     mirror = new CatalogMirror(loop, coordinator);
+    clock = new WitnessedClock(loop);
     nodes = new StorageNodes(loop, network);
     presence =
         new Presence(
@@ -75,14 +78,21 @@ public final class Router {
   }
 
   private CompletableFuture<?> handle(Request<?> request) {
-    return request instanceof Probe probe
-        ? presence.answer(probe)
-        : CompletableFuture.failedFuture(
-            new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a gateway"));
+    if (request instanceof Probe probe) {
+      clock.witness(probe.wallNanos());
+      return presence.answer(probe);
+    }
+    return CompletableFuture.failedFuture(
+        new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a gateway"));
   }
 
   public Loop loop() {
     return loop;
+  }
+
+  /** The time by which rows are past their TTL. Collectors drop the lines that are refused. */
+  public long expiryNanos() {
+    return clock.wallNanosOrOwn();
   }
 
   public CatalogMirror mirror() {

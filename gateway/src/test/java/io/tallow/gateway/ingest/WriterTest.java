@@ -131,6 +131,28 @@ class WriterTest {
   }
 
   @Test
+  void aRowPastTheTtlMakesNoTable() {
+    cluster.coordinator.addDatabase(
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0));
+    WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1"));
+
+    assertThat(outcome.refusals().describe()).contains("line 1", "TTL");
+    assertThat(cluster.coordinator.changes).isEmpty();
+  }
+
+  @Test
+  void aGatewayWhoseClockIsAheadRefusesNoLiveRow() {
+    cluster.coordinator.addDatabase(
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0));
+    long now = cluster.probe().wallNanos();
+    cluster.gatewayMachine.shiftWallClock(Duration.ofDays(365));
+    WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2 " + now));
+
+    assertThat(outcome.refusals().count()).isEqualTo(1);
+    assertThat(cluster.owner.firstValues()).isEqualTo(Map.of(now, 2.0));
+  }
+
+  @Test
   void aTenantOverItsRateWaitsAndOthersDoNot() {
     cluster.coordinator.addDatabase("metered", new Database.Options(true, 0, 0, 0, 10, 0));
     cluster.world.await(cluster.send("metered", "m v=1\n".repeat(150)));

@@ -158,6 +158,47 @@ class GatewayHttpTest {
   }
 
   @Test
+  void linesThatTheFramingHidesAreNotAcknowledged() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    byte[] member = gzip("m v=1 1\n");
+    byte[] secondCutShort =
+        ByteBuffer.allocate(member.length + 6).put(member).put(member, 0, 6).array();
+
+    assertError(
+        post("/write?db=north", chunked(secondCutShort), "Content-Encoding", "gzip"), 400, "gzip");
+    assertThat(raw("POST /write?db=north HTTP/1.0\r\n\r\nm v=1 1\n"))
+        .contains(" 400 ", "Content-Length");
+    assertThat(storage.received).isEmpty();
+  }
+
+  @Test
+  void takesGzipMembersThatEndAnywhereInTheReadersBuffer() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    var members = new ByteArrayOutputStream();
+    for (int time = 0; time < 20_000; time++) {
+      members.write(gzip("m v=1 " + time + "\n"));
+    }
+
+    var reply = post("/write?db=north", chunked(members.toByteArray()), "Content-Encoding", "gzip");
+    assertThat(reply.statusCode()).isEqualTo(204);
+    assertThat(storage.firstValues()).hasSize(20_000);
+  }
+
+  @Test
+  void aLongReplyToHttp10IsNotChunked() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    String text = "x".repeat(300_000);
+    String statement =
+        "SELECT a, a, a, a, a FROM (SELECT '" + text + "' AS a FROM information_schema.schemata) t";
+    String head = "POST /sql HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: ";
+
+    assertThat(raw(head + statement.length() + "\r\n\r\n" + statement).replace(text, "x"))
+        .doesNotContain("chunked")
+        .contains("\r\n\r\n{")
+        .endsWith("\"x\"]]}\n");
+  }
+
+  @Test
   void echoedTextCannotSteerTelegraf() throws Exception {
     start(null, 1024L * MEBIBYTE);
     var reply = post("/write?db=north", text("m database\\ not\\ found=x"));

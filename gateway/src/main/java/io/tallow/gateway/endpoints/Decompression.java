@@ -6,7 +6,6 @@ import io.tallow.model.TallowException;
 import io.tallow.model.bytes.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import org.xerial.snappy.Snappy;
@@ -21,13 +20,16 @@ final class Decompression {
   static BodyBuffer gunzip(BodyBuffer packed) {
     BodyBuffer plain = packed.sibling();
     var source = new ByteArrayInputStream(packed.bytes(), 0, packed.length());
-    try (InputStream stream = new GZIPInputStream(source, GZIP_BUFFER_BYTES)) {
+    try (var stream = new Members(source)) {
       // The trailer's length saves growing the buffer, but it is only the sender's claim.
       int claimed = Bytes.getInt(packed.bytes(), packed.length() - Integer.BYTES);
       if (claimed > 0 && claimed <= plain.limit() && claimed / GZIP_BEST_RATIO <= packed.length()) {
         plain.reserve(claimed);
       }
       plain.append(stream);
+      if (stream.droppedBytes()) {
+        throw new IOException("other bytes follow its end");
+      }
       return plain;
     } catch (IOException broken) {
       throw invalid("gzip", broken);
@@ -44,6 +46,28 @@ final class Decompression {
       return plain;
     } catch (IOException broken) {
       throw invalid("snappy", broken);
+    }
+  }
+
+  /** The JDK's stream drops whatever follows the last whole member, without a word. */
+  private static final class Members extends GZIPInputStream {
+    private static final int TRAILER_BYTES = 8;
+
+    private int unfetched;
+
+    Members(ByteArrayInputStream source) throws IOException {
+      super(source, GZIP_BUFFER_BYTES);
+    }
+
+    @Override
+    protected void fill() throws IOException {
+      super.fill();
+      unfetched = in.available();
+    }
+
+    /** Ask once the stream has ended. */
+    boolean droppedBytes() {
+      return unfetched + inf.getRemaining() > TRAILER_BYTES;
     }
   }
 

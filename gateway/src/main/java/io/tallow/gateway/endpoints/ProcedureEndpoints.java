@@ -87,9 +87,11 @@ public final class ProcedureEndpoints {
         call -> {
           call.principal().requireClusterAdmin();
           Deadline deadline = deadlineOf(call, DEFAULT_WAIT_SECONDS);
+          Operation wanted = operation.apply(call);
           String key =
-              Objects.requireNonNullElse(call.header("Idempotency-Key"), router.randomKey());
-          return ask(new AdminRequest.StartOperation(operation.apply(call), key))
+              Objects.requireNonNullElse(
+                  call.idempotencyKey(wanted.toString()), router.randomKey());
+          return ask(new AdminRequest.StartOperation(wanted, key))
               .thenCompose(started -> follow(started, deadline))
               .thenApply(procedure -> Response.json(statusOf(procedure), procedure));
         });

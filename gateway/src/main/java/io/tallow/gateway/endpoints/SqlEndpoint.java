@@ -8,8 +8,6 @@ import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpRefusal;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.Backends;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -23,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 /** Runs one statement, and answers with its rows as JSON. */
 public final class SqlEndpoint {
   private static final int MAX_BODY_BYTES = 4 << 20;
-  private static final int MAX_KEY_LENGTH = 256;
 
   /** A result is held back up to this size, so that an error can still set the status. */
   private static final int HELD_BACK_BYTES = 1 << 20;
@@ -44,19 +41,15 @@ public final class SqlEndpoint {
   }
 
   private CompletableFuture<Response> execute(HttpCall call) {
-    String key = call.header("Idempotency-Key");
-    if (key != null && (key.isEmpty() || key.length() > MAX_KEY_LENGTH)) {
-      throw new TallowException(
-          ErrorCode.INVALID_VALUE,
-          "Idempotency-Key must have 1 to " + MAX_KEY_LENGTH + " characters");
-    }
     if (call.header("Content-Encoding") != null) {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
+    String statement = call.text();
+    String key = call.idempotencyKey(statement);
     Backend backend = backends.of(call.principal(), call.database());
     call.atEnd(backend::close);
     return engine
-        .execute(new Session(backend, call.database()), call.text(), key)
+        .execute(new Session(backend, call.database()), statement, key)
         .thenCompose(result -> new Reply(result).begin(result.first()));
   }
 

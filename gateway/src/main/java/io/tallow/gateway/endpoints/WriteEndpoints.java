@@ -58,6 +58,11 @@ public final class WriteEndpoints {
 
   private void admit(HttpCall call) {
     call.principal().require(databaseOf(call), Access.WRITE);
+    // HTTP gives such a request no body, so the lines that follow would be acknowledged unread.
+    if (call.header("Content-Length") == null && call.header("Transfer-Encoding") == null) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE, "a write needs Content-Length or Transfer-Encoding: chunked");
+    }
     backlog.admit(databaseOf(call));
   }
 

@@ -47,6 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Admitted admitted;
   private @Nullable HttpCall answering;
   private boolean keepAlive;
+  private boolean readsChunks;
   private boolean influxV2;
   private boolean takingBacklog;
 
@@ -112,6 +113,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       reply(Response.error(ErrorCode.INVALID_VALUE, cause), State.IDLE);
     } else if (message instanceof HttpRequest request) {
       keepAlive = HttpUtil.isKeepAlive(request);
+      readsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
       influxV2 = request.uri().startsWith("/api/v2/");
       state = State.BUSY;
       server.admit(request).whenComplete((entry, failure) -> begin(request, entry, failure));
@@ -169,8 +171,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void reply(Response response, State next) {
     state = State.BUSY;
-    keepAlive &= !server.isStopping();
-    sender.send(response, keepAlive, () -> enter(next));
+    keepAlive &= !server.isStopping() && (readsChunks || response.rest() == null);
+    sender.send(response, keepAlive, readsChunks, () -> enter(next));
   }
 
   private void endCall() {

@@ -30,7 +30,8 @@ final class ResponseSender {
     this.watchdog = watchdog;
   }
 
-  void send(Response response, boolean keepAlive, Runnable done) {
+  /** Without {@code chunked}, a long reply ends with its connection. */
+  void send(Response response, boolean keepAlive, boolean chunked, Runnable done) {
     var status = HttpResponseStatus.valueOf(response.status());
     ByteBuf content = Unpooled.wrappedBuffer(response.content());
     Response.Rest rest = response.rest();
@@ -50,7 +51,7 @@ final class ResponseSender {
       HttpUtil.setContentLength(head, content.readableBytes());
       write(head, done);
     } else {
-      HttpUtil.setTransferEncodingChunked(head, true);
+      HttpUtil.setTransferEncodingChunked(head, chunked);
       channel.write(head);
       write(new DefaultHttpContent(content), () -> sendRest(rest, done));
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,6 +107,29 @@ class ReportedFaultsTest {
                 """))
         .isEqualTo(
             "[[2023-12-31T23:00:00Z, null], [2024-01-31T23:00:00Z, 1], [2024-02-29T23:00:00Z, 1], [2024-03-31T22:00:00Z, 1]]");
+  }
+
+  @Test
+  void largeIntegersLoseNoDigit() throws IOException {
+    write("t u=9007199254740992u,v=9007199254740993i 1", "t u=0u,v=-1i 2");
+    sql("INSERT INTO t (time, v) VALUES (now(), 9007199254740993.4)");
+
+    assertThat(rows("SELECT v, u = v, u < v FROM t ORDER BY time"))
+        .isEqualTo(
+            "[[9007199254740993, false, true], [-1, false, false], [9007199254740993, null, null]]");
+  }
+
+  @Test
+  void anIdempotencyKeyAnswersOnlyForItsOwnStatement() throws IOException {
+    write("t a=1 1");
+    TallowClient keyed = http.withHeader("Idempotency-Key", "reused");
+    for (String column : List.of("b", "b", "c")) {
+      assertThat(keyed.sql(database, "ALTER TABLE t ADD " + column + " BIGINT").status())
+          .isEqualTo(200);
+    }
+
+    assertThat(http.execute(database, "SELECT * FROM t").columnNames())
+        .containsExactly("time", "a", "b", "c");
   }
 
   private void settle(Settling settling) throws IOException {

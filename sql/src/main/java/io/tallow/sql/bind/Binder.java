@@ -11,7 +11,9 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,6 +170,13 @@ final class Binder {
             && type != ValueType.DOUBLE
             && type.isNumber()
             && isDecimal(syntax);
+    // From the digits, since a double holds only some 16 of them.
+    if (roundsDecimal
+        && syntax instanceof Syntax.Numeral(String digits)
+        && Math.abs(Double.parseDouble(digits)) >= 1) {
+      String whole = new BigDecimal(digits).setScale(0, RoundingMode.HALF_UP).toPlainString();
+      return Calls.cast(number(whole), type, context.zone());
+    }
     return Calls.cast(roundsDecimal ? roundDecimal(value, 0) : value, type, context.zone());
   }
 

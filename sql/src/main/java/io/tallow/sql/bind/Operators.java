@@ -76,7 +76,33 @@ final class Operators {
           case ">=" -> flip ? Operation.LESS_OR_EQUAL : Operation.GREATER_OR_EQUAL;
           default -> Operation.NOT_EQUAL;
         };
-    return Calls.call(operation, BOOLEAN, flip ? List.copyOf(sides.reversed()) : sides);
+    Expression test = Calls.call(operation, BOOLEAN, flip ? List.copyOf(sides.reversed()) : sides);
+    return sides.stream().allMatch(Operators::isCastToDouble)
+        ? exactOnIntegers(operation, binder.bind(left), binder.bind(right), test)
+        : test;
+  }
+
+  private static boolean isCastToDouble(Expression value) {
+    return value instanceof Expression.Call call
+        && call.operation() == Operation.CAST
+        && call.type() == ValueType.DOUBLE;
+  }
+
+  /** Signed and unsigned integers meet as doubles, which is exact only if one is negative. */
+  private static Expression exactOnIntegers(
+      Operation operation, Expression left, Expression right, Expression asDoubles) {
+    if (left.type() == ValueType.DOUBLE || right.type() == ValueType.DOUBLE) {
+      return asDoubles;
+    }
+    Expression signed = left.type() == ValueType.BIGINT ? left : right;
+    return Calls.test(
+        Operation.CASE,
+        Calls.test(Operation.LESS, signed, Calls.integer(0)),
+        asDoubles,
+        Calls.test(
+            operation,
+            Calls.convert(left, ValueType.UNSIGNED),
+            Calls.convert(right, ValueType.UNSIGNED)));
   }
 
   /** People bound times by '9999-12-31' or 'infinity', which no stored time can reach. */

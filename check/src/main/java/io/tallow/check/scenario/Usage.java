@@ -28,12 +28,13 @@ final class Usage {
       }
       String role = node.role().label();
       usage.merge(role + " memory MB", residentKilobytes(proc) >> 10, Long::sum);
-      usage.merge(role + " live heap MB", liveHeapBytes(proc) >> 20, Long::sum);
       usage.merge(role + " disk MB", Folders.bytesOnDisk(process.folder()) >> 20, Long::sum);
       try (Stream<Path> files = Files.list(proc.resolve("fd"))) {
         usage.merge(
             role + " open files", files.count() - checkerConnections(testbed, node), Long::sum);
       }
+      // Last, since its collection would close leaked files and give memory back.
+      usage.merge(role + " live heap MB", liveHeapBytes(proc) >> 20, Long::sum);
     }
     return usage;
   }

@@ -128,10 +128,6 @@ public final class SharedOptions {
     return credentials == null ? Optional.empty() : Optional.of(new Credentials(credentials));
   }
 
-  public Optional<Path> credentialsFolder() {
-    return Optional.ofNullable(credentials);
-  }
-
   public int copies() {
     return Objects.requireNonNullElse(copies, 3);
   }

@@ -28,28 +28,37 @@ final class JvmSizing {
         (double) weight(kind) / layout.nodes().stream().mapToInt(node -> weight(node.kind())).sum();
     long heaps = layout.memoryMegabytes() - OVERHEAD_MEGABYTES * layout.nodes().size();
     long heap = Math.clamp((long) (heaps * share), MIN_HEAP_MEGABYTES, maxHeapMegabytes(kind));
-    // Nodes are seldom busy all at once, so each may use several times its even share of the cores.
-    int processors = Math.min(cores, Math.max(2, (int) Math.ceil(3 * share * cores)));
     List<String> flags =
         new ArrayList<>(
             List.of(
-                "-Xms64m",
+                "-Xms" + Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64) + "m",
                 "-Xmx" + heap + "m",
                 "-XX:MaxDirectMemorySize=" + Math.max(heap, 512) + "m",
-                "-XX:ActiveProcessorCount=" + processors,
+                "-XX:ActiveProcessorCount=" + processors(layout, kind, share, cores),
                 // A heap that has grown in a burst shrinks again, and leaves room for its
                 // neighbours.
                 "-XX:MaxNewSize=" + Math.clamp(heap / 12, 40, 1024) + "m",
                 "-XX:MinHeapFreeRatio=15",
                 "-XX:MaxHeapFreeRatio=35",
-                "-XX:G1PeriodicGCInterval=30000",
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
-    // A disk node keeps so little on its heap that the cheapest collector pauses it only briefly.
-    flags.add(cores == 1 || kind == NodeKind.DISK ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+    flags.addAll(
+        cores == 1
+            ? List.of("-XX:+UseSerialGC")
+            : List.of("-XX:+UseG1GC", "-XX:+ExplicitGCInvokesConcurrent"));
     if (layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.add("-XX:TieredStopAtLevel=1");
     }
     return flags;
+  }
+
+  /**
+   * Nodes are seldom busy all at once, so each may use several times its even share of the cores.
+   * Gateways may use them all between them, to parse what collectors send on the clock's tick.
+   */
+  private static int processors(Layout layout, NodeKind kind, double share, int cores) {
+    long alike = layout.nodes().stream().filter(node -> node.kind() == kind).count();
+    double usable = kind == NodeKind.GATEWAY ? Math.max(3 * share, 1.0 / alike) : 3 * share;
+    return Math.min(cores, Math.max(2, (int) Math.ceil(usable * cores)));
   }
 
   private static int weight(NodeKind kind) {

@@ -58,6 +58,7 @@ final class NodeProcess {
       folder.label(clusterId);
     }
     transport.join(clusterId);
+    HeapTrimmer.start();
 
     var roles = new Roles(options, transport, coordinators, failure::complete);
     if (whole) {

@@ -1,0 +1,35 @@
+package io.tallow.cli.server;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * Has the collector give back memory that a burst made it take. G1 shrinks its heap only after a
+ * marking cycle, and a steady load on a grown heap never starts one.
+ */
+final class HeapTrimmer {
+  private static final Duration PERIOD = Duration.ofSeconds(40);
+
+  private HeapTrimmer() {}
+
+  /** Does nothing unless the JVM's flags make such a collection run beside the node's work. */
+  static void start() {
+    Thread.ofPlatform().daemon().name("heap-trimmer").start(HeapTrimmer::run);
+  }
+
+  private static void run() {
+    LockSupport.parkNanos(PERIOD.toNanos());
+    var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    boolean concurrent =
+        Stream.of("UseG1GC", "ExplicitGCInvokesConcurrent")
+            .allMatch(flag -> Boolean.parseBoolean(flags.getVMOption(flag).getValue()));
+    while (concurrent) {
+      // Nodes that started together must not collect together.
+      LockSupport.parkNanos((long) (PERIOD.toNanos() * (0.5 + Math.random())));
+      System.gc();
+    }
+  }
+}

@@ -40,6 +40,12 @@ final class RandomPlans {
     if (random.nextInt(4) == 0) {
       filters.add(new ScanPlan.TagFilter(TURBINE.id(), some(List.of("t0", "t1", "t17"))));
     }
+    if (random.nextInt(8) == 0) {
+      // With the others, these may name whole series.
+      filters.add(new ScanPlan.TagFilter(BLADE.id(), List.of("b1")));
+      filters.add(new ScanPlan.TagFilter(FARM.id(), some(List.of("f0", "f1", "f2"))));
+      filters.add(new ScanPlan.TagFilter(TURBINE.id(), List.of("t1")));
+    }
     Expression seriesFilter =
         random.nextInt(6) == 0 ? greater(TURBINE, Expression.Constant.of("t0")) : null;
     Expression rowFilter =

@@ -160,6 +160,8 @@ public final class SeriesMerger {
   /** Replaces a buffer's contents with one field's samples in the window. */
   public void read(int field, Samples into) {
     into.size = 0;
+    // Once, instead of growing with each chunk.
+    into.reserve(field == SeriesSource.ROW_TIMES ? 0 : rowTimes.size + rowTimes.size / 8);
     for (int i = 0; i < readingCount; i++) {
       int older = into.size;
       reading[i].read(field, windowStart, windowEnd, into);

@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.KeyRange;
@@ -139,10 +140,30 @@ public record ScanPlan(
     for (TagFilter filter : tagFilters) {
       if (filter.columnId() == table.firstTagId()) {
         Set<KeyRange> ranges = new TreeSet<>(Comparator.comparingLong(KeyRange::first));
-        filter.values().forEach(value -> ranges.add(SeriesKey.rangeOf(value)));
+        filter.values().forEach(value -> ranges.add(rangeOf(value)));
         return ranges;
       }
     }
     return List.of(KeyRange.ALL);
+  }
+
+  /**
+   * Returns the keys with one value of the first tag, or only one series' key if the filters leave
+   * every other tag one value too. No row has a tag that the plan does not know (S5).
+   */
+  private KeyRange rangeOf(String firstTagValue) {
+    RowBuilder series = new RowBuilder();
+    series.tag(table.firstTagId(), firstTagValue);
+    int fixedTags = 1;
+    for (TagFilter filter : tagFilters) {
+      if (filter.values().size() == 1 && series.tag(filter.columnId(), filter.values().getFirst())) {
+        fixedTags++;
+      }
+    }
+    if (fixedTags < table.tagIds().size()) {
+      return SeriesKey.rangeOf(firstTagValue);
+    }
+    long key = series.key(table.firstTagId());
+    return new KeyRange(key, key);
   }
 }

@@ -107,6 +107,7 @@ final class EngineBenchmark {
     System.out.printf(
         "  between writes, in microseconds (median, mean, longest): farm %s, fleet %s%n",
         spread(farmNanos), spread(fleetNanos));
+    compareWithSummaries();
     query("as written");
     region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
     region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
@@ -131,7 +132,13 @@ final class EngineBenchmark {
 
   /** Leaves out the first, which finds nothing prepared. */
   private static String spread(LongArrayList nanos) {
-    long[] sorted = nanos.longStream().skip(1).map(each -> each / 1000).sorted().toArray();
+    long[] sorted =
+        nanos
+            .longStream()
+            .skip(nanos.size() > 1 ? 1 : 0)
+            .map(each -> each / 1000)
+            .sorted()
+            .toArray();
     return "%d, %d, %d"
         .formatted(
             sorted[sorted.length / 2],
@@ -194,6 +201,26 @@ final class EngineBenchmark {
             List.of(farm, turbine), Turbines.rows(five.toArray(Expression.Column[]::new)).output()),
         median(List.of(farm), groups(List.of(TURBINE, minute), Function.AVG, five.get(1))),
         median(List.of(), groups(List.of(FARM, minute), Function.SUM, five.get(1))));
+  }
+
+  /** Buckets that are off by a nanosecond cannot use summaries, and each field has its own. */
+  private void compareWithSummaries() {
+    LongArrayList[] nanos = {new LongArrayList(), new LongArrayList(), new LongArrayList()};
+    for (int field = 0; field < fastFields; field++) {
+      Expression value = new Expression.Column(FIRST_FIELD + field, ValueType.DOUBLE);
+      for (int turn = 0; turn < nanos.length; turn++) {
+        Expression minute = new Expression.Bucket(TIME, 60 * SECOND, turn == 0 ? 1 : 0);
+        ScanPlan plan =
+            Turbines.plan(groups(List.of(FARM, minute), Function.AVG, value))
+                .within(START + 25 * SECOND, START + 3600 * SECOND);
+        long first = time(() -> scan(plan));
+        // Slow series get their summaries from the second scan.
+        nanos[turn].add(turn == 1 ? Math.max(first, time(() -> scan(plan))) : first);
+      }
+    }
+    System.out.printf(
+        "  fleet, in microseconds: from rows %s; making summaries %s; from summaries %s%n",
+        spread(nanos[0]), spread(nanos[1]), spread(nanos[2]));
   }
 
   private static ScanPlan.Groups groups(

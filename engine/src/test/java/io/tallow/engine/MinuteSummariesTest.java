@@ -52,12 +52,14 @@ class MinuteSummariesTest {
   }
 
   @Test
-  void aSecondQueryReadsOnlyNewRowsEvenAfterAFlush() {
+  void aRepeatedQueryReadsOnlyNewRowsEvenAfterAFlush() {
     ScanPlan plan = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
     for (; now < 30 * MINUTE; now += TICK) {
       apply(List.<Object[]>of(row(now, 0)));
     }
     region.flush(Turbines.SCHEMA, now);
+    // With 12 rows a minute, the second scan makes the summaries.
+    assertThat(region.rowsRead(plan)).isEqualTo(360);
     assertThat(region.rowsRead(plan)).isEqualTo(360);
     apply(List.<Object[]>of(row(now, 0)));
     assertThat(region.rowsRead(plan)).isEqualTo(1);

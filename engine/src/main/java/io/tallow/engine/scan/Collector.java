@@ -23,6 +23,11 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   /** Takes the series of a slice. Returns false when it has no room for more. */
   abstract boolean addAll(Slice slice, SeriesMerger series);
 
+  /** Tells whether {@link #addAll} stopped early to give way, and must be called again. */
+  boolean isPaused() {
+    return false;
+  }
+
   /** Returns about how much memory the answer so far takes. */
   abstract long heapBytes();
 

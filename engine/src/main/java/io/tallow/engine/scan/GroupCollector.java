@@ -53,10 +53,10 @@ final class GroupCollector extends SeriesCollector {
   @Override
   boolean addAll(Slice slice, SeriesMerger series) {
     view = slice.view();
-    summarized =
-        summaryName == null
-            ? null
-            : MinuteSummaries.spanOf(view, slice.objects(), slice.selection());
+    if (summaryName != null) {
+      MinuteSummaries.Span span = MinuteSummaries.spanOf(view, slice.objects(), slice.selection());
+      summarized = span != null && summaries.areDue(view, summaryName, span, account) ? span : null;
+    }
     return super.addAll(slice, series);
   }
 

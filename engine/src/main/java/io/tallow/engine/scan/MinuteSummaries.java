@@ -23,6 +23,12 @@ final class MinuteSummaries {
   private static final int MOST_MINUTES = 180;
   private static final int FEWEST_ROWS_PER_MINUTE = 4;
 
+  /** From here on, making summaries adds so little to a scan that the first one does it. */
+  private static final int AMPLE_ROWS_PER_MINUTE = 15;
+
+  private static final int MOST_FIRST_SCANS_BYTES = 1 << 20;
+  private static final int FIRST_SCAN_BYTES = 200;
+
   /** A window that slides touches one minute more or less, and clients' clocks differ. */
   private static final int SPARE_MINUTES = 4;
 
@@ -31,6 +37,10 @@ final class MinuteSummaries {
 
   private final Cache<Key, SeriesMinutes> entries;
 
+  /** The first scan that asked a region for some aggregates, under the series key 0. */
+  private final Cache<Key, ScanLimits.Account> firstScans =
+      Caches.weighing(MOST_FIRST_SCANS_BYTES, _ -> FIRST_SCAN_BYTES);
+
   private record Key(long region, long seriesKey, String aggregates) {}
 
   /**
@@ -38,7 +48,7 @@ final class MinuteSummaries {
    *
    * @param start the start of the first minute that it selects whole
    */
-  record Span(long first, long start, long last) {
+  record Span(long first, long start, long last, boolean hasAmpleRows) {
     int minutes() {
       return (int) ((last - start) / MINUTE) + 1;
     }
@@ -68,21 +78,35 @@ final class MinuteSummaries {
     }
     long minTime = Long.MAX_VALUE;
     long maxTime = Long.MIN_VALUE;
-    boolean isDense = false;
+    double rowsPerMinute = 0;
     for (Extent extent : extents) {
       if (selection.overlaps(extent)) {
         minTime = Math.min(minTime, extent.minTime());
         maxTime = Math.max(maxTime, Math.min(extent.maxTime(), selection.maxTime()));
-        isDense |= extent.rowsPerSeriesMinute() >= FEWEST_ROWS_PER_MINUTE;
+        rowsPerMinute = Math.max(rowsPerMinute, extent.rowsPerSeriesMinute());
       }
     }
     long first =
         Math.max(Math.floorDiv(minTime, MINUTE), Math.ceilDiv(selection.minTime(), MINUTE));
     long minutes = Math.floorDiv(maxTime, MINUTE) - first + 1;
-    boolean pays = isDense && minutes >= FEWEST_MINUTES && minutes <= MOST_MINUTES;
+    boolean pays =
+        rowsPerMinute >= FEWEST_ROWS_PER_MINUTE
+            && minutes >= FEWEST_MINUTES
+            && minutes <= MOST_MINUTES;
     return pays && minTime > -FURTHEST_TIME && maxTime < FURTHEST_TIME
-        ? new Span(Math.max(selection.minTime(), (first - 1) * MINUTE), first * MINUTE, maxTime)
+        ? new Span(
+            Math.max(selection.minTime(), (first - 1) * MINUTE),
+            first * MINUTE,
+            maxTime,
+            rowsPerMinute >= AMPLE_ROWS_PER_MINUTE)
         : null;
+  }
+
+  /** Tells whether a scan should use summaries. Those of few rows wait for a second scan. */
+  @SuppressWarnings("ReferenceEquality") // A scan is known by its account.
+  boolean areDue(RegionView view, String name, Span span, ScanLimits.Account scan) {
+    return span.hasAmpleRows
+        || firstScans.get(new Key(view.stamp().region(), 0, name), _ -> scan) != scan;
   }
 
   /** Returns a series' summaries, with room for a span. They may be out of date, or empty. */

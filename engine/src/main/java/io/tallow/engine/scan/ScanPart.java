@@ -38,6 +38,9 @@ final class ScanPart implements SliceWalk.Visitor {
   public CompletableFuture<Boolean> visit(Slice slice, SeriesMerger series) {
     collector.account.grow(0);
     boolean hasRoom = collector.addAll(slice, series);
+    if (hasRoom && collector.isPaused()) {
+      return completedFuture(series).thenComposeAsync(rest -> visit(slice, rest), workers);
+    }
     statistics = statistics.plus(series.statistics());
     return completedFuture(hasRoom);
   }

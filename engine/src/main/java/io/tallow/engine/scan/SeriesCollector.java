@@ -11,8 +11,15 @@ import java.util.Arrays;
 /** A collector that takes one series at a time. */
 abstract sealed class SeriesCollector extends Collector
     permits GroupCollector, PageCollector, TopRowsCollector {
+  /** The first turn may be on a node's own thread, in the hope that the scan is small. */
+  private static final long FIRST_TURN_ROWS = 48 << 10;
+
+  private static final long TURN_ROWS = 512 << 10;
+
   final SeriesTags tags;
   final Samples[] buffers;
+
+  private long rowsLeftInTurn = FIRST_TURN_ROWS;
 
   SeriesCollector(ScanColumns columns, ScanLimits.Account account) {
     super(columns, account);
@@ -27,13 +34,22 @@ abstract sealed class SeriesCollector extends Collector
   @Override
   boolean addAll(Slice slice, SeriesMerger series) {
     Expression filter = columns.plan.seriesFilter();
-    while (series.nextSeries()) {
+    rowsLeftInTurn = isPaused() ? TURN_ROWS : rowsLeftInTurn;
+    long rowsBefore = series.rowCount();
+    while (!isPaused() && series.nextSeries()) {
       tags.moveTo(series.series());
       if ((filter == null || Evaluator.select(filter, tags).length > 0) && !addSeries(series)) {
         return false;
       }
+      rowsLeftInTurn -= series.rowCount() - rowsBefore;
+      rowsBefore = series.rowCount();
     }
     return true;
+  }
+
+  @Override
+  final boolean isPaused() {
+    return rowsLeftInTurn <= 0;
   }
 
   final WindowRows window(SeriesMerger series) {

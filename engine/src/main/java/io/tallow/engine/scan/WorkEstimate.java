@@ -18,7 +18,10 @@ public record WorkEstimate(double share, int perSeries) {
 
   private static final int PER_PASSED_SERIES = 3;
   private static final double SHARE_PER_TAG_VALUE = 1.0 / 16;
-  private static final double SHARE_WITH_SUMMARIES = 1.0 / 8;
+
+  /** Hopes that they are at hand. A scan that has to make them moves to a worker midway. */
+  private static final double SHARE_WITH_SUMMARIES = 1.0 / 16;
+
   private static final int PER_MEMTABLE_ROW = 6;
 
   static WorkEstimate of(

@@ -189,6 +189,11 @@ public final class SeriesMerger {
     rowCount += field == SeriesSource.ROW_TIMES ? into.size : 0;
   }
 
+  /** Returns how many rows its windows have had so far. */
+  public long rowCount() {
+    return rowCount;
+  }
+
   public ScanStatistics statistics() {
     long blocks = 0;
     for (SeriesSource source : sources) {

@@ -1,10 +1,10 @@
 package io.tallow.model.scan;
 
-import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueOrder;
@@ -156,7 +156,8 @@ public record ScanPlan(
     series.tag(table.firstTagId(), firstTagValue);
     int fixedTags = 1;
     for (TagFilter filter : tagFilters) {
-      if (filter.values().size() == 1 && series.tag(filter.columnId(), filter.values().getFirst())) {
+      if (filter.values().size() == 1
+          && series.tag(filter.columnId(), filter.values().getFirst())) {
         fixedTags++;
       }
     }

@@ -95,6 +95,29 @@ class LogStorageTest {
     assertThat(cluster.replay()).containsExactly("a", "b");
   }
 
+  /** The kernel may have dropped the pages, and a later sync of that file would still succeed. */
+  @Test
+  void aFileWhoseSyncFailedIsNeverWrittenAgain() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    cluster.write(writer, "a");
+    String path = cluster.files(0, "log/").getFirst();
+    cluster
+        .disk(0)
+        .volume()
+        .beforeEachSync(() -> {
+          throw new IOException("broken");
+        });
+    DiskCluster.append(writer, "b");
+    cluster.run(50);
+    byte[] atFailure = cluster.contents(0, path);
+    cluster.disk(0).volume().beforeEachSync(() -> {});
+    cluster.write(writer, "c");
+
+    assertThat(cluster.contents(0, path)).isEqualTo(atFailure);
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b", "c");
+  }
+
   @Test
   void noFlippedBitGivesAShorterOrDifferentLog() {
     DiskCluster original = new DiskCluster(1, 1);

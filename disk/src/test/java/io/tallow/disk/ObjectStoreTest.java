@@ -224,6 +224,19 @@ class ObjectStoreTest {
   }
 
   @Test
+  void anAcknowledgedLinkSurvivesAPowerLoss() {
+    put(FIRST, "a");
+    cluster.run(50);
+    cluster.coordinatorMachine.kill();
+    for (long child = REGION + 1; child <= REGION + 20; child++) {
+      cluster.ask(0, new DiskRequest.LinkObjects(REGION, child, List.of(FIRST), List.of()));
+      cluster.disk(0).losePower();
+      cluster.restart(0);
+      assertThat(text(cluster.ask(0, new GetObject(child, FIRST, 0, -1)))).isEqualTo("a");
+    }
+  }
+
+  @Test
   void repairKeepsToItsRate() {
     int objects = 32;
     for (int sequence = 0; sequence < objects; sequence++) {

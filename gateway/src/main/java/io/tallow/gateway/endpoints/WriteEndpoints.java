@@ -105,7 +105,7 @@ public final class WriteEndpoints {
                 ErrorCode.INVALID_VALUE, "precision must be ns, us, ms, s, m or h"));
   }
 
-  /** A 415 makes senders of zstd or of version 2.0 fall back to what is taken here. */
+  /** A 415 makes vmagent fall back from zstd, and is what version 2.0 asks of older receivers. */
   private CompletableFuture<Response> writeSamples(HttpCall call) {
     String type = Objects.requireNonNullElse(call.header("Content-Type"), "");
     if (type.contains("proto=") && !type.contains("prometheus.WriteRequest")) {

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static io.tallow.simulation.Stage.DATABASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Deadline;
@@ -193,6 +194,31 @@ final class CoordinationTest {
     fresh.cluster.machines(Role.STORAGE).getFirst().kill();
     fresh.settle();
     assertThat(fresh.cells("copy", "fleet")).isEqualTo(restored);
+  }
+
+  @Test
+  void aBackupHoldsNoPartOfATableThatIsTruncatedHalfway(@TempDir Path folder) {
+    stage.await(stage.change(Stage.createTable("wide", 2 * Backup.REGIONS_AT_ONCE)));
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage.stopLoad();
+    assertThat(stage.cells(DATABASE, "wide")).isNotEmpty();
+    stage.atCommit(
+        () ->
+            stage.isAt("backup", "copy")
+                && stage.running("backup").step() instanceof Backup.Copy copy
+                && copy.parts().size() == Backup.REGIONS_AT_ONCE,
+        () -> stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), true)));
+    long id = stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(((Backup.Copy) stage.running("backup").step()).parts())
+        .hasSize(Backup.REGIONS_AT_ONCE);
+
+    stage.await(stage.change(new SchemaChange.TruncateTable(DATABASE, "wide")));
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, false)));
+    stage.settle();
+
+    assertThat(stage.run(new Operation.Restore("copy", folder.toString())).failure()).isNull();
+    assertThat(stage.cells("copy", "wide")).isEmpty();
   }
 
   @Test

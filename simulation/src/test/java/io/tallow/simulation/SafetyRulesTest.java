@@ -9,6 +9,7 @@ import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -57,6 +58,26 @@ final class SafetyRulesTest {
     assertThat(stage.now(region).tenure().confirmedAt()).isEqualTo(confirmedAt);
     stage.cluster.distortConfirmations(UnaryOperator.identity());
     stage.await(change);
+    stage.settle();
+  }
+
+  /** S14. */
+  @Test
+  void aSplitWhoseObjectsGetOtherDisksMeanwhileRollsBack() {
+    Contents before = region.contents();
+    Machine owner = stage.owner(region);
+    stage.atCommit(
+        () -> stage.isAt("split_region", "hand_down"),
+        () -> {
+          owner.pause();
+          stage.start(new Operation.Drain(before.disks().getFirst()));
+        });
+    stage.atCommit(
+        () -> stage.now(region).contents().placementVersion() > before.placementVersion(),
+        owner::resume);
+
+    assertThat(stage.run(new Operation.SplitRegion(region.id())).failure().message())
+        .contains("moved meanwhile");
     stage.settle();
   }
 

@@ -25,6 +25,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
@@ -57,6 +58,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   Predicate<CommitManifest> acceptsCommit = _ -> true;
   long currentVersion = 1;
   long lease;
+  long ttlNanos;
+  List<LogSpan> replay = List.of();
 
   private final Address node = world.machine("storage").address();
   private final Network caller;
@@ -93,13 +96,22 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     };
   }
 
-  static TableSchema schema(long version) {
+  TableSchema schema(long version) {
     List<Column> columns =
         List.of(
             new Column(0, "time", ColumnType.TIMESTAMP, ColumnRole.TIME),
             new Column(1, "power", ColumnType.BIGINT, ColumnRole.FIELD));
     return new TableSchema(
-        TABLE, 1, "turbines", version, version, columns, TableSchema.NO_TAG, 2, 0, Long.MIN_VALUE);
+        TABLE,
+        1,
+        "turbines",
+        version,
+        version,
+        columns,
+        TableSchema.NO_TAG,
+        2,
+        ttlNanos,
+        Long.MIN_VALUE);
   }
 
   <R> CompletableFuture<R> send(Request<R> request) {
@@ -109,7 +121,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   CompletableFuture<RegionStatus> command(long index, RegionSpec.Goal goal, RegionSpec.Mark mark) {
     RegionSpec spec =
         new RegionSpec(
-            REGION, 1, index, goal, KeyRange.ALL, schema(1), mark, PLACEMENT, null, List.of());
+            REGION, 1, index, goal, KeyRange.ALL, schema(1), mark, PLACEMENT, null, replay);
     return send(new StorageRequest.ApplyRegions(lease, List.of(spec), List.of()))
         .thenApply(applied -> applied.regions().getFirst());
   }
@@ -143,6 +155,12 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
         ScanPlan.of(schema(version), 0, Long.MAX_VALUE - 1, List.of(), null, null, count);
     return send(new StorageRequest.Scan(targets(version), plan))
         .thenApply(StorageRequest.Scanned::outcome);
+  }
+
+  /** Tells the node the time, as the leader's probes do. */
+  void witnessTime() {
+    Address leader = world.machine("coordinator").address();
+    world.await(send(new Probe(leader, 0, lease, 1, world.wallNanos())));
   }
 
   Outcome flush() {

@@ -7,6 +7,7 @@ import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.CoordinatorRequest.TrimLog;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec.Goal;
 import io.tallow.wire.RegionSpec.Mark;
 import io.tallow.wire.StorageRequest;
@@ -14,8 +15,11 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class StorageNodeTest {
   private final Bench bench = new Bench(64 << 20);
@@ -110,6 +114,30 @@ final class StorageNodeTest {
     bench.acceptsCommit = _ -> true;
     world.runFor(Duration.ofMinutes(1));
     assertThat(bench.asked(TrimLog.class)).containsExactly(new TrimLog(1, 1));
+  }
+
+  /** A split and a backup take only the objects, so a flush must not pass over replayed rows. */
+  @Test
+  void aRegionWithEarlierOwnersLogsFlushesWithoutANewWrite() {
+    bench.replay = List.of(new LogSpan(0, 0, 1, List.of()));
+    bench.serve(10);
+
+    assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    assertThat(bench.asked(CommitManifest.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, 0", "FULL, 1"})
+  void noRowExpiresWhileAChangeMayHaveRaisedTheTtl(Mark mark, int objectsWithRows) {
+    bench.ttlNanos = Duration.ofSeconds(1).toNanos();
+    world.await(bench.command(10, Goal.SERVE, mark));
+    world.await(bench.write(1, 1));
+    world.runFor(Duration.ofSeconds(2));
+    bench.witnessTime();
+
+    assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    bench.objects.remove(bench.asked(CommitManifest.class).getLast().manifest());
+    assertThat(bench.objects).hasSize(objectsWithRows);
   }
 
   @Test

@@ -91,10 +91,22 @@ final class NodeProcess {
     }
 
     if (cause instanceof IOException expected) {
-      return expected;
+      return withFirstCause(expected);
     }
     LOG.error("{} cannot go on", name, cause);
     return new IOException(name + " stopped: " + cause, cause);
+  }
+
+  /** The Raft library keeps the system's own words, such as those for a full disk, in a cause. */
+  private static IOException withFirstCause(IOException failure) {
+    Throwable first = failure;
+    while (first.getCause() != null) {
+      first = first.getCause();
+    }
+    String reason = first.getMessage();
+    return reason == null || String.valueOf(failure.getMessage()).contains(reason)
+        ? failure
+        : new IOException(failure.getMessage() + ": " + reason, failure);
   }
 
   /** Connections refuse a foreign node anyway. This tells whoever started it. */

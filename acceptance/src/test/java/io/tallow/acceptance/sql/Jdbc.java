@@ -6,11 +6,21 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
+import org.postgresql.Driver;
 import org.postgresql.util.PGInterval;
 
 /** Runs statements, and reads results into values that can be compared between servers. */
 final class Jdbc {
   private Jdbc() {}
+
+  /** DriverManager looks for drivers only once, through whichever thread first uses it. */
+  static Connection connect(String address, String database, String user) throws SQLException {
+    var settings = new Properties();
+    settings.setProperty("user", user);
+    settings.setProperty("password", "");
+    return new Driver().connect("jdbc:postgresql://" + address + "/" + database, settings);
+  }
 
   static void execute(Connection connection, String sql) throws SQLException {
     try (var statement = connection.createStatement()) {

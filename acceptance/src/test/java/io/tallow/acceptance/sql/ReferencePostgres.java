@@ -1,6 +1,5 @@
 package io.tallow.acceptance.sql;
 
-import io.tallow.check.client.Folders;
 import io.tallow.check.client.Ports;
 import io.tallow.check.client.Programs;
 import java.io.IOException;
@@ -8,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +24,7 @@ final class ReferencePostgres implements AutoCloseable {
   private final Path programs = Tools.require("initdb", "postgresql").toRealPath().getParent();
   private final Path folder = Files.createTempDirectory("tallow-postgres");
   private final int port = Ports.freeRange(1);
+  private final Process cleaner = startCleaner();
 
   ReferencePostgres() throws IOException, SQLException {
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
@@ -44,8 +43,7 @@ final class ReferencePostgres implements AutoCloseable {
   }
 
   Connection connect() throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/postgres", "reference", "");
+    return Jdbc.connect("127.0.0.1:" + port, "postgres", "reference");
   }
 
   /** Spells first() and last() of a plain column in standard SQL. */
@@ -58,7 +56,23 @@ final class ReferencePostgres implements AutoCloseable {
             "(array_agg($1 ORDER BY time DESC, $1 DESC) FILTER (WHERE $1 IS NOT NULL))[1]");
   }
 
+  /** It acts when its input ends, and so also when this JVM is interrupted or killed. */
+  private Process startCleaner() throws IOException {
+    String script = "trap '' HUP INT TERM; read -r _; \"$@\"; rm -rf \"$0\"";
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, folder.toString()));
+    command.addAll(command("pg_ctl", "stop", "--mode=immediate"));
+    return new ProcessBuilder(command)
+        .directory(folder.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
   private void run(String program, String... arguments) throws IOException {
+    Programs.run(new ProcessBuilder(command(program, arguments)).directory(folder.toFile()));
+  }
+
+  private List<String> command(String program, String... arguments) throws IOException {
     List<String> command = new ArrayList<>();
     if (System.getProperty("user.name").equals("root")) {
       // PostgreSQL refuses to run as root.
@@ -67,12 +81,12 @@ final class ReferencePostgres implements AutoCloseable {
     command.add(programs.resolve(program).toString());
     command.addAll(List.of(arguments));
     command.add("--pgdata=" + folder.resolve("data"));
-    Programs.run(new ProcessBuilder(command).directory(folder.toFile()));
+    return command;
   }
 
   @Override
   public void close() throws IOException {
-    run("pg_ctl", "stop", "--mode=immediate");
-    Folders.delete(folder);
+    cleaner.getOutputStream().close();
+    cleaner.onExit().join();
   }
 }

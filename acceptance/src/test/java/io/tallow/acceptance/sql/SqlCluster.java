@@ -6,7 +6,6 @@ import io.tallow.check.client.Rows;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -53,8 +52,7 @@ final class SqlCluster implements AutoCloseable {
   }
 
   Connection connect(String database) throws IOException, SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + postgresAddress() + "/" + database, "tallow", "");
+    return Jdbc.connect(postgresAddress(), database, "tallow");
   }
 
   void flush(String database) throws IOException {

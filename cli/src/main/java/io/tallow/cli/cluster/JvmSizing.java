@@ -13,7 +13,7 @@ final class JvmSizing {
 
   private static final long MIN_HEAP_MEGABYTES = 128;
 
-  /** From here on, the nodes' optimizing compilers would starve their first requests. */
+  /** From here on, the optimizing compilers take more of the first minutes than they save. */
   private static final int CROWDED_NODES_PER_CORE = 5;
 
   private JvmSizing() {}

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.tallow.gateway.admission.BulkLane;
 import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.console.ConsoleEndpoints;
@@ -74,7 +75,8 @@ public final class Gateway {
         new Backends(
             router, writer, authenticator, workers, config.memoryBytes() / HEAP_PER_QUERY_BYTE);
 
-    new WriteEndpoints(writer, workers, new WriteBacklog(loop)).addTo(endpoints);
+    new WriteEndpoints(writer, workers, new WriteBacklog(loop), new BulkLane(loop))
+        .addTo(endpoints);
     new HandshakeEndpoints(router, this::wantsClients).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);

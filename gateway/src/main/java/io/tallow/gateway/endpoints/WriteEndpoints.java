@@ -1,5 +1,6 @@
 package io.tallow.gateway.endpoints;
 
+import io.tallow.gateway.admission.BulkLane;
 import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.http.BodyBuffer;
@@ -39,8 +40,10 @@ public final class WriteEndpoints {
   private final Writer writer;
   private final FairWorkers workers;
   private final WriteBacklog backlog;
+  private final BulkLane lane;
 
-  public WriteEndpoints(Writer writer, FairWorkers workers, WriteBacklog backlog) {
+  public WriteEndpoints(Writer writer, FairWorkers workers, WriteBacklog backlog, BulkLane lane) {
+    this.lane = lane;
     this.backlog = backlog;
     this.writer = writer;
     this.workers = workers;
@@ -152,7 +155,8 @@ public final class WriteEndpoints {
           call.principal().require(database, Access.WRITE);
           rows.encode(plan);
         };
-    CompletableFuture<WriteOutcome> write = writer.write(database, permitted, encoder);
+    CompletableFuture<WriteOutcome> write =
+        lane.run(database, bytes, encoder, paced -> writer.write(database, permitted, paced));
     backlog.track(database, bytes, write);
     return write.thenApply(outcome -> reply(call, outcome));
   }

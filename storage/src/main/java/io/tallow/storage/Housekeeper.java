@@ -17,6 +17,10 @@ import java.util.concurrent.CompletableFuture;
 final class Housekeeper {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long CLEAN = Long.MAX_VALUE;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** The queries that waited for a region need few of its pages, and must get those first. */
+  private static final Duration WARM_AFTER = Duration.ofSeconds(3);
 
   /** So much dead log is trimmed at once. */
   private static final long TRIM_BYTES = 16 << 20;
@@ -49,7 +53,7 @@ final class Housekeeper {
     long dirtySince = CLEAN;
     long compactionDue = after(COMPACTION);
     long restUntil = Long.MIN_VALUE;
-    boolean warm;
+    long warmDue = services.loop().nanoTime() + WARM_AFTER.toNanos();
 
     Chores(Region region) {
       this.region = region;
@@ -204,8 +208,10 @@ final class Housekeeper {
   /** One region at a time, so that warming up never competes much with replays and queries. */
   private void warmNext() {
     for (Chores due : chores.values()) {
-      if (!warming && !due.warm && due.region.state() == RegionState.SERVING) {
-        due.warm = true;
+      if (!warming
+          && services.loop().nanoTime() >= due.warmDue
+          && due.region.state() == RegionState.SERVING) {
+        due.warmDue = NEVER;
         CompletableFuture<?> loaded = due.region.store().warm(services.loop().wallNanos());
         if (!loaded.isDone()) {
           warming = true;

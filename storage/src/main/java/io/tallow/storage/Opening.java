@@ -2,13 +2,11 @@ package io.tallow.storage;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TallowException;
-import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,53 +29,31 @@ final class Opening {
     this.started = services.loop().nanoTime();
   }
 
-  void attempt() {
-    if (region.state() != RegionState.OPENING) {
-      return;
+  void start(@Nullable Standby standby) {
+    if (standby == null) {
+      attempt();
+    } else {
+      finish(region.spec(), standby.catchUp(services, region.spec()));
     }
-    // The newest spec, because repair may have moved the log or the objects since the last try.
-    RegionSpec spec = region.spec();
-    CompletableFuture<List<byte[]>> batches = readLogs(spec);
-    CompletableFuture<RegionStore> store =
-        services
-            .loop()
-            .adopt(services.engine().open(spec.range(), spec.manifest(), region.folder()));
-    store
-        .thenCompose(opened -> batches.thenCompose(logged -> replay(opened, logged)))
-        .whenComplete((replayed, failure) -> {
-          if (failure == null && region.state() == RegionState.OPENING) {
-            serve(spec, replayed);
-            return;
-          }
-          store.thenAccept(RegionStore::close);
-          if (failure != null) {
-            retry(failure);
-          }
-        });
   }
 
-  private CompletableFuture<List<byte[]>> readLogs(RegionSpec spec) {
-    CompletableFuture<List<byte[]>> all = CompletableFuture.completedFuture(List.of());
-    for (LogSpan span : spec.replay()) {
-      all =
-          all.thenCombine(
-              services.log().read(spec.regionId(), span),
-              (older, newer) -> Stream.concat(older.stream(), newer.stream()).toList());
+  /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
+  private void attempt() {
+    if (region.state() == RegionState.OPENING) {
+      finish(region.spec(), Replay.whole(services, region.spec(), region.folder()));
     }
-    return all;
   }
 
-  /** Not on the workers, where it could wait behind long scans and compactions. */
-  private CompletableFuture<RegionStore> replay(RegionStore store, List<byte[]> batches) {
-    if (batches.isEmpty()) {
-      return CompletableFuture.completedFuture(store);
-    }
-    return services
-        .loop()
-        .offload(() -> {
-          batches.forEach(store::apply);
-          return store;
-        });
+  private void finish(RegionSpec spec, CompletableFuture<RegionStore> rebuilt) {
+    rebuilt.whenComplete((store, failure) -> {
+      if (failure != null) {
+        retry(failure);
+      } else if (region.state() == RegionState.OPENING) {
+        serve(spec, store);
+      } else {
+        store.close();
+      }
+    });
   }
 
   private void serve(RegionSpec spec, RegionStore store) {

@@ -26,11 +26,13 @@ final class Regions {
   private static final Duration OPENING_WAIT = Duration.ofSeconds(1);
 
   private final Services services;
+  private final Standbys standbys;
   private final Map<Long, Region> held = new LinkedHashMap<>();
   private final Map<Long, Long> closedAtIndex = new HashMap<>();
   private LogPosition logEnd = LogPosition.START;
 
-  Regions(Services services) {
+  Regions(Services services, Standbys standbys) {
+    this.standbys = standbys;
     this.services = services;
   }
 
@@ -136,14 +138,16 @@ final class Regions {
       earlier.adopt(spec);
       return;
     }
-    Region region = new Region(spec, new RegionFolder(services, spec));
+    Standby standby = standbys.take(spec);
+    Region region =
+        new Region(spec, standby == null ? new RegionFolder(services, spec) : standby.folder());
     held.put(spec.regionId(), region);
     closedAtIndex.remove(spec.regionId());
     if (earlier != null) {
       earlier.close();
     }
     region.adopt(spec);
-    new Opening(services, region).attempt();
+    new Opening(services, region).start(standby);
   }
 
   private Stream<RegionStatus> status(long regionId) {

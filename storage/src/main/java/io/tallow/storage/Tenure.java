@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class Tenure {
   private final Lease lease;
   private final LogWriter log;
+  private final Standbys standbys;
   private final Regions regions;
   private final Writes writes;
   private final Scans scans;
@@ -24,7 +25,8 @@ final class Tenure {
   Tenure(Services services, Lease lease) {
     this.lease = lease;
     log = services.log().openWriter(lease.id());
-    regions = new Regions(services);
+    standbys = new Standbys(services);
+    regions = new Regions(services, standbys);
     housekeeper = new Housekeeper(services, lease.id(), regions);
     procedureWork = new ProcedureWork(services, regions, housekeeper);
     VersionCheck versions = new VersionCheck(services.coordinator());
@@ -69,6 +71,10 @@ final class Tenure {
       case StorageRequest.Write write -> writes.write(write);
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
+      case StorageRequest.StandBy hint -> {
+        standbys.begin(hint.specs());
+        yield CompletableFuture.completedFuture(Done.DONE);
+      }
       case RegionRequest<?> work -> procedureWork.handle(work);
       case StorageRequest.ApplyRegions command -> {
         if (command.lease() != lease.id()) {

@@ -10,7 +10,8 @@ public sealed interface DiskRequest<R> extends Request<R> {
   default boolean bulk() {
     return !(this instanceof AppendEntries
         || this instanceof ConfirmOpen
-        || this instanceof FenceLog);
+        || this instanceof FenceLog
+        || this instanceof MeasureLog);
   }
 
   /**
@@ -41,6 +42,9 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   /** Stops a lease's appends until this node restarts, and measures its log from an entry (S12). */
   record FenceLog(long lease, long firstEntry) implements DiskRequest<Tail> {}
+
+  /** Measures a log from an entry, and leaves it open. The answer is only a hint. */
+  record MeasureLog(long lease, long firstEntry) implements DiskRequest<Tail> {}
 
   /**
    * What a replica has synced.

@@ -17,6 +17,9 @@ public sealed interface StorageRequest<R> extends Request<R> {
   record ApplyRegions(long lease, List<RegionSpec> specs, List<Closure> closures)
       implements StorageRequest<Applied> {}
 
+  /** A hint that these regions may soon be assigned here, so that they can be read in advance. */
+  record StandBy(List<RegionSpec> specs) implements StorageRequest<Done> {}
+
   /** As of {@code index}, the region is not this lease's: it was dropped, split or moved away. */
   record Closure(long regionId, long index) {}
 

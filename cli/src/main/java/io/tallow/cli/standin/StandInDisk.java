@@ -41,8 +41,14 @@ final class StandInDisk extends StandIn {
 
   @Override
   Object answer(Request<?> request) {
-    return request instanceof DiskRequest.FenceLog fence
-        ? new DiskRequest.Tail(identity.bootId(), fence.firstEntry(), fence.firstEntry())
-        : Done.DONE;
+    return switch (request) {
+      case DiskRequest.FenceLog log -> emptyFrom(log.firstEntry());
+      case DiskRequest.MeasureLog log -> emptyFrom(log.firstEntry());
+      default -> Done.DONE;
+    };
+  }
+
+  private DiskRequest.Tail emptyFrom(long entry) {
+    return new DiskRequest.Tail(identity.bootId(), entry, entry);
   }
 }

@@ -5,6 +5,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
@@ -75,6 +76,7 @@ final class StandInStorage extends StandIn {
   Object answer(Request<?> request) {
     return switch (request) {
       case StorageRequest.ApplyRegions orders -> apply(orders);
+      case StorageRequest.StandBy _ -> Done.DONE;
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.ReportLoad _ ->
           new RegionRequest.Load(

@@ -77,6 +77,7 @@ public final class Leader {
     lookout.start();
     reconciler.start();
     new SlowOpenings(workspace).start();
+    new StandbyCaller(workspace).start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
     if (workspace.config().autoBalance()) {

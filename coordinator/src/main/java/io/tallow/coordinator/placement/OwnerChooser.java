@@ -135,9 +135,9 @@ public final class OwnerChooser {
         break;
       }
     }
-    if (emptiestFirst.isEmpty()) {
-      share *= 2;
-      emptiestFirst.addAll(seen.values());
+    while (emptiestFirst.isEmpty()) {
+      share += Math.max(SLACK, share / 2);
+      seen.values().stream().filter(each -> each.taken < share).forEach(emptiestFirst::add);
     }
     return emptiestFirst.first();
   }
@@ -157,8 +157,13 @@ public final class OwnerChooser {
     Lease lease = state.leases().findLive(id);
     if (!seen.containsKey(id) && lease != null && allowed.test(lease)) {
       Candidate candidate = new Candidate(id, state.regions().countOwnedBy(id));
+      // A host's nodes fail over one by one, and must not all pick the same survivors.
+      candidate.taken =
+          (int) state.regions().ownedBy(id).stream().filter(Region::isReplaying).count();
       seen.put(id, candidate);
-      emptiestFirst.add(candidate);
+      if (candidate.taken < share) {
+        emptiestFirst.add(candidate);
+      }
     }
     return seen.get(id);
   }

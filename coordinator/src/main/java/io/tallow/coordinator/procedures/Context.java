@@ -2,6 +2,7 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.Heirs;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
@@ -28,6 +29,7 @@ public final class Context {
   private final Liveness liveness;
   private final CoordinatorConfig config;
   private final Environment environment;
+  private final Heirs heirs;
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -35,6 +37,7 @@ public final class Context {
     this.liveness = liveness;
     this.config = config;
     this.environment = environment;
+    this.heirs = new Heirs(state, liveness);
   }
 
   /** The leader's working state: all that is committed, and all that is on its way to be. */
@@ -78,6 +81,10 @@ public final class Context {
 
   public @Nullable OwnerChooser owners(Predicate<Lease> wanted, int count) {
     return OwnerChooser.among(state, liveness, wanted, count);
+  }
+
+  public Heirs heirs() {
+    return heirs;
   }
 
   public Outcome<Task, Change> next(Task step, Change... changes) {

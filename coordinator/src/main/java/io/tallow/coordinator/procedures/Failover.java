@@ -1,6 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -13,6 +12,8 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,14 +66,15 @@ public sealed interface Failover extends Task {
       }
       String node = state.leases().get(leaseId).node().name();
       boolean anywhere = !context.liveness().endedInColdStart(leaseId);
-      OwnerChooser owners =
-          context.owners(lease -> anywhere || lease.node().name().equals(node), regions.size());
-      if (owners == null) {
+      Map<Long, Long> heirs =
+          context.heirs().choose(regions, lease -> anywhere || lease.node().name().equals(node));
+      if (heirs == null) {
         return context.waitForNodes(anywhere ? "a storage node" : node + " to start again");
       }
       return context.done(
           regions.stream()
-              .<Change>map(r -> new Change.RegionAssigned(r.id(), owners.choose(r.group())))
+              .<Change>map(
+                  r -> new Change.RegionAssigned(r.id(), Objects.requireNonNull(heirs.get(r.id()))))
               .toList());
     }
   }

@@ -169,6 +169,11 @@ public final class ClusterState {
         region.contents().replay().stream().map(this::locate).toList());
   }
 
+  /** The spec that the region's next owner would get, if this one's log ended here. */
+  public RegionSpec specAfterHandOver(Region region, long logEnd) {
+    return spec(region.handedOver(leases.get(region.lease()), logEnd, Tenure.NO_OWNER, index));
+  }
+
   public Route route(Region region) {
     Lease lease = leases.findLive(region.lease());
     NodeIdentity owner = lease == null ? null : lease.node();

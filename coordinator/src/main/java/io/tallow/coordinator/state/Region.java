@@ -27,8 +27,20 @@ public record Region(
     return tenure.epoch();
   }
 
+  /** Whether its owner has yet to open it from earlier owners' logs. */
+  public boolean isReplaying() {
+    return tenure.confirmedAt() == 0 && !contents.replay().isEmpty();
+  }
+
   public Group group() {
     return new Group(databaseId, range.first());
+  }
+
+  /** The region under its next owner, if this one's log ends at {@code logEnd}. */
+  Region handedOver(Lease owner, long logEnd, long newLease, long index) {
+    long first = Math.max(contents.flushedBefore(), owner.flushedBefore());
+    return with(contents.handOver(new Span(owner.id(), epoch(), first, logEnd)))
+        .with(Tenure.begin(newLease, epoch() + 1, index));
   }
 
   Region with(Tenure newTenure) {

@@ -207,9 +207,8 @@ final class Transition {
   }
 
   private void assign(Region region, long newLease) {
-    Contents contents = region.contents().handOver(tail(region));
-    Tenure tenure = Tenure.begin(newLease, region.epoch() + 1, state.index());
-    Region assigned = region.with(contents).with(tenure);
+    Lease owner = leases.get(region.lease());
+    Region assigned = region.handedOver(owner, finalLogEnd(region, owner), newLease, state.index());
     put(assigned);
     publish(assigned);
     leave(region);
@@ -217,16 +216,13 @@ final class Transition {
     leases.removeClosure(newLease, region.id());
   }
 
-  /** What the region's owner has logged and not flushed, now that it can log no more (S8). */
-  private Span tail(Region region) {
-    Lease lease = leases.get(region.lease());
+  /** Where the region's records end, now that its owner can log no more (S8). */
+  private static long finalLogEnd(Region region, Lease lease) {
     Long releasedAt = region.tenure().releasedAt();
     if (releasedAt == null && lease.phase() != Lease.Phase.SEALED) {
       throw new IllegalStateException("region " + region.id() + " may still have a writer");
     }
-    long first = Math.max(region.contents().flushedBefore(), lease.flushedBefore());
-    return new Span(
-        lease.id(), region.epoch(), first, releasedAt == null ? lease.endEntry() : releasedAt);
+    return releasedAt == null ? lease.endEntry() : releasedAt;
   }
 
   private void leave(Region region) {

@@ -78,8 +78,11 @@ public final class WriterGate {
     long lease = request.lease();
     fenced.add(lease);
     Progress writer = writers.computeIfAbsent(lease, _ -> new Progress());
-    return writer.lastWrite.handle((_, _) ->
-        new Tail(bootId, store.intactEnd(lease, request.firstEntry()), store.endEntry(lease)));
+    return writer.lastWrite.handle((_, _) -> tail(lease, request.firstEntry()));
+  }
+
+  public Tail tail(long lease, long firstEntry) {
+    return new Tail(bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease));
   }
 
   public void setLeaving(boolean leaving) {

@@ -31,9 +31,10 @@ public final class Heirs {
     }
     Map<Long, Long> heirs = new LinkedHashMap<>();
     for (Region region : regions) {
-      Lease ready = state.leases().findLive(standingBy.getOrDefault(region.id(), 0L));
+      long told = standingBy.getOrDefault(region.id(), 0L);
+      Lease ready = state.leases().findLive(told);
       boolean usable = ready != null && wanted.test(ready) && liveness.canServe(ready);
-      heirs.put(region.id(), usable ? ready.id() : chooser.choose(region.group()));
+      heirs.put(region.id(), usable ? told : chooser.choose(region.group()));
     }
     return heirs;
   }

@@ -107,7 +107,7 @@ final class WriteLoad {
    */
   private static void sendWhenDue(Collector collector, long batch) throws IOException {
     long due = collector.dueTime(batch);
-    long aheadMillis = 100 + Hashes.below(700, collector.farm().seed(), batch);
+    long aheadMillis = 100L + Hashes.below(700, collector.farm().seed(), batch);
     Clock.sleepUntil(due - aheadMillis * 1000);
     Request request = collector.prepare(batch);
     Clock.sleepUntil(due);

@@ -25,7 +25,12 @@ public sealed interface DiskRequest<R> extends Request<R> {
       implements DiskRequest<Verdict> {}
 
   /** Asks whether the replica would still take the writer's appends (S13). */
-  record ConfirmOpen(long lease, long bootId) implements DiskRequest<Verdict> {}
+  record ConfirmOpen(long lease, long bootId) implements DiskRequest<Verdict> {
+    @Override
+    public boolean brief() {
+      return true;
+    }
+  }
 
   /** A replica's answer to a writer. */
   enum Verdict {

@@ -10,4 +10,12 @@ public sealed interface Request<R>
   default boolean bulk() {
     return false;
   }
+
+  /**
+   * Says whether its handler takes only a moment of the loop while a client waits. A caller in the
+   * same process then spares it the wait for another thread.
+   */
+  default boolean brief() {
+    return false;
+  }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,7 +146,8 @@ public final class NettyNetwork implements Network {
         loop.schedule(
             timeout,
             () -> reply.completeExceptionally(new CallFailure(Kind.TIMED_OUT, to.address)));
-    to.loop.execute(() ->
+    Executor receiver = request.brief() ? to.loop::executeHereIfIdle : to.loop;
+    receiver.execute(() ->
         to.handle(request)
             .whenComplete(
                 (value, failure) -> loop.execute(() -> finish(reply, timer, value, failure))));

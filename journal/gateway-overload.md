@@ -30,4 +30,4 @@ million before the overload: 84% of capacity, where it had been 24%. These are s
 I first assumed that Netty accepts 16 connections a turn, raised that number, and did not test it. The silences stayed.
 `ss` showed a hundred connections queued for 30 s. Netty's epoll listener was accepting one a turn, whatever the number,
 until `respectMaybeMoreData(false)` was set too. The second fix came with a test that fails without it. The rule that refuses
-requests on a late loop was written between the two, for the same symptom; its effect alone has not been measured on real processes.
+requests on a late loop was written between the two, for the same symptom; it came too late for [a cold gateway](a-cold-gateway.md).

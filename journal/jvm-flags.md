@@ -65,8 +65,14 @@ The largest single part, about 0.3 s, is picocli, whose old class files the cach
 
 ## Crowded machines
 
-With 13 nodes pinned to two cores, `PromisesTest` failed in both of two runs: writes in the first four seconds, before any
-fault, went unanswered for 10 s. The likely cause was the nodes' compilers, which are busiest just then. From five nodes a
-core, the nodes now use only the quick compiler. The unchanged test then passed once on two cores, and failed once in the same way, with
-six writes unanswered before any fault. So the compilers are not the cause, or not all of it, and the flag has no measured gain.
-The fault is open: the gateway's 3.5 s deadline does not bound a reply while a cold cluster is starved.
+From five nodes a core, `tallow cluster up` gives the nodes only the quick compiler. The flag began as a wrong guess: it was meant to
+cure `PromisesTest` on two cores, whose nodes already had it and do not come from `cluster up` at all. [That fault](a-cold-gateway.md)
+lay elsewhere. We meant to remove the flag, and measured it first.
+
+| `tallow demo`, 11 nodes on two shared cores, three alternating runs | Whole run | Loading the hour | Median write | Blind after a kill |
+|---|---|---|---|---|
+| Both compilers | 79-86 s | 18-26 s | 17-33 ms | 1.8-2.5 s |
+| Quick compiler only | 56-63 s | 14-17 s | 9-11 ms | 0.7-1.2 s |
+
+It stays. These runs show only the first minutes; such a cluster is for trying things out. To undo it, put
+`-XX:TieredStopAtLevel=4` in `TALLOW_JAVA_OPTIONS`.

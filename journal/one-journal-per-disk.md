@@ -54,6 +54,25 @@ Before that, three copies cost 4.3-4.7 ms an append. Sending arrays after the me
 were not the main cost: over half of the profile is in the kernel. Running disk nodes without the C2 compiler saved its 0.16 cores
 of compiling, but one run of wide ingest fell from 21.8 to 19.6 million samples/s, so that was left alone.
 
+## Space in steps
+
+`tallow check soak` failed when the disk nodes' use rose from 504 to 663 MB at minute 24. We suspected idle regions that pin the log,
+dropped tables' garbage and compaction against the short TTL. Sampling each folder every 10 s cleared the last two: objects stayed
+between 22 and 37 MB a node. The journal rose to three files, 193 MB, and stayed there to the megabyte.
+
+Reuse was the cause. Up to 16 trimmed files were kept as long as anything was written, so a node stayed at its highest count ever.
+At the soak's 0.45 MB/s a file takes 140 s to fill, and rows wait up to 216 s for their flush. Whether one more file is needed
+depends on the flushes' phase, which can take any time to come about. A burst would likewise have left 1 GB behind for good.
+
+| Option | Verdict |
+|---|---|
+| Smaller files for all | More files to open, rename and sync at high rates. Not built. |
+| No reuse | Costs a quarter of the high rates above, and still frees 64 MB at a time |
+| End a file after 30 s once it holds 4 MB, and then drop the spares | Chosen (8ba8cdb). From 2.2 MB/s on, nothing changes. |
+
+In two soaks side by side, a node's journal then moved between 21 and 91 MB instead of standing at 193. The three nodes together
+peaked at 380 MB instead of 702 in the first 19 minutes.
+
 ## Torn or damaged
 
 The usual rule, that the log ends at the first bad checksum, turns one flipped bit into a silently shorter log. Each frame

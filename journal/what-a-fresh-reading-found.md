@@ -53,6 +53,6 @@ default policy, and the empty value that real clients send.
 
 ## Left as it is
 
-- A gateway whose clock is ahead by more than a TTL refuses live rows with a 400, and collectors drop them. It also stamps lines that
-  have no time.
+- A gateway whose clock is ahead stamps lines that have no time by it. That it also refused live rows was mended after
+  [a second reading](what-a-second-reading-found.md).
 - A cluster on one host has one clock, and trusts it.

@@ -2,6 +2,7 @@ package io.tallow.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.engine.memtable.PagePool;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
 import io.tallow.engine.object.Run;
@@ -32,7 +33,18 @@ public final class ColumnarEngine implements Engine {
    *
    * @param objectBytes the size at which a flush or compaction starts another object
    */
-  record Resources(Executor workers, PageCache cache, LongSupplier nanoClock, int objectBytes) {}
+  record Resources(
+      Executor workers, PageCache cache, PagePool pages, LongSupplier nanoClock, int objectBytes) {
+    /** Spare pages of memtables may take a sixteenth of the cache's size, on top. */
+    Resources(Executor workers, long cacheBytes, LongSupplier nanoClock, int objectBytes) {
+      this(
+          workers,
+          new PageCache(cacheBytes),
+          new PagePool(cacheBytes / 16),
+          nanoClock,
+          objectBytes);
+    }
+  }
 
   /**
    * Makes an engine.
@@ -42,7 +54,7 @@ public final class ColumnarEngine implements Engine {
    */
   public ColumnarEngine(
       Executor workers, int parallelism, long cacheBytes, LongSupplier nanoClock) {
-    this(new Resources(workers, new PageCache(cacheBytes), nanoClock, OBJECT_BYTES), parallelism);
+    this(new Resources(workers, cacheBytes, nanoClock, OBJECT_BYTES), parallelism);
   }
 
   ColumnarEngine(Resources resources, int parallelism) {

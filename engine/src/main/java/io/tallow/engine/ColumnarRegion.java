@@ -55,7 +55,7 @@ final class ColumnarRegion implements RegionStore {
   }
 
   private Memtable newMemtable() {
-    return new Memtable(resources.nanoClock().getAsLong());
+    return new Memtable(resources.nanoClock().getAsLong(), resources.pages());
   }
 
   @Override
@@ -160,7 +160,8 @@ final class ColumnarRegion implements RegionStore {
     closed = true;
     frozen.clear();
     active = newMemtable();
-    versions.install(List.of());
+    // A flush may still read the memtables.
+    versions.install(List.of(), List.of());
   }
 
   /** A snapshot, which is closed on the region's thread. */
@@ -218,9 +219,10 @@ final class ColumnarRegion implements RegionStore {
     public void install() {
       Written outcome = requireNonNull(written);
       manifest = outcome.manifest();
-      versions.install(outcome.runs());
       flushes = flushes.followedBy(plan.input().memtables());
-      frozen.subList(0, plan.input().memtables().size()).clear();
+      List<Memtable> flushed = frozen.subList(0, plan.input().memtables().size());
+      versions.install(outcome.runs(), List.copyOf(flushed));
+      flushed.clear();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ final class Versions {
     final List<Run> runs;
     final List<StoredObject> objects;
     private int pins;
+
+    /** The memtables that its snapshots read and those of the next version do not. */
+    private List<Memtable> flushed = List.of();
 
     private Version(long number, List<Run> runs) {
       this.number = number;
@@ -40,13 +44,22 @@ final class Versions {
   }
 
   void release(Version version) {
-    if (--version.pins == 0 && retired.remove(version)) {
-      evictUnused(version.objects);
+    if (--version.pins > 0 || !retired.contains(version)) {
+      return;
     }
+    // An older snapshot may read them too. That is rare, and leaves them to the collector.
+    if (retired.indexOf(version) == 0) {
+      version.flushed.forEach(Memtable::recycle);
+    }
+    version.flushed = List.of();
+    retired.remove(version);
+    evictUnused(version.objects);
   }
 
-  void install(List<Run> runs) {
+  /** Switches to runs that hold the rows of some memtables too, which only snapshots now read. */
+  void install(List<Run> runs, List<Memtable> flushed) {
     Version previous = pin();
+    previous.flushed = flushed;
     retired.add(previous);
     current = new Version(previous.number + 1, runs);
     release(previous);

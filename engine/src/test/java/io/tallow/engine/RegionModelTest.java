@@ -106,6 +106,8 @@ class RegionModelTest {
       write();
       region.flush(schema(), now);
       region.compact(schema(), now, true);
+      // This would fill the snapshot's pages again, if they were given away too early.
+      write();
       assertThat(counted(region.query(plan, snapshot))).isEqualTo(counted(expected));
     }
   }

@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import io.tallow.engine.object.PageCache;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
@@ -28,8 +27,7 @@ final class TestRegion {
     folder = new MemoryFolder(workers);
     engine =
         new ColumnarEngine(
-            new ColumnarEngine.Resources(workers, new PageCache(cacheBytes), () -> 0, objectBytes),
-            3);
+            new ColumnarEngine.Resources(workers, cacheBytes, () -> 0, objectBytes), 3);
     store = engine.open(KeyRange.ALL, null, folder).join();
   }
 

@@ -16,7 +16,8 @@ public final class Memtable {
   static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
   static final VarHandle TIMES = MethodHandles.arrayElementVarHandle(long[].class);
 
-  private final RowArena arena = new RowArena();
+  private final RowArena arena;
+  private final PagePool pool;
   private final long seed;
   private final int generation;
   private final SeriesDictionary dictionary;
@@ -34,11 +35,13 @@ public final class Memtable {
   private long maxTime = Long.MIN_VALUE;
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
-  public Memtable(long seed) {
-    this(seed, 0, new SeriesDictionary(seed));
+  public Memtable(long seed, PagePool pool) {
+    this(seed, pool, 0, new SeriesDictionary(seed));
   }
 
-  private Memtable(long seed, int generation, SeriesDictionary dictionary) {
+  private Memtable(long seed, PagePool pool, int generation, SeriesDictionary dictionary) {
+    this.pool = pool;
+    arena = new RowArena(pool);
     this.generation = generation;
     this.seed = seed;
     this.dictionary = dictionary;
@@ -50,7 +53,12 @@ public final class Memtable {
   public Memtable successor() {
     boolean seriesRecur = seriesCount * 2L > dictionary.size();
     return new Memtable(
-        seed, generation + 1, seriesRecur ? dictionary : new SeriesDictionary(seed));
+        seed, pool, generation + 1, seriesRecur ? dictionary : new SeriesDictionary(seed));
+  }
+
+  /** Frees its pages for other memtables. Neither it nor any of its views may be used again. */
+  public void recycle() {
+    arena.recycle();
   }
 
   public void apply(byte[] batch) {

@@ -21,6 +21,8 @@ final class RowArena {
   private static final int MOST_PAGES = 1 << (31 - OFFSET_BITS);
   private static final int FIRST_PAGE_BYTES = 1024;
 
+  private final PagePool pool;
+
   /** Page 0 stays unused, so that no row has the address NONE. */
   @SuppressWarnings("AvoidVolatileArray") // Elements are published by the release of an address.
   private volatile byte[][] pages = new byte[4][];
@@ -29,6 +31,10 @@ final class RowArena {
   private byte[] page = {};
   private int used;
   private long heapBytes;
+
+  RowArena(PagePool pool) {
+    this.pool = pool;
+  }
 
   /**
    * Stores a row and returns its address.
@@ -56,12 +62,24 @@ final class RowArena {
       throw new IllegalStateException("a memtable has run out of addresses");
     }
     int usual = Math.clamp(Math.max(heapBytes / 2, rowBytes * 4L), FIRST_PAGE_BYTES, PAGE_BYTES);
-    page = new byte[Math.max(usual, rowBytes)];
+    page = rowBytes > PAGE_BYTES ? new byte[rowBytes] : pool.take(Integer.highestOneBit(usual));
     used = 0;
     heapBytes += page.length;
     byte[][] all = ++lastPage < pages.length ? pages : Arrays.copyOf(pages, lastPage * 2);
     all[lastPage] = page;
     pages = all;
+  }
+
+  /** Hands the pages on. No row may be read or added afterwards. */
+  void recycle() {
+    byte[][] all = pages;
+    for (int number = 1; number <= lastPage; number++) {
+      if (all[number].length <= PAGE_BYTES) {
+        pool.give(all[number]);
+      }
+    }
+    // A reader that comes too late then fails, instead of seeing another region's rows.
+    Arrays.fill(all, null);
   }
 
   /** Returns about the size of the rows alone. */

@@ -9,9 +9,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Times as nanoseconds since 1970, and the ISO spellings that PostgreSQL reads and writes. */
@@ -21,12 +18,6 @@ public final class Timestamps {
   public static final long HOUR = 60 * MINUTE;
   public static final long DAY = 24 * HOUR;
 
-  private static final Pattern SPELLING =
-      Pattern.compile(
-          "(\\d{4})-(\\d\\d?)-(\\d\\d?)"
-              + "(?:[Tt ] *(\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9})\\d*)?)?)?"
-              + " *([+-][\\d:]+|[A-Za-z][\\w/+-]*)?");
-
   private static final Map<String, String> ZONE_BY_LOWER_CASE_NAME =
       ZoneId.getAvailableZoneIds().stream()
           .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
@@ -35,22 +26,12 @@ public final class Timestamps {
 
   /** Reads a time; the zone applies when the text names none. */
   public static long parse(String text, ZoneId defaultZone) {
-    Matcher parts = SPELLING.matcher(text.strip());
-    if (!parts.matches()) {
+    TimeText parts = TimeText.read(text.strip());
+    if (parts == null) {
       throw Failures.invalidText(ValueType.TIMESTAMP, text);
     }
-    String fraction = Objects.requireNonNullElse(parts.group(7), "");
     try {
-      LocalDateTime local =
-          LocalDateTime.of(
-              number(parts, 1),
-              number(parts, 2),
-              number(parts, 3),
-              number(parts, 4),
-              number(parts, 5),
-              number(parts, 6),
-              Integer.parseInt(fraction + "0".repeat(9 - fraction.length())));
-      return of(local, parts.group(8) == null ? defaultZone : zone(parts.group(8)));
+      return of(parts.local(), parts.zone().isEmpty() ? defaultZone : zone(parts.zone()));
     } catch (DateTimeException invalid) {
       throw new TallowException(
           ErrorCode.TIME_OUT_OF_RANGE, "date/time field value out of range: \"" + text + "\"");
@@ -112,9 +93,5 @@ public final class Timestamps {
     } catch (ArithmeticException overflow) {
       throw Failures.outOfRange(ValueType.TIMESTAMP);
     }
-  }
-
-  private static int number(Matcher parts, int group) {
-    return parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group));
   }
 }

@@ -9,12 +9,12 @@ import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
 final class KeyTable {
   private static final int BYTES_PER_VALUE = 32;
 
-  private final ValueType[] types;
   private final VectorBuilder[] columns;
   private long[] slots = new long[16];
 
@@ -22,12 +22,8 @@ final class KeyTable {
   private long heapBytes;
 
   KeyTable(List<Expression> keys) {
-    types = new ValueType[keys.size()];
     columns = new VectorBuilder[keys.size()];
-    for (int i = 0; i < types.length; i++) {
-      types[i] = keys.get(i).type();
-      columns[i] = new VectorBuilder(types[i], 8);
-    }
+    Arrays.setAll(columns, i -> new VectorBuilder(keys.get(i).type(), 8));
   }
 
   int size() {
@@ -97,9 +93,7 @@ final class KeyTable {
       Vector[] keys = number < knownCount ? known : values;
       int place = number < knownCount ? number : newRows[number - knownCount];
       for (int i = 0; i < keys.length; i++) {
-        boolean isNull = values[i].isNull(row);
-        if (isNull != keys[i].isNull(place)
-            || (!isNull && ValueOrder.compare(types[i], keys[i], place, values[i], row) != 0)) {
+        if (!isSame(keys[i], place, values[i], row)) {
           return false;
         }
       }
@@ -115,6 +109,21 @@ final class KeyTable {
         heapBytes += (long) count * BYTES_PER_VALUE + characters(added);
       }
     }
+  }
+
+  private static boolean isSame(Vector one, int oneRow, Vector other, int otherRow) {
+    return switch (one) {
+      case Vector.Texts texts ->
+          Objects.equals(texts.values()[oneRow], ((Vector.Texts) other).values()[otherRow]);
+      case Vector.Longs longs ->
+          longs.isNull(oneRow) == other.isNull(otherRow)
+              && (longs.isNull(oneRow)
+                  || longs.values()[oneRow] == ((Vector.Longs) other).values()[otherRow]);
+      case Vector.Doubles doubles ->
+          doubles.isNull(oneRow) == other.isNull(otherRow)
+              && (doubles.isNull(oneRow)
+                  || ValueOrder.compare(ValueType.DOUBLE, one, oneRow, other, otherRow) == 0);
+    };
   }
 
   private static long characters(Vector column) {

@@ -71,6 +71,9 @@ record KeySort(Vector column, Plan.SortKey key) {
       if (column.isNull(row)) {
         firstNull = firstNull == ABSENT ? row : firstNull;
         first[row] = firstNull;
+      } else if (row > 0 && compare(row - 1, row) == 0) {
+        // Rows arrive series by series, so tags come in long runs.
+        first[row] = first[row - 1];
       } else {
         int earlier = earlierEqual.applyAsInt(row);
         first[row] = earlier == ABSENT ? row : earlier;

@@ -10,11 +10,12 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Aggregates that must see all of a group's values in order: percentiles, DISTINCT, time weights.
@@ -58,16 +59,12 @@ final class SortedGroups {
     }
     return switch (reduction) {
       case Reduction.Plain plain -> plain(plain, rows);
-      case Reduction.Percentile percentile -> {
-        var byValue = new Plan.SortKey(1, percentile.type(), percentile.descending(), false);
-        yield eachGroup(
-            reduction, rows, byValue, groups, (run, result) -> percentile(percentile, run, result));
-      }
+      case Reduction.Percentile percentile ->
+          eachGroup(reduction, rows, groups, (run, result) -> percentile(percentile, run, result));
       case Reduction.TimeWeighted weighted ->
           eachGroup(
               reduction,
               rows,
-              Plan.SortKey.ascending(2, ValueType.TIMESTAMP),
               groups,
               (run, result) -> result.addDouble(timeWeighted(weighted.between(), run)));
     };
@@ -95,74 +92,78 @@ final class SortedGroups {
     return aggregator.finish().columns().getLast();
   }
 
-  /** The rows of one group whose inputs are not null, in order. There is at least one. */
-  private record Run(Page rows, int from, int to) {
-    double value(int row) {
-      return ((Vector.Doubles) rows.column(1)).values()[row];
-    }
-
-    long time(int row) {
-      return ((Vector.Longs) rows.column(2)).values()[row];
-    }
-  }
-
+  /**
+   * Gives each group its rows whose inputs are not null, if it has any. Sorting them group by group
+   * stays in the processor's cache, and a series mostly needs no sorting by time at all.
+   */
   private static Vector eachGroup(
-      Reduction reduction,
-      Page allRows,
-      Plan.SortKey order,
-      int groups,
-      BiConsumer<Run, VectorBuilder> addResult) {
-    Vector values = allRows.column(1);
-    Vector ordered = allRows.column(order.column());
-    int[] present =
-        IntStream.range(0, allRows.size())
-            .filter(row -> !values.isNull(row) && !ordered.isNull(row))
-            .toArray();
-    Page rows = Sorter.sort(allRows.take(present), List.of(BY_GROUP, order), present.length);
+      Reduction reduction, Page rows, int groups, BiConsumer<Page, VectorBuilder> addResult) {
     long[] groupOfRow = ((Vector.Longs) rows.column(0)).values();
+    Page inputs = new Page(rows.columns().subList(1, rows.columns().size()), rows.size(), true);
+    Vector first = inputs.columns().getFirst();
+    Vector last = inputs.columns().getLast();
     VectorBuilder result = new VectorBuilder(reduction.type(), groups);
-    int to = 0;
-    for (int group = 0; group < groups; group++) {
-      int from = to;
-      while (to < rows.size() && groupOfRow[to] == group) {
-        to++;
+    IntArrayList present = new IntArrayList();
+    for (int group = 0, row = 0; group < groups; group++) {
+      present.clear();
+      for (; row < rows.size() && groupOfRow[row] == group; row++) {
+        if (!first.isNull(row) && !last.isNull(row)) {
+          present.add(row);
+        }
       }
-      if (from == to) {
+      if (present.isEmpty()) {
         result.addNull();
       } else {
-        addResult.accept(new Run(rows, from, to), result);
+        addResult.accept(inputs.take(present.toIntArray()), result);
       }
     }
     return result.build();
   }
 
-  private static void percentile(Reduction.Percentile percentile, Run run, VectorBuilder result) {
-    int count = run.to() - run.from();
+  private static void percentile(Reduction.Percentile percentile, Page rows, VectorBuilder result) {
+    int count = rows.size();
+    Vector sorted = sortValues(percentile.type(), rows);
+    IntUnaryOperator place = rank -> percentile.descending() ? count - 1 - rank : rank;
     if (!percentile.continuous()) {
       int rank = Math.max(1, (int) Math.ceil(percentile.fraction() * count));
-      result.add(run.rows().column(1), run.from() + rank - 1);
+      result.add(sorted, place.applyAsInt(rank - 1));
       return;
     }
+    double[] values = ((Vector.Doubles) sorted).values();
     double position = percentile.fraction() * (count - 1);
     int below = (int) position;
-    double low = run.value(run.from() + below);
+    double low = values[place.applyAsInt(below)];
     result.addDouble(
         position == below
             ? low
-            : low + (position - below) * (run.value(run.from() + below + 1) - low));
+            : low + (position - below) * (values[place.applyAsInt(below + 1)] - low));
   }
 
-  private static double timeWeighted(Plan.Fill between, Run run) {
+  /** No other column has to follow these values, so numbers are sorted as they are. */
+  private static Vector sortValues(ValueType type, Page rows) {
+    if (rows.column(0) instanceof Vector.Doubles doubles) {
+      double[] sorted = Arrays.copyOf(doubles.values(), rows.size());
+      Arrays.sort(sorted);
+      return new Vector.Doubles(sorted, null, sorted.length);
+    }
+    return Sorter.sort(rows, List.of(Plan.SortKey.ascending(0, type)), rows.size()).column(0);
+  }
+
+  private static double timeWeighted(Plan.Fill between, Page rows) {
+    Page sorted =
+        Sorter.sort(rows, List.of(Plan.SortKey.ascending(1, ValueType.TIMESTAMP)), rows.size());
+    double[] values = ((Vector.Doubles) sorted.column(0)).values();
+    long[] times = ((Vector.Longs) sorted.column(1)).values();
     double area = 0;
     double duration = 0;
-    double sum = run.value(run.from());
-    for (int row = run.from() + 1; row < run.to(); row++) {
-      double length = GapFiller.distance(run.time(row - 1), run.time(row));
-      double before = run.value(row - 1);
-      area += length * (between == Plan.Fill.LINEAR ? (before + run.value(row)) / 2 : before);
+    double sum = values[0];
+    for (int row = 1; row < rows.size(); row++) {
+      double length = GapFiller.distance(times[row - 1], times[row]);
+      double before = values[row - 1];
+      area += length * (between == Plan.Fill.LINEAR ? (before + values[row]) / 2 : before);
       duration += length;
-      sum += run.value(row);
+      sum += values[row];
     }
-    return duration == 0 ? sum / (run.to() - run.from()) : area / duration;
+    return duration == 0 ? sum / rows.size() : area / duration;
   }
 }

@@ -84,7 +84,8 @@ final class MemtableCursor extends SeriesSource {
 
   @Override
   public boolean mayHold(long minTime, long maxTime) {
-    return minTime <= view.extent().maxTime() && maxTime >= view.earliestTime(series);
+    long newest = view.extent().maxTime();
+    return minTime <= newest && (maxTime >= newest || maxTime >= view.earliestTime(series));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.tallow.engine.memtable;
 
 import io.tallow.model.bytes.ByteInterner;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Arrays;
 
 /** The numbers of a memtable's first series, with their keys, in order of key and tag set. */
@@ -40,14 +40,10 @@ record SeriesOrder(int[] series, long[] keys) {
   }
 
   private SeriesOrder extended(long[] keyOfSeries, ByteInterner.Strings tagSets) {
-    IntComparator comparator =
-        (one, other) ->
-            keyOfSeries[one] != keyOfSeries[other]
-                ? Long.compare(keyOfSeries[one], keyOfSeries[other])
-                : tagSets.compare(one, other);
-    int[] added = new int[tagSets.size() - series.length];
+    long[] addedKeys = Arrays.copyOfRange(keyOfSeries, series.length, tagSets.size());
+    long[] added = new long[addedKeys.length];
     Arrays.setAll(added, i -> series.length + i);
-    IntArrays.unstableSort(added, comparator);
+    sort(addedKeys, added, tagSets);
     int[] merged = new int[tagSets.size()];
     long[] mergedKeys = new long[merged.length];
     int old = 0;
@@ -55,10 +51,27 @@ record SeriesOrder(int[] series, long[] keys) {
       int fresh = i - old;
       boolean takeOld =
           fresh == added.length
-              || (old < series.length && comparator.compare(series[old], added[fresh]) < 0);
-      merged[i] = takeOld ? series[old++] : added[fresh];
-      mergedKeys[i] = keyOfSeries[merged[i]];
+              || (old < series.length
+                  && (keys[old] == addedKeys[fresh]
+                      ? tagSets.compare(series[old], (int) added[fresh]) < 0
+                      : keys[old] < addedKeys[fresh]));
+      mergedKeys[i] = takeOld ? keys[old] : addedKeys[fresh];
+      merged[i] = takeOld ? series[old++] : (int) added[fresh];
     }
     return new SeriesOrder(merged, mergedKeys);
+  }
+
+  /** Sorts by key without a look at the series, and then only those that share a key by tags. */
+  private static void sort(long[] keys, long[] numbers, ByteInterner.Strings tagSets) {
+    LongArrays.radixSort(keys, numbers);
+    LongComparator byTags = (one, other) -> tagSets.compare((int) one, (int) other);
+    for (int from = 0, to = 1; from < keys.length; from = to++) {
+      while (to < keys.length && keys[to] == keys[from]) {
+        to++;
+      }
+      if (to - from > 1) {
+        LongArrays.unstableSort(numbers, from, to, byTags);
+      }
+    }
   }
 }

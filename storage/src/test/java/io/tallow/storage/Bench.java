@@ -96,7 +96,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     };
   }
 
-  TableSchema schema(long version) {
+  static TableSchema schema(long version) {
+    return schema(version, 0);
+  }
+
+  private static TableSchema schema(long version, long ttlNanos) {
     List<Column> columns =
         List.of(
             new Column(0, "time", ColumnType.TIMESTAMP, ColumnRole.TIME),
@@ -121,7 +125,16 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   CompletableFuture<RegionStatus> command(long index, RegionSpec.Goal goal, RegionSpec.Mark mark) {
     RegionSpec spec =
         new RegionSpec(
-            REGION, 1, index, goal, KeyRange.ALL, schema(1), mark, PLACEMENT, null, replay);
+            REGION,
+            1,
+            index,
+            goal,
+            KeyRange.ALL,
+            schema(1, ttlNanos),
+            mark,
+            PLACEMENT,
+            null,
+            replay);
     return send(new StorageRequest.ApplyRegions(lease, List.of(spec), List.of()))
         .thenApply(applied -> applied.regions().getFirst());
   }

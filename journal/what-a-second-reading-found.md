@@ -21,6 +21,8 @@ reply for something that was not done, because a library is lenient where the co
 | Signed and unsigned columns were compared as doubles | A documented caveat | Exact |
 | A backup could be read by every user, unlike the folders that it copies | `ls` | It is its owner's alone |
 | Netty sends chunks to an HTTP/1.0 client if told to | A raw socket | The reply ends with the connection |
+| In an ASCII locale, as under cron, the JVM turns other characters of arguments into U+FFFD | `tallow sql "SELECT length('Büd')"` gave 4 | The launcher switches such a locale to UTF-8 |
+| A refused connection is known by its message, which the C library translates | By reading. It would only delay a failover. Not tested. | The launcher asks for English |
 | An expired line made its table | By trying | It is refused first |
 | A folder that existed was taken for a synced one, also after a kill or a failed sync | By reading. No test: the simulated disk makes folders durably. | Synced at the start, and removed after a failure |
 
@@ -35,8 +37,8 @@ the key needs neither, and every 200 is then true.
 
 ## Can the tests fail?
 
-Twenty-six lines were taken out one at a time, and the nearest tests were run. Nineteen were caught, among them one for each rule
-but S3 and S4, which have no single line. The seven others:
+Twenty-nine lines were taken out one at a time, and the nearest tests were run. Twenty-two were caught, among them one for each of
+S1 to S15. The seven others:
 
 | Taken out | Outcome |
 |---|---|
@@ -54,8 +56,8 @@ Some tests had been changed after they failed, and were judged again:
 | The soak | Limits, period and quantities are the first version's, and it rightly leaves out the checker's own sockets. But measuring the live heap forces a collection, which also closes leaked files. They are now counted first. A slow leak of files that only the collector closes would still pass. |
 
 A throw-away script also compared a cluster of real processes with a model: random overwrites and late rows, flushes, compactions,
-splits, moves, truncations, renames, added tags, TTL changes, and backups restored and written to, with nodes killed in the last
-third. None of some 41,000 answers was wrong. On a real full file system, writes got 503, queries went on, and a `DROP` cured it.
+splits, moves, truncations, renames, added tags, TTL changes, and backups restored and written to, with nodes killed or stalled in
+some runs. None of some 96,000 answers was wrong. On a real full file system, writes got 503, queries went on, and a `DROP` cured it.
 
 ## Left as it is
 

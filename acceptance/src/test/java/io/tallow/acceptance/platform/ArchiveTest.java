@@ -77,6 +77,18 @@ class ArchiveTest {
         .isEqualTo(817.6);
   }
 
+  @Test
+  void argumentsAreUtf8InAnAsciiLocale() throws Exception {
+    var client = new TallowClient(URI.create("http://127.0.0.1:" + Ports.freeRange(3)));
+    // The shell makes the bytes, since this JVM's own locale may be ASCII.
+    String script = "bin/tallow sql --json $'SELECT length(\\'B\\xc3\\xbcd\\') = 3'";
+    var shell = new ProcessBuilder("bash", "-ec", script).directory(installed.toFile());
+    shell.environment().put("TALLOW_URL", client.url().toString());
+    shell.environment().put("LC_ALL", "C");
+
+    assertThat(whileServing(client, () -> Programs.run(shell))).contains("true");
+  }
+
   private static <T> T whileServing(TallowClient client, Callable<T> work) throws Exception {
     Process server =
         new ProcessBuilder(

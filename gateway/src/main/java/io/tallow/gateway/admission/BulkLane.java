@@ -3,9 +3,9 @@ package io.tallow.gateway.admission;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -28,19 +28,24 @@ public final class BulkLane {
 
   private static final double WIDEST = 256;
   private static final double WIDENING = 1.25;
+  private static final double RELAXING = 1.1;
 
   /** A write that takes longer waits for something else, such as a failover, and makes room. */
   private static final Duration LONGEST_TURN = Duration.ofMillis(100);
 
-  private record Waiter(String tenant, CompletableFuture<?> write, Runnable begin) {}
+  /** Small writes may be slow for other reasons, so a large one waits at most twice this. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private record Waiter(String tenant, CompletableFuture<?> write, CompletableFuture<Done> turn) {}
 
   private final Loop loop;
-  private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private final SequencedSet<Waiter> waiting = new LinkedHashSet<>();
 
   /** By tenant, oldest first: when its last small write ended. */
   private final LinkedHashMap<String, Long> lastSmallWrites = new LinkedHashMap<>();
 
   private double width = 1;
+  private double slowNanos = SLOW_NANOS;
   private int underWay;
   private long periodStart;
   private int smallWrites;
@@ -60,8 +65,15 @@ public final class BulkLane {
     }
     CompletableFuture<Done> turn = new CompletableFuture<>();
     CompletableFuture<T> result = write.apply(task -> turn.thenRun(() -> encoder.execute(task)));
-    waiting.add(new Waiter(tenant, result, () -> turn.complete(Done.DONE)));
+    Waiter waiter = new Waiter(tenant, result, turn);
+    waiting.add(waiter);
     admit();
+    if (!turn.isDone()) {
+      // Writes that came together must not run out of patience together.
+      long patience = (long) (PATIENCE.toNanos() * loop.random().nextDouble(1, 2));
+      Loop.Timer limit = loop.schedule(Duration.ofNanos(patience), () -> begin(waiter));
+      turn.thenRun(limit::cancel);
+    }
     return result;
   }
 
@@ -70,7 +82,7 @@ public final class BulkLane {
     lastSmallWrites.putLast(tenant, now);
     forgetQuietTenants(now);
     smallWrites++;
-    slowWrites += now - start > SLOW_NANOS ? 1 : 0;
+    slowWrites += now - start > slowNanos ? 1 : 0;
     if (now - periodStart >= PERIOD_NANOS) {
       adapt();
       periodStart = now;
@@ -79,11 +91,16 @@ public final class BulkLane {
     }
   }
 
-  /** An unused lane returns to one place, so that the next backlog starts gently. */
+  /**
+   * An unused lane returns to one place, so that the next backlog starts gently. Small writes that
+   * are slow even beside the narrowest lane have another cause, so more is then allowed them.
+   */
   private void adapt() {
     if (underWay == 0 && waiting.isEmpty()) {
       width = Math.max(1, width / WIDENING);
+      slowNanos = Math.max(SLOW_NANOS, slowNanos / RELAXING);
     } else if (slowWrites * SLOW_ONE_IN > smallWrites) {
+      slowNanos *= width == NARROWEST ? RELAXING : 1;
       width = Math.max(NARROWEST, width / 2);
     } else if (!waiting.isEmpty()) {
       width = Math.min(WIDEST, width * WIDENING);
@@ -100,11 +117,8 @@ public final class BulkLane {
 
   private void admit() {
     forgetQuietTenants(loop.nanoTime());
-    while (!waiting.isEmpty() && (underWay < width || !couldHarmOthers(waiting.element()))) {
-      Waiter next = waiting.remove();
-      if (!next.write().isDone()) {
-        begin(next);
-      }
+    while (!waiting.isEmpty() && (underWay < width || !couldHarmOthers(waiting.getFirst()))) {
+      begin(waiting.getFirst());
     }
   }
 
@@ -113,6 +127,7 @@ public final class BulkLane {
   }
 
   private void begin(Waiter waiter) {
+    waiting.remove(waiter);
     underWay++;
     long start = loop.nanoTime();
     CompletableFuture<Done> over = new CompletableFuture<>();
@@ -123,7 +138,7 @@ public final class BulkLane {
       double rest = (loop.nanoTime() - start) * Math.max(0, 1 / width - 1);
       loop.schedule(Duration.ofNanos((long) rest), this::leave);
     });
-    waiter.begin().run();
+    waiter.turn().complete(Done.DONE);
   }
 
   private void leave() {

@@ -6,6 +6,7 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 final class BulkLaneTest {
@@ -31,8 +32,29 @@ final class BulkLaneTest {
     keepWriting("south", Duration.ofMillis(200));
     sendBacklog();
 
-    assertThat(mostRunning).isEqualTo(1);
-    assertThat(finished).isBetween(100, 250);
+    assertThat(mostRunning).isLessThan(5);
+    assertThat(finished).isBetween(100, 300);
+  }
+
+  @Test
+  void smallWritesThatAreAlwaysSlowDoNotHoldLargeOnesBackForLong() {
+    keepWriting("south", Duration.ofMillis(60));
+    sendBacklog();
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(mostRunning).isEqualTo(20);
+  }
+
+  @Test
+  void noLargeWriteWaitsOverTwoSeconds() {
+    keepWriting("south", Duration.ofMillis(200));
+    world.runFor(Duration.ofSeconds(1));
+    for (int connection = 0; connection < 500; connection++) {
+      lane.run("north", LARGE, Runnable::run, this::store).thenRun(() -> finished++);
+    }
+    world.runFor(Duration.ofMillis(2_050));
+
+    assertThat(finished).isEqualTo(500);
   }
 
   @Test
@@ -56,16 +78,14 @@ final class BulkLaneTest {
     world.runFor(Duration.ofSeconds(10));
   }
 
+  private CompletableFuture<Void> store(Executor encoder) {
+    return CompletableFuture.runAsync(() -> mostRunning = Math.max(mostRunning, ++running), encoder)
+        .thenCompose(_ -> loop.sleep(Duration.ofMillis(20)))
+        .thenRun(() -> running--);
+  }
+
   private void sendLarge() {
-    lane.run(
-            "north",
-            LARGE,
-            Runnable::run,
-            encoder ->
-                CompletableFuture.runAsync(
-                        () -> mostRunning = Math.max(mostRunning, ++running), encoder)
-                    .thenCompose(_ -> loop.sleep(Duration.ofMillis(20)))
-                    .thenRun(() -> running--))
+    lane.run("north", LARGE, Runnable::run, this::store)
         .thenRun(() -> {
           finished++;
           loop.execute(this::sendLarge);

@@ -25,9 +25,12 @@ public record CoordinatorConfig(
     boolean autoBalance,
     Limits limits) {
 
+  /** A pause of a second, a probe's hold, and a third of a second to catch up. */
+  private static final Duration DEFAULT_SILENCE = Duration.ofMillis(1600);
+
   public static CoordinatorConfig of(NodeIdentity self, List<Address> coordinators, int copies) {
     return new CoordinatorConfig(
-        self, List.copyOf(coordinators), copies, Duration.ofSeconds(2), 0, true, Limits.DEFAULT);
+        self, List.copyOf(coordinators), copies, DEFAULT_SILENCE, 0, true, Limits.DEFAULT);
   }
 
   public CoordinatorConfig withSilence(Duration duration) {

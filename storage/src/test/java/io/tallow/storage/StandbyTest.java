@@ -56,7 +56,7 @@ final class StandbyTest {
         1,
         RegionSpec.Goal.SERVE,
         KeyRange.ALL,
-        Bench.schema(1),
+        null,
         RegionSpec.Mark.NONE,
         new Placement(1, List.of()),
         manifest,

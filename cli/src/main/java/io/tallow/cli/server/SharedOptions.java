@@ -66,7 +66,7 @@ public final class SharedOptions {
       names = "--silence",
       paramLabel = "TIME",
       converter = Units.ToDuration.class,
-      description = "How long a node may be silent before its regions fail over. Default: 2s.")
+      description = "How long a node may be silent before its regions fail over. Default: 1600ms.")
   @Nullable Duration silence;
 
   @Option(

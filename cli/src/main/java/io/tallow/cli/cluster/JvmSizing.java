@@ -45,7 +45,9 @@ final class JvmSizing {
         cores == 1
             ? List.of("-XX:+UseSerialGC")
             : List.of("-XX:+UseG1GC", "-XX:+ExplicitGCInvokesConcurrent"));
-    if (layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
+    // A storage node with less than a core never earns back what the optimizing compiler costs.
+    boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
+    if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.add("-XX:TieredStopAtLevel=1");
     }
     return flags;
@@ -56,7 +58,7 @@ final class JvmSizing {
    * Gateways may use them all between them, to parse what collectors send on the clock's tick.
    */
   private static int processors(Layout layout, NodeKind kind, double share, int cores) {
-    long alike = layout.nodes().stream().filter(node -> node.kind() == kind).count();
+    int alike = layout.withRole(kind).size();
     double usable = kind == NodeKind.GATEWAY ? Math.max(3 * share, 1.0 / alike) : 3 * share;
     return Math.min(cores, Math.max(2, (int) Math.ceil(usable * cores)));
   }

@@ -5,7 +5,7 @@ import io.tallow.cli.ConfigFile;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.wire.Address;
-import java.io.File;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -22,8 +22,12 @@ import java.util.stream.Stream;
 final class NodeLauncher {
   private static final long MAX_LOG_BYTES = 16 << 20;
 
-  /** In its own session, a node is not hit by signals meant for the command that started it. */
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  /**
+   * Starts a command in its own process group, where signals meant for its starter miss it. A
+   * session would do that too, but Linux shares the processors equally among sessions, and a
+   * gateway would get no more than an idle node's compiler.
+   */
+  private static final String DETACH = "set -m; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
   private static final List<String> OPTION_VARIABLES =
       Stream.concat(Stream.of(ConfigFile.OPTION), SharedOptions.names().stream())
@@ -39,33 +43,37 @@ final class NodeLauncher {
     if (log.toFile().length() > MAX_LOG_BYTES) {
       Files.move(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);
     }
-    List<String> detached =
-        new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
+    List<String> detached = new ArrayList<>(List.of("bash", "-c", DETACH, log.toString()));
     detached.addAll(command);
-    var builder =
-        new ProcessBuilder(detached)
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(log.toFile()));
+    var builder = new ProcessBuilder(detached).redirectError(Redirect.DISCARD);
     // The layout alone decides, whichever shell a node is restarted from.
     builder.environment().keySet().removeAll(OPTION_VARIABLES);
     // Otherwise glibc keeps a pool of memory for nearly every thread.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-    Process process = builder.start();
+    long pid = start(builder);
     var started =
         new Member(
-            node.name(),
-            node.role(),
-            node.host(),
-            process.pid(),
-            folder.toString(),
-            node.port(),
-            command);
+            node.name(), node.role(), node.host(), pid, folder.toString(), node.port(), command);
     Pause.until(
         node.name() + " to show its command line",
         Duration.ofSeconds(30),
-        () -> started.running() || !process.isAlive());
+        () -> started.running() || !isStarting(pid));
     return started;
+  }
+
+  private static long start(ProcessBuilder detacher) throws IOException {
+    try (BufferedReader output = detacher.start().inputReader()) {
+      String pid = output.readLine();
+      if (pid == null) {
+        throw new IOException("bash could not start a node");
+      }
+      return Long.parseLong(pid);
+    }
+  }
+
+  /** A process that has ended may linger, but without a command. */
+  private static boolean isStarting(long pid) {
+    return ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
   }
 
   static List<String> arguments(Layout layout, Member node, Path folder) {

@@ -82,7 +82,7 @@ public final class BulkLane {
     lastSmallWrites.putLast(tenant, now);
     forgetQuietTenants(now);
     smallWrites++;
-    slowWrites += now - start > slowNanos ? 1 : 0;
+    slowWrites += (double) (now - start) > slowNanos ? 1 : 0;
     if (now - periodStart >= PERIOD_NANOS) {
       adapt();
       periodStart = now;

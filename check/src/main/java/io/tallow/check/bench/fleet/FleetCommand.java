@@ -58,7 +58,7 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--disk", description = "Disk nodes to start. By default 8 at scale 1.")
   private @Nullable Integer disks;
 
-  @Option(names = "--gateways", description = "Gateways to start. By default 4 at scale 1.")
+  @Option(names = "--gateways", description = "Gateways to start. By default 8 at scale 1.")
   private @Nullable Integer gateways;
 
   @Option(names = "--hosts", description = "Host labels to use. By default one for each disk node.")
@@ -113,7 +113,7 @@ public final class FleetCommand implements Callable<Integer> {
             3,
             diskNodes,
             scaled(storage, 80, 3),
-            scaled(gateways, 4, 2),
+            scaled(gateways, 8, 2),
             Objects.requireNonNullElse(hosts, diskNodes));
     return folder == null ? LocalCluster.start(shape) : LocalCluster.start(shape, folder, port);
   }

@@ -20,7 +20,7 @@ public final class BulkLane {
   private static final long BULK_BYTES = 256 << 10;
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MEMORY_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long SLOW_NANOS = Duration.ofMillis(40).toNanos();
+  private static final double SLOW_NANOS = 40e6;
   private static final int SLOW_ONE_IN = 50;
 
   /** Below one, a pause follows each write. At this width it is three times the write's length. */

@@ -90,7 +90,8 @@ final class RandomPlans {
             new Aggregate(Function.COUNT, null, null),
             Turbines.aggregate(Function.AVG, Turbines.POWER),
             Turbines.aggregate(Function.MAX, STATUS),
-            Turbines.aggregate(Function.FIRST, Turbines.POWER));
+            Turbines.aggregate(Function.FIRST, Turbines.POWER),
+            Turbines.aggregate(Function.MAX, TIME));
     return ScanPlan.of(
         Turbines.SCHEMA,
         minTime,

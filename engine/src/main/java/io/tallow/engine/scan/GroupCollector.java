@@ -43,10 +43,9 @@ final class GroupCollector extends SeriesCollector {
     aggregator = new Aggregator(plan, columns.timeId());
     feeder = new SeriesFeeder(this, aggregates);
     bySeries =
-        aggregator.plainKeys().stream().allMatch(columns::readsOnlyTags)
-            && aggregates.stream()
-                .allMatch(each -> each.order() == null || columns.isTime(each.order()));
-
+        ScanColumns.all(aggregator.plainKeys(), columns::readsOnlyTags)
+            && ScanColumns.all(
+                aggregates, each -> each.order() == null || columns.isTime(each.order()));
     summaryName = bySeries && columns.canUseMinutes() ? MinuteSummaries.nameOf(aggregates) : null;
   }
 

@@ -1,8 +1,10 @@
 package io.tallow.engine.scan;
 
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.SeriesSink;
-import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * A series' decoded inputs from where a window starts to its first whole minute. A sliding window
@@ -16,18 +18,32 @@ final class LeadingRows implements SeriesSink {
 
   private final Samples rows = new Samples(Samples.Holds.ONLY_TIMES);
   private final Samples[] inputs;
+
+  /** For each aggregate, the first with the same input, whose samples it shares. */
+  private final int[] owners;
+
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
   private boolean overflowed;
 
-  LeadingRows(int aggregateCount) {
-    inputs = new Samples[aggregateCount];
-    Arrays.setAll(inputs, _ -> new Samples(Samples.Holds.NUMBERS));
+  LeadingRows(List<Aggregate> aggregates) {
+    inputs = new Samples[aggregates.size()];
+    owners = new int[inputs.length];
+    for (int i = 0; i < inputs.length; i++) {
+      while (!Objects.equals(aggregates.get(owners[i]).input(), aggregates.get(i).input())) {
+        owners[i]++;
+      }
+      inputs[i] = owners[i] < i ? inputs[owners[i]] : new Samples(Samples.Holds.NUMBERS);
+    }
   }
 
   /** Returns what it takes when half full, since the cache weighs an entry only once. */
   long heapBytes() {
-    return (inputs.length + 1L) * (BYTES_PER_COLUMN + MOST_ROWS * Long.BYTES);
+    long bytes = BYTES_PER_COLUMN + MOST_ROWS / 2 * Long.BYTES;
+    for (int i = 0; i < inputs.length; i++) {
+      bytes += owners[i] == i ? BYTES_PER_COLUMN + MOST_ROWS * Long.BYTES : 0;
+    }
+    return bytes;
   }
 
   /** Tells whether the series has ever had too many rows to keep. */
@@ -65,7 +81,7 @@ final class LeadingRows implements SeriesSink {
 
   @Override
   public void addInputs(int aggregate, Samples added) {
-    if (!overflowed) {
+    if (!overflowed && owners[aggregate] == aggregate) {
       inputs[aggregate].append(added, 0, added.size);
     }
   }

@@ -8,6 +8,7 @@ import io.tallow.model.scan.MinuteStates;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -49,8 +50,10 @@ final class ScanColumns {
     fieldTypes = types.values().toArray(ValueType[]::new);
     fields = new int[fieldIds.length];
     Arrays.setAll(fields, field -> kindOf(fieldTypes[field]).field(fieldIds[field]));
-    needsOnlyLast = isUnfiltered(this::readsOnlyTags, this::isLast);
-    canUseMinutes = !needsOnlyLast && isUnfiltered(this::keepsMinutesWhole, this::isOfPlainNumbers);
+    ScanPlan.Groups unfiltered =
+        plan.rowFilter() == null && plan.output() instanceof ScanPlan.Groups groups ? groups : null;
+    needsOnlyLast = unfiltered != null && needsOnlyLast(unfiltered);
+    canUseMinutes = unfiltered != null && !needsOnlyLast && canUseMinutes(unfiltered);
   }
 
   private static FieldKind kindOf(ValueType type) {
@@ -89,7 +92,7 @@ final class ScanColumns {
   boolean readsOnlyTags(Expression expression) {
     return expression instanceof Expression.Column column
         ? isTag(column.id())
-        : expression.children().stream().allMatch(this::readsOnlyTags);
+        : all(expression.children(), this::readsOnlyTags);
   }
 
   /** Returns a column's index among the fields, or a negative number if it is not a field. */
@@ -116,11 +119,23 @@ final class ScanColumns {
     return canUseMinutes;
   }
 
-  private boolean isUnfiltered(Predicate<Expression> keyTest, Predicate<Aggregate> aggregateTest) {
-    return plan.rowFilter() == null
-        && plan.output() instanceof ScanPlan.Groups groups
-        && groups.keys().stream().allMatch(keyTest)
-        && groups.aggregates().stream().allMatch(aggregateTest);
+  private boolean needsOnlyLast(ScanPlan.Groups groups) {
+    return all(groups.aggregates(), this::isLast) && all(groups.keys(), this::readsOnlyTags);
+  }
+
+  private boolean canUseMinutes(ScanPlan.Groups groups) {
+    return all(groups.aggregates(), this::isOfPlainNumbers)
+        && all(groups.keys(), this::keepsMinutesWhole);
+  }
+
+  /** A node runs this code too seldom to keep it warm, and then a stream costs microseconds. */
+  static <T> boolean all(List<? extends T> items, Predicate<T> test) {
+    for (int i = 0; i < items.size(); i++) {
+      if (!test.test(items.get(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean keepsMinutesWhole(Expression key) {

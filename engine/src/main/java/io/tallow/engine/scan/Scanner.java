@@ -106,7 +106,10 @@ public final class Scanner {
           lastValues.lighten(
               slice, WorkEstimate.of(columns, slice.view(), slice.objects(), slice.selection())));
     }
-    long work = slices.stream().mapToLong(Slice::work).sum();
+    long work = 0;
+    for (Slice slice : slices) {
+      work += slice.work();
+    }
     List<List<Slice>> shares = divide(slices, work);
     // Calls, such as patterns, can cost anything.
     boolean isSmall = work <= MOST_WORK_ON_CALLER && !columns.hasCalls();

@@ -30,7 +30,7 @@ final class SeriesMinutes {
   SeriesMinutes(byte[] tagSet, List<Aggregate> aggregates, int minutes) {
     this.tagSet = tagSet;
     states = new MinuteStates(aggregates, minutes);
-    leading = new LeadingRows(aggregates.size());
+    leading = new LeadingRows(aggregates);
   }
 
   boolean isOf(SeriesSource series) {

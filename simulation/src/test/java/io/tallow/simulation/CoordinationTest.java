@@ -150,6 +150,19 @@ final class CoordinationTest {
   }
 
   @Test
+  void writesAndQueriesGoOnForTenMinutesWithoutCoordinators() {
+    stage.stopLoad();
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    for (int minute = 0; minute < 10; minute++) {
+      stage.world.runFor(Duration.ofMinutes(1));
+      stage.awaitService();
+    }
+
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.settle();
+  }
+
+  @Test
   void reportsShowWhoWaitsForWhom() {
     stage.hold("commit", true);
     stage.change(Stage.addColumn("one"));

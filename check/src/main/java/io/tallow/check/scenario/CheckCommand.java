@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       DiskTurnover.class,
       CoordinatorsDown.class,
       Blackout.class,
+      BackupUnderFaults.class,
       Soak.class,
       Overload.class
     })

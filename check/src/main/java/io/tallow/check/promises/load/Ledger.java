@@ -1,6 +1,8 @@
 package io.tallow.check.promises.load;
 
 import io.tallow.check.client.Reply;
+import io.tallow.check.client.Rows;
+import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.Request.Read;
 import io.tallow.check.promises.history.Request.Write;
@@ -70,6 +72,14 @@ final class Ledger {
     var read = new Read(exchange.call(), sweep, table, farm, fromRow, toRow, rows);
     recorder.add(read);
     return read;
+  }
+
+  /** Records all that a copy of the database holds, as if read while the copy was being made. */
+  void readCopy(String copy, String table, long start, long end) throws IOException {
+    int toRow = rowAt(end) + LedgerFormat.DEVICES;
+    Rows rows = gateways.execute(copy, format.query(table, Read.ALL_FARMS, 0, toRow, false));
+    var call = new Call(start, end, 0, 200, false, "");
+    recorder.add(new Read(call, false, table, Read.ALL_FARMS, 0, toRow, format.decode(rows)));
   }
 
   private static Map<Long, Long> epochs(@Nullable Reply reply) {

@@ -18,6 +18,7 @@ public final class Workload {
 
   private final Gateways gateways;
   private final String database = "check_" + RunClock.now() / 1000;
+  private final Ledger ledger;
   private final LedgerTraffic traffic;
   private final Upkeep upkeep;
   private final List<ChangingTable> changingTables = new ArrayList<>();
@@ -25,7 +26,7 @@ public final class Workload {
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
     this.gateways = gateways;
-    var ledger = new Ledger(gateways, recorder, database);
+    ledger = new Ledger(gateways, recorder, database);
     traffic = new LedgerTraffic(ledger, gateways, profile);
     upkeep = new Upkeep(gateways, recorder, ledger, database);
     pacer = new Pacer(seed, gateways.count(), recorder);
@@ -82,6 +83,13 @@ public final class Workload {
       for (int gateway = 0; gateway < gateways.count(); gateway++) {
         table.readEverything(gateway);
       }
+    }
+  }
+
+  /** Reads a restored backup of the database, which was taken between these times. */
+  public void readCopy(String copy, long start, long end) throws IOException {
+    for (String table : tables()) {
+      ledger.readCopy(copy, table, start, end);
     }
   }
 

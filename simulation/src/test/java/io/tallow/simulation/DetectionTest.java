@@ -39,6 +39,23 @@ final class DetectionTest {
   }
 
   @Test
+  void aHostsSilentNodesAreGivenUpTogetherAndItsOthersAreNot() {
+    String host = stage.state().leases().get(region.lease()).node().host();
+    Machine neighbour = stage.cluster.addNode("storage-5", Role.STORAGE, host);
+    stage.cluster.addNode("storage-6", Role.STORAGE, host);
+    stage.world.runFor(Duration.ofMillis(2_130));
+    int live = liveLeases();
+
+    owner.pause();
+    neighbour.pause();
+    stage.until("a lease is revoked", () -> liveLeases() < live);
+
+    assertThat(liveLeases()).isEqualTo(live - 2);
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(stage.results("failover")).hasSize(2);
+  }
+
+  @Test
   void aNodeThatReachesNoDiskLosesItsRegions() {
     cut(List.of(owner), Role.DISK);
     awaitAnotherOwner();
@@ -157,6 +174,10 @@ final class DetectionTest {
     assertThat(stage.ownerName(stage.now(region))).isNotEqualTo(stage.bystander);
     assertThat(stage.now(region).tenure().isConfirmed()).isTrue();
     assertThat(stage.results("failover")).isEmpty();
+  }
+
+  private int liveLeases() {
+    return (int) stage.state().leases().all().stream().filter(Lease::isLive).count();
   }
 
   private void cut(List<Machine> machines, Role from) {

@@ -10,6 +10,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class FailureDetector {
   private static final Duration PERIOD = Duration.ofMillis(50);
 
-  /** When many hosts fall silent together, the fault is more likely to lie near the leader. */
-  private static final int MASS_SILENCE_PATIENCE = 4;
-
-  private static final int CASCADE_PATIENCE = 6;
+  /**
+   * How many times longer a verdict takes when the fault may lie near the leader or in overload.
+   */
+  private static final int PATIENCE_IN_DOUBT = 5;
 
   private final CascadeBrake brake = new CascadeBrake();
   private final Term term;
@@ -33,6 +34,7 @@ public final class FailureDetector {
   private final CoordinatorConfig config;
   private final Duration silence;
   private final BiConsumer<Long, String> revoke;
+  private boolean massSilence;
 
   public FailureDetector(
       Term term,
@@ -58,9 +60,19 @@ public final class FailureDetector {
 
     List<Lease> live = state.leases().all().stream().filter(Lease::isLive).toList();
     Set<String> shunned = shunnedByGateways(live.size());
-    Duration limit = isMassSilence(live) ? silence.multipliedBy(MASS_SILENCE_PATIENCE) : silence;
+    massSilence = isMassSilence(live);
+    Set<String> silentHosts = new HashSet<>();
+    for (Lease lease : live) {
+      NodeWatch watch = liveness.watches.get(lease.node().name());
+      if (watch != null && hasLasted(silence, now - watch.silence(now), now)) {
+        silentHosts.add(lease.node().host());
+      }
+    }
+    // Nodes that fell silent together were last heard up to one probe apart.
+    Duration besideOne = silence.minus(silence.dividedBy(6));
     Map<Long, String> doomed = new LinkedHashMap<>();
     for (Lease lease : live) {
+      Duration limit = silentHosts.contains(lease.node().host()) ? besideOne : silence;
       NodeWatch watch = liveness.watches.get(lease.node().name());
       String verdict = watch == null ? null : judge(lease, watch, shunned, now, limit);
       if (verdict != null) {
@@ -81,14 +93,16 @@ public final class FailureDetector {
         && silent.stream().map(NodeIdentity::host).distinct().count() > 2;
   }
 
-  private boolean isBraked(long troubleSince, long now) {
-    return now - troubleSince < silence.toNanos() * CASCADE_PATIENCE
-        && brake.holds(troubleSince, now);
+  private boolean hasLasted(Duration limit, long troubleSince, long now) {
+    long lasted = now - troubleSince;
+    return lasted > limit.toNanos()
+        && (lasted > silence.toNanos() * PATIENCE_IN_DOUBT
+            || !(massSilence || brake.holds(troubleSince, now)));
   }
 
   private @Nullable String judge(
       Lease lease, NodeWatch watch, Set<String> shunned, long now, Duration limit) {
-    if (watch.silence(now) > limit.toNanos() && !isBraked(now - watch.silence(now), now)) {
+    if (hasLasted(limit, now - watch.silence(now), now)) {
       return "silent for " + Duration.ofNanos(watch.silence(now)).toMillis() + " ms";
     }
     boolean unhealthy = watch.reply != null && !watch.reply.healthy();
@@ -100,8 +114,7 @@ public final class FailureDetector {
       watch.uselessSince = now;
     }
     // The node has already waited before it reported this, so half a period is enough.
-    if (now - watch.uselessSince < silence.toNanos() / 2
-        || isBraked(watch.uselessSince, now)
+    if (!hasLasted(silence.dividedBy(2), watch.uselessSince, now)
         || state.regions().countOwnedBy(lease.id()) == 0) {
       return null;
     }

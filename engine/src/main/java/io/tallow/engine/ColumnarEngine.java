@@ -73,9 +73,12 @@ public final class ColumnarEngine implements Engine {
             : objects
                 .read(manifest, 0, -1)
                 .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
-    return runs.thenApply(all ->
-        new ColumnarRegion(
-            resources, regionsOpened.getAndIncrement(), range, objects, manifest, all));
+    return runs.thenApply(all -> {
+      long number = regionsOpened.getAndIncrement();
+      ColumnarRegion region = new ColumnarRegion(resources, number, range, objects, manifest, all);
+      region.prefetchIndexes();
+      return region;
+    });
   }
 
   @Override

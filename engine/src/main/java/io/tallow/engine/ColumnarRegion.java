@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnarRegion implements RegionStore {
   private static final int KEY_SAMPLE = 256;
+  private static final int MOST_EARLY_INDEXES = 16;
 
   private final ColumnarEngine.Resources resources;
   private final long number;
@@ -52,6 +53,19 @@ final class ColumnarRegion implements RegionStore {
     // The child of a split starts from its parent's manifest.
     versions = new Versions(Run.keeping(runs, extent -> range.overlaps(extent.keys())));
     active = newMemtable();
+  }
+
+  /**
+   * Asks for the indexes of its newest hour, which then arrive while the log is replayed, so that
+   * the first scan waits only for pages. If one fails, the scan that needs it asks again.
+   */
+  void prefetchIndexes() {
+    List<StoredObject> objects = versions.current().objects;
+    long newest = objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(0);
+    objects.reversed().stream()
+        .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
+        .limit(MOST_EARLY_INDEXES)
+        .forEach(StoredObject::index);
   }
 
   private Memtable newMemtable() {

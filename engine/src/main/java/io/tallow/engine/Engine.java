@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's regions, which share a cache and workers. Futures may complete on any thread. */
 public interface Engine {
-  /** Reads the manifest, if there is one, and nothing else. */
+  /** Reads the manifest, if there is one, and waits for nothing else. */
   CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
 

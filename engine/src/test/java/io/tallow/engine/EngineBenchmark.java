@@ -6,6 +6,7 @@ import static io.tallow.engine.Turbines.TURBINE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.KeyRange;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
@@ -109,6 +110,7 @@ final class EngineBenchmark {
         spread(farmNanos), spread(fleetNanos));
     compareWithSummaries();
     query("as written");
+    reopen();
     region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
     region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
     query("compacted to %.3f bytes a sample".formatted(perSample(region.folder.storedBytes())));
@@ -201,6 +203,20 @@ final class EngineBenchmark {
             List.of(farm, turbine), Turbines.rows(five.toArray(Expression.Column[]::new)).output()),
         median(List.of(farm), groups(List.of(TURBINE, minute), Function.AVG, five.get(1))),
         median(List.of(), groups(List.of(FARM, minute), Function.SUM, five.get(1))));
+  }
+
+  /** As after a failover, but with objects that take no time to fetch. */
+  private void reopen() {
+    long opening = time(() -> region.reopen(KeyRange.ALL));
+    region.folder.bytesRead.set(0);
+    Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
+    long first = time(() -> scan(Turbines.plan(groups(List.of(FARM), Function.AVG, value))));
+    System.out.printf(
+        "  reopened, in microseconds: replay %d, first answer for the fleet %d, from %d%% of the"
+            + " stored bytes%n",
+        opening / 1000,
+        first / 1000,
+        region.folder.bytesRead.get() * 100 / region.folder.storedBytes());
   }
 
   /** Buckets that are off by a nanosecond cannot use summaries, and each field has its own. */

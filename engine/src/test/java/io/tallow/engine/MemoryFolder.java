@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** A folder of objects in memory, whose answers come through an executor. */
 final class MemoryFolder implements RegionObjects {
   final Map<ObjectName, byte[]> objects = new ConcurrentHashMap<>();
+  final AtomicLong reads = new AtomicLong();
   final AtomicLong bytesRead = new AtomicLong();
   final AtomicLong bytesWritten = new AtomicLong();
 
@@ -30,6 +31,7 @@ final class MemoryFolder implements RegionObjects {
           byte[] object = requireNonNull(objects.get(name), "the object was deleted");
           byte[] part =
               Arrays.copyOfRange(object, offset, length < 0 ? object.length : offset + length);
+          reads.incrementAndGet();
           bytesRead.addAndGet(part.length);
           return part;
         },

@@ -223,6 +223,19 @@ class RegionTest {
   }
 
   @Test
+  void theFirstScanAfterOpeningReadsPagesButNoIndex() {
+    for (int minute = 0; minute < 3; minute++) {
+      writeEverySecond(minute * 60L * SECOND, 60, 2);
+      region.flush(SCHEMA, HOUR);
+    }
+    region.reopen(KeyRange.ALL);
+    region.folder.reads.set(0);
+
+    assertThat(region.query(Turbines.rows(POWER))).hasSize(360);
+    assertThat(region.folder.reads).as("one page of each object").hasValue(3);
+  }
+
+  @Test
   void reopeningReadsOnlyWhatQueriesNeedAndWarmingReadsTheLastHour() {
     for (int hour = 0; hour < 10; hour++) {
       writeEverySecond(hour * HOUR, 3600, 2);

@@ -23,6 +23,7 @@ reply for something that was not done, because a library is lenient where the co
 | Netty sends chunks to an HTTP/1.0 client if told to | A raw socket | The reply ends with the connection |
 | In an ASCII locale, as under cron, the JVM turns other characters of arguments into U+FFFD | `tallow sql "SELECT length('Büd')"` gave 4 | The launcher switches such a locale to UTF-8 |
 | A refused connection is known by its message, which the C library translates | By reading. It would only delay a failover. Not tested. | The launcher asks for English |
+| `ttl = '6M 2d'` kept two days and six minutes. Only a lone `6M` was refused. | By reading | Refused wherever it stands |
 | An expired line made its table | By trying | It is refused first |
 | A folder that existed was taken for a synced one, also after a kill or a failed sync | By reading. No test: the simulated disk makes folders durably. | Synced at the start, and removed after a failure |
 
@@ -58,6 +59,13 @@ Some tests had been changed after they failed, and were judged again:
 A throw-away script also compared a cluster of real processes with a model: random overwrites and late rows, flushes, compactions,
 splits, moves, truncations, renames, added tags, TTL changes, and backups restored and written to, with nodes killed or stalled in
 some runs. None of some 96,000 answers was wrong. On a real full file system, writes got 503, queries went on, and a `DROP` cured it.
+
+No scenario tested the promise about backups from the clients' record. `tallow check backup` now does, with no new rule: the restored
+rows are recorded as the answer to a query that lasted as long as the backup. With the flush before the copy taken out, it reported
+2,064 violations.
+
+The changes for speed were read as they came. One fault was found, by asking what happens when a threshold is passed for another
+reason: the pacing of large writes took any small write over 40 ms as their doing, and so would have starved them on a slow disk.
 
 ## Left as it is
 

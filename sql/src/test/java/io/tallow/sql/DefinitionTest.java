@@ -98,7 +98,7 @@ class DefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"30", "6M", "-1 day"})
+  @ValueSource(strings = {"30", "6M", "1y 6M", "6M 2d", "-1 day"})
   void aDoubtfulTtlIsRefused(String ttl) {
     assertThat(client.failure("ALTER TABLE fleet SET (ttl = '" + ttl + "')"))
         .hasMessageContaining("with a unit");

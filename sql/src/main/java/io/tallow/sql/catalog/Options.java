@@ -22,7 +22,8 @@ final class Options {
   private static final int LONGEST_MONTH = 31;
 
   /** PostgreSQL reads a bare number as seconds, and as minutes the M that is months elsewhere. */
-  private static final Pattern DOUBTFUL_UNIT = Pattern.compile("[\\d.\\s]+M?\\s*");
+  private static final Pattern DOUBTFUL_UNIT =
+      Pattern.compile("[\\d.\\s]+|[^Pp]*[\\d.\\s]M(?![A-Za-z]).*");
 
   private final Map<String, String> unread;
 

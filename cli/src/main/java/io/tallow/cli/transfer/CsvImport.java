@@ -18,7 +18,7 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
       return 0;
     }
     if (options.merge) {
-      rows.forEach((_, _) -> {}); // Reading a row checks its values.
+      rows.forEach(row -> row, _ -> {}); // Reading a row checks its values.
     } else {
       new MergeCheck(rows, progress).run();
     }
@@ -63,17 +63,19 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
     var sender = new LineSender(client, database, "ns", progress);
     var inserts = new InsertSender(client, database, rows.shape());
     var writer = new LineWriter(rows.shape());
-    var entry = new StringBuilder();
-    rows.forEach((row, line) -> {
-      entry.setLength(0);
-      if (writer.append(entry, row)) {
-        sender.add(entry, line);
-      } else if (inserts.addAndIsFull(row)) {
-        sender.flush();
-        inserts.flush();
-      }
-      progress.show("importing", Math.min(line, rows.count()), rows.count());
-    });
+    rows.forEach(
+        writer::write,
+        batch -> {
+          for (CsvRows.Prepared<String> entry : batch) {
+            if (!entry.value().isEmpty()) {
+              sender.add(entry.value(), entry.line());
+            } else if (inserts.addAndIsFull(entry.row())) {
+              sender.flush();
+              inserts.flush();
+            }
+          }
+          progress.advance("importing", batch.size(), rows.count());
+        });
     sender.flush();
     inserts.flush();
     sender.finish();

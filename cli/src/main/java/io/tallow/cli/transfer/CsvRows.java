@@ -2,6 +2,7 @@ package io.tallow.cli.transfer;
 
 import static io.tallow.cli.transfer.TransferException.quote;
 
+import io.tallow.check.client.Parallel;
 import io.tallow.cli.transfer.CsvFile.Line;
 import io.tallow.cli.transfer.TableShape.Field;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,32 +40,40 @@ record CsvRows(
   /** Where a field's cells are, and how their numbers are written. */
   record Source(int position, NumberStyle style) {}
 
-  interface Visitor {
-    void visit(Row row, long line) throws IOException;
+  /** A row, the line on which it starts, and what was made of it. */
+  record Prepared<T>(Row row, long line, T value) {}
+
+  /** Prepares the rows on several threads, and takes batches of them in the file's order. */
+  <T> void forEach(Function<Row, T> preparation, Parallel.Action<List<Prepared<T>>> taker)
+      throws IOException {
+    header.file().readBatches(InOrder.USEFUL_THREADS, batch -> prepare(batch, preparation), taker);
   }
 
-  void forEach(Visitor visitor) throws IOException {
-    var lastTime = new HashMap<String, Instant>();
-    header
-        .file()
-        .read(line -> {
-          if (!header.isDecoration(line)
-              && !skipped.get((int) Math.min(line.number(), Integer.MAX_VALUE))) {
-            visitor.visit(row(line, time(line, lastTime)), line.number());
-          }
-          return true;
-        });
-  }
-
-  /** Neighbouring rows mostly share their time, so the last one is kept. */
-  private Instant time(Line line, Map<String, Instant> last) throws TransferException {
-    String text = line.cells().get(header.timeColumn()).strip();
-    Instant time = last.containsKey(text) ? last.get(text) : times.read(text);
-    if (time == null) {
-      throw new TransferException("the file changed while it was being imported");
+  private <T> List<Prepared<T>> prepare(List<Line> batch, Function<Row, T> preparation)
+      throws TransferException {
+    var knownTimes = new HashMap<String, Instant>();
+    var prepared = new ArrayList<Prepared<T>>(batch.size());
+    for (Line line : batch) {
+      if (!header.isDecoration(line)
+          && !skipped.get((int) Math.min(line.number(), Integer.MAX_VALUE))) {
+        Row row = row(line, time(line, knownTimes));
+        prepared.add(new Prepared<>(row, line.number(), preparation.apply(row)));
+      }
     }
-    last.clear();
-    last.put(text, time);
+    return prepared;
+  }
+
+  /** Neighbouring rows mostly share their time, so a batch keeps those that it has read. */
+  private Instant time(Line line, Map<String, Instant> known) throws TransferException {
+    String text = line.cells().get(header.timeColumn()).strip();
+    Instant time = known.get(text);
+    if (time == null) {
+      time = times.read(text);
+      if (time == null) {
+        throw new TransferException("the file changed while it was being imported");
+      }
+      known.put(text, time);
+    }
     return time;
   }
 

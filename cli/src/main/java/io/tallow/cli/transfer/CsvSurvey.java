@@ -45,7 +45,7 @@ final class CsvSurvey {
   /** Returns the file's rows, as they fit the table if it exists. */
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
     List<Integer> tags = tagColumns(existing);
-    header.file().read(this::observe);
+    header.file().readBatches(1, this::observeAll, seen -> progress.show("reading", seen, 0));
     if (!skipped.isEmpty()) {
       progress.note("left out %,d bad rows".formatted(skipped.cardinality()));
     }
@@ -111,10 +111,17 @@ final class CsvSurvey {
     return List.copyOf(positions);
   }
 
-  private boolean observe(Line line) throws TransferException {
-    if (header.isDecoration(line)) {
-      return true;
+  /** Returns the number of rows so far. */
+  private long observeAll(List<Line> batch) throws TransferException {
+    for (Line line : batch) {
+      if (!header.isDecoration(line)) {
+        observe(line);
+      }
     }
+    return rows;
+  }
+
+  private void observe(Line line) throws TransferException {
     String fault = faultOf(line);
     if (fault == null) {
       for (int position = 0; position < Math.min(columns.size(), line.cells().size()); position++) {
@@ -122,9 +129,7 @@ final class CsvSurvey {
           columns.get(position).observe(line.cells().get(position), line.number());
         }
       }
-      if (++rows % 1024 == 0) {
-        progress.show("reading", rows, 0);
-      }
+      rows++;
     } else if (options.skipBadRows) {
       if (skipped.cardinality() < SKIPS_SHOWN) {
         progress.note("line " + line.number() + ": " + fault);
@@ -134,16 +139,16 @@ final class CsvSurvey {
       throw new TransferException(
           "line %d: %s. --skip-bad-rows leaves such rows out".formatted(line.number(), fault));
     }
-    return true;
   }
 
   private @Nullable String faultOf(Line line) {
     List<String> cells = line.cells();
     int named = header.names().size();
     boolean fits =
-        cells.size() >= named
-            ? cells.subList(named, cells.size()).stream().allMatch(String::isBlank)
-            : header.names().subList(cells.size(), named).stream().allMatch(String::isEmpty);
+        cells.size() == named
+            || (cells.size() > named
+                ? cells.subList(named, cells.size()).stream().allMatch(String::isBlank)
+                : header.names().subList(cells.size(), named).stream().allMatch(String::isEmpty));
     if (!fits || cells.size() <= header.timeColumn()) {
       return "it has %d cells, and the header in line %d has %d"
           .formatted(cells.size(), header.line().number(), named);

@@ -1,25 +1,23 @@
 package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.tallow.check.client.GatewayOptions;
 import io.tallow.check.client.TallowClient;
-import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
-import java.io.UncheckedIOException;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -111,32 +109,41 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private long write(OutputStream bytes, TableReader reader, TableShape shape) throws IOException {
-    try (Writer out = new BufferedWriter(new OutputStreamWriter(bytes, UTF_8), 1 << 16)) {
+    try (bytes) {
       return switch (Objects.requireNonNullElse(format, Format.ofName(file))) {
-        case CSV -> writeCsv(out, reader, shape);
-        case LINES -> writeLines(out, reader, shape);
+        case CSV -> {
+          List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
+          bytes.write(csv(List.of(names)).getBytes(UTF_8));
+          yield reader.copyTo(bytes, rows -> csv(cells(rows, shape)));
+        }
+        case LINES -> reader.copyTo(bytes, rows -> lines(rows, shape));
       };
-    } catch (UncheckedIOException failure) {
-      throw requireNonNull(failure.getCause());
     }
   }
 
-  private static long writeCsv(Writer out, TableReader reader, TableShape shape)
-      throws IOException {
-    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
-    csv.writeRecord(shape.columnNames().stream().map(TextCell::guard).toList());
+  private static String csv(List<List<String>> records) throws IOException {
+    var text = new StringWriter();
+    try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
+      records.forEach(csv::writeRecord);
+    }
+    return text.toString();
+  }
+
+  private static List<List<String>> cells(List<Row> rows, TableShape shape) {
     var types = new ArrayList<>(Collections.nCopies(shape.tags().size(), ValueType.TEXT));
     shape.fields().forEach(field -> types.add(field.type()));
-    long rows =
-        reader.forEach(row -> {
-          var cells = new ArrayList<>(List.of(row.time().toString()));
-          for (String value : row.values()) {
-            cells.add(value == null ? "" : cell(value, types.get(cells.size() - 1)));
-          }
-          csv.writeRecord(cells);
-        });
-    csv.flush();
-    return rows;
+    // Rows of one moment come together.
+    var times = new HashMap<Instant, String>();
+    var records = new ArrayList<List<String>>(rows.size());
+    for (Row row : rows) {
+      var cells = new ArrayList<String>(1 + types.size());
+      cells.add(times.computeIfAbsent(row.time(), Instant::toString));
+      for (String value : row.values()) {
+        cells.add(value == null ? "" : cell(value, types.get(cells.size() - 1)));
+      }
+      records.add(cells);
+    }
+    return records;
   }
 
   private static String cell(String value, ValueType type) {
@@ -149,18 +156,18 @@ public final class ExportCommand implements Callable<Integer> {
     return value.equals("NaN") ? NumberStyle.NOT_A_NUMBER : value;
   }
 
-  private static long writeLines(Writer out, TableReader reader, TableShape shape)
-      throws IOException {
+  private static String lines(List<Row> rows, TableShape shape) throws TransferException {
     var writer = new LineWriter(shape);
-    var line = new StringBuilder();
-    return reader.forEach(row -> {
-      line.setLength(0);
-      if (!writer.append(line, row)) {
+    var lines = new StringBuilder();
+    for (Row row : rows) {
+      String line = writer.write(row);
+      if (line.isEmpty()) {
         throw new TransferException(
             "line protocol cannot carry the row at %s, which has no field, a number that is not finite, or an unusual tag; export as CSV"
                 .formatted(row.time()));
       }
-      out.append(line);
-    });
+      lines.append(line);
+    }
+    return lines.toString();
   }
 }

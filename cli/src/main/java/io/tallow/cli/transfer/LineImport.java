@@ -39,9 +39,9 @@ final class LineImport {
         int start = 0;
         for (int index = 0; index < length; index++) {
           if (endsEntry(buffer[index])) {
-            entry.append(buffer, start, index + 1 - start);
+            String rest = new String(buffer, start, index + 1 - start);
             start = index + 1;
-            finishEntry();
+            finishEntry(rest);
           }
         }
         if (entry.append(buffer, start, length - start).length() > LONGEST_ENTRY) {
@@ -50,15 +50,14 @@ final class LineImport {
         progress.show("importing", entries, 0);
       }
     }
-    entry.append('\n');
-    finishEntry();
+    finishEntry("\n");
     sender.finish();
     return entries;
   }
 
-  private void finishEntry() throws IOException {
+  private void finishEntry(String rest) throws IOException {
     if (place != Place.START && place != Place.COMMENT) {
-      sender.add(entry, entryLine);
+      sender.add(entry.isEmpty() ? rest : entry + rest, entryLine);
       entries++;
     }
     entry.setLength(0);

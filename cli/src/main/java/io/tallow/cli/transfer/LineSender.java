@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Reply;
 import io.tallow.check.client.TallowClient;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
@@ -26,7 +26,7 @@ final class LineSender {
   private final String precision;
   private final Progress progress;
   private final StringBuilder part = new StringBuilder();
-  private List<Long> fileLines = new ArrayList<>();
+  private LongList fileLines = new LongArrayList();
   private Future<?> sending = CompletableFuture.completedFuture(null);
   private int refusedParts;
 
@@ -38,9 +38,9 @@ final class LineSender {
   }
 
   /** Adds one entry with its line end. It spans several lines if a string in it does. */
-  void add(CharSequence entry, long fileLine) throws IOException {
+  void add(String entry, long fileLine) throws IOException {
     part.append(entry);
-    for (int at = part.length() - entry.length(); (at = part.indexOf("\n", at) + 1) > 0; ) {
+    for (int at = 0; (at = entry.indexOf('\n', at) + 1) > 0; ) {
       fileLines.add(fileLine);
     }
     if (part.length() >= PART_SIZE) {
@@ -65,14 +65,14 @@ final class LineSender {
 
   private void send() throws IOException {
     byte[] body = part.toString().getBytes(UTF_8);
-    List<Long> numbers = fileLines;
+    LongList numbers = fileLines;
     part.setLength(0);
-    fileLines = new ArrayList<>();
+    fileLines = new LongArrayList();
     Parallel.join(sending);
     sending = Parallel.start(() -> post(body, numbers));
   }
 
-  private Reply post(byte[] body, List<Long> numbers) throws IOException {
+  private Reply post(byte[] body, LongList numbers) throws IOException {
     Reply reply = TallowClient.retrying(() -> client.write(database, precision, body));
     if (reply.status() != 400) {
       return reply.orThrow();
@@ -83,7 +83,7 @@ final class LineSender {
               .matcher(reply.error())
               .replaceAll(found -> {
                 int index = Math.clamp(Long.parseLong(found.group(1)), 1, numbers.size()) - 1;
-                return "line " + numbers.get(index) + ":";
+                return "line " + numbers.getLong(index) + ":";
               }));
     }
     return reply;

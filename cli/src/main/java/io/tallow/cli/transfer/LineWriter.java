@@ -6,6 +6,8 @@ import java.util.List;
 /** Writes a table's rows as line protocol. */
 final class LineWriter {
 
+  private static final int USUAL_LINE_LENGTH = 160;
+
   private final TableShape shape;
   private final String measurement;
   private final List<String> tagKeys;
@@ -24,18 +26,14 @@ final class LineWriter {
   }
 
   /**
-   * Returns false and appends nothing if line protocol cannot say the row: it has no field, a
-   * number that is not finite, or a tag that is empty, ends in a backslash or holds a control
-   * character.
+   * Returns the empty string if line protocol cannot say the row: it has no field, a number that is
+   * not finite, or a tag that is empty, ends in a backslash or holds a control character.
    */
-  boolean append(StringBuilder lines, Row row) {
-    int start = lines.length();
-    if (namesFit && appendTags(lines.append(measurement), row) && appendFields(lines, row)) {
-      lines.append(' ').append(row.nanos()).append('\n');
-      return true;
-    }
-    lines.setLength(start);
-    return false;
+  String write(Row row) {
+    var line = new StringBuilder(USUAL_LINE_LENGTH).append(measurement);
+    return namesFit && appendTags(line, row) && appendFields(line, row)
+        ? line.append(' ').append(row.nanos()).append('\n').toString()
+        : "";
   }
 
   private boolean appendTags(StringBuilder lines, Row row) {

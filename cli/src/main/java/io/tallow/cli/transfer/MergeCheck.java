@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tallow.check.client.ScratchFolder;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +35,8 @@ final class MergeCheck {
   private static final int MOST_BUCKETS = 900;
   private static final int CLASHES_COMPARED = 200;
   private static final int ENTRY_LONGS = 3;
+
+  private record Hashes(long key, long fields) {}
 
   private record Clash(long firstLine, long secondLine) {}
 
@@ -68,16 +70,21 @@ final class MergeCheck {
     var streams = new ArrayList<DataOutputStream>();
     try {
       for (Path bucket : buckets) {
-        streams.add(new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(bucket))));
+        streams.add(
+            new DataOutputStream(new FastBufferedOutputStream(Files.newOutputStream(bucket))));
       }
-      rows.forEach((row, line) -> {
-        long key = hash(row.nanos(), row.tags());
-        DataOutputStream bucket = streams.get(Math.floorMod(key, streams.size()));
-        bucket.writeLong(key);
-        bucket.writeLong(hash(0, row.fields()));
-        bucket.writeLong(line);
-        progress.show("checking", Math.min(line, rows.count()), rows.count());
-      });
+      rows.forEach(
+          row -> new Hashes(hash(row.nanos(), row.tags()), hash(0, row.fields())),
+          batch -> {
+            for (CsvRows.Prepared<Hashes> entry : batch) {
+              long key = entry.value().key();
+              DataOutputStream bucket = streams.get(Math.floorMod(key, streams.size()));
+              bucket.writeLong(key);
+              bucket.writeLong(entry.value().fields());
+              bucket.writeLong(entry.line());
+            }
+            progress.advance("checking", batch.size(), rows.count());
+          });
     } finally {
       for (DataOutputStream stream : streams) {
         stream.close();
@@ -121,11 +128,12 @@ final class MergeCheck {
             .flatMap(each -> Stream.of(each.firstLine, each.secondLine))
             .collect(toSet());
     var found = new HashMap<Long, Row>();
-    rows.forEach((row, line) -> {
-      if (lines.contains(line)) {
-        found.put(line, row);
-      }
-    });
+    rows.forEach(
+        row -> row,
+        batch ->
+            batch.stream()
+                .filter(entry -> lines.contains(entry.line()))
+                .forEach(entry -> found.put(entry.line(), entry.row())));
     List<TableShape.Field> fields = rows.shape().fields();
     return IntStream.range(0, fields.size())
         .filter(index -> fields.get(index).type() != ValueType.DOUBLE)

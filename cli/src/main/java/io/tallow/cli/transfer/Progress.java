@@ -2,12 +2,15 @@ package io.tallow.cli.transfer;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Says how far long work has got, at most every two seconds. */
 final class Progress {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final PrintWriter out;
+  private final Map<String, Long> rowsDone = new HashMap<>();
   private long lastShown = System.nanoTime();
 
   Progress(PrintWriter out) {
@@ -22,6 +25,11 @@ final class Progress {
           "%s: %,d rows%s"
               .formatted(activity, rows, total == 0 ? "" : ", " + 100 * rows / total + "%"));
     }
+  }
+
+  /** Adds to the rows of an activity, which begins at none. */
+  void advance(String activity, long rows, long total) {
+    show(activity, rowsDone.merge(activity, rows, Long::sum), total);
   }
 
   void note(String message) {

@@ -1,36 +1,37 @@
 package io.tallow.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.Sql;
 import io.tallow.check.client.TallowClient;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole table in order of time, in pages that each cover a stretch of it. */
 final class TableReader {
-  private static final int CELLS_A_PAGE = 500_000;
-  private static final int PAGES_AHEAD = 2;
+  private static final int CELLS_A_PAGE = 200_000;
   private static final int MOST_PARTS = 64;
 
-  interface Visitor {
-    void visit(Row row) throws IOException;
+  /** Spells some rows. Several threads call it at once. */
+  interface Speller {
+    String spell(List<Row> rows) throws IOException;
   }
+
+  private record Spelled(byte[] text, int rows) {}
 
   private final TallowClient client;
   private final String database;
   private final TableShape shape;
   private final String filter;
   private final Progress progress;
-  private final Queue<Future<Rows>> fetching = new ArrayDeque<>();
   private long total;
   private long done;
 
@@ -44,17 +45,23 @@ final class TableReader {
     this.progress = progress;
   }
 
-  /** Returns the number of rows. */
-  long forEach(Visitor visitor) throws IOException {
-    read("(" + filter + ")", visitor);
-    while (!fetching.isEmpty()) {
-      deliver(Parallel.join(fetching.remove()), visitor);
-    }
+  /** Writes every row, and returns their number. */
+  long copyTo(OutputStream out, Speller speller) throws IOException {
+    var pages =
+        new InOrder<Spelled>(
+            InOrder.USEFUL_THREADS,
+            page -> {
+              out.write(page.text());
+              done += page.rows();
+              progress.show("exporting", done, total);
+            });
+    cut("(" + filter + ")", condition -> pages.start(() -> fetch(condition, speller)));
+    pages.finish();
     return done;
   }
 
   /** Cuts a stretch until its parts are small, however unevenly the rows are spread. */
-  private void read(String condition, Visitor visitor) throws IOException {
+  private void cut(String condition, Parallel.Action<String> pages) throws IOException {
     String time = Sql.name(shape.time());
     Rows extent = select("count(*), min(%s), max(%1$s)".formatted(time), condition);
     long count = extent.integer(0, 0);
@@ -64,27 +71,25 @@ final class TableReader {
     }
     Instant first = extent.time(0, 1);
     Duration span = Duration.between(first, extent.time(0, 2));
-    long pages = Math.ceilDiv(count * shape.columnNames().size(), CELLS_A_PAGE);
-    if (pages == 1 || span.isZero()) {
-      fetching.add(
-          Parallel.start(() -> select(shape.quotedColumns(), condition + " ORDER BY " + time)));
-      if (fetching.size() > PAGES_AHEAD) {
-        deliver(Parallel.join(fetching.remove()), visitor);
-      }
+    long pageCount = Math.ceilDiv(count * shape.columnNames().size(), CELLS_A_PAGE);
+    if (pageCount == 1 || span.isZero()) {
+      pages.apply(condition);
       return;
     }
-    Duration step = span.dividedBy(Math.min(pages * 4 / 3, MOST_PARTS)).plusNanos(1);
+    Duration step = span.dividedBy(Math.min(pageCount * 4 / 3, MOST_PARTS)).plusNanos(1);
     for (Duration start = Duration.ZERO; start.compareTo(span) <= 0; start = start.plus(step)) {
       Duration end = Collections.min(List.of(start.plus(step).minusNanos(1), span));
-      read(
+      cut(
           "(%s) AND %s BETWEEN %s AND %s"
               .formatted(
                   filter, time, Sql.literal(first.plus(start)), Sql.literal(first.plus(end))),
-          visitor);
+          pages);
     }
   }
 
-  private void deliver(Rows page, Visitor visitor) throws IOException {
+  private Spelled fetch(String condition, Speller speller) throws IOException {
+    Rows page = select(shape.quotedColumns(), condition + " ORDER BY " + Sql.name(shape.time()));
+    var rows = new ArrayList<Row>(page.size());
     int firstField = 1 + shape.tags().size();
     Instant time = Instant.EPOCH;
     for (int row = 0; row < page.size(); row++) {
@@ -93,11 +98,10 @@ final class TableReader {
       }
       var values = new ArrayList<@Nullable String>();
       page.rows().get(row).forEach(cell -> values.add(cell == null ? null : cell.toString()));
-      visitor.visit(
+      rows.add(
           new Row(time, values.subList(1, firstField), values.subList(firstField, values.size())));
     }
-    done += page.size();
-    progress.show("exporting", done, total);
+    return new Spelled(speller.spell(rows).getBytes(UTF_8), rows.size());
   }
 
   private Rows select(String columns, String rest) throws IOException {

@@ -117,7 +117,10 @@ class CsvReadingTest {
         new CsvSurvey(CsvHeader.find(file, options), options, progress).run("t", Optional.empty());
     new MergeCheck(rows, progress).run();
     var lines = new StringBuilder();
-    rows.forEach((row, _) -> assertThat(new LineWriter(rows.shape()).append(lines, row)).isTrue());
+    rows.forEach(
+        new LineWriter(rows.shape())::write,
+        batch ->
+            batch.forEach(entry -> lines.append(assertThat(entry.value()).isNotEmpty().actual())));
     return lines.toString();
   }
 }

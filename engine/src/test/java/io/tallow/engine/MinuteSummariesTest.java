@@ -46,6 +46,7 @@ class MinuteSummariesTest {
         case 6, 7 -> runPostponed();
         case 8 -> writeLateRow(random.nextInt(40));
         case 9, 10 -> write();
+        case 11 -> writeAtStartOfWindow();
         default -> writeAndCheck();
       }
     }
@@ -93,7 +94,17 @@ class MinuteSummariesTest {
 
   private void writeAndCheck() {
     write();
+    check(plan());
+  }
+
+  private void writeAtStartOfWindow() {
     ScanPlan plan = plan();
+    check(plan);
+    apply(List.<Object[]>of(row(plan.minTime(), 0)));
+    check(plan);
+  }
+
+  private void check(ScanPlan plan) {
     assertSameRows(region.query(plan), reference.query(plan));
   }
 

@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.check.client.Pause;
+import io.tallow.cli.Units;
 import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.wire.AdminRequest;
@@ -36,6 +37,15 @@ final class RollCommand implements Callable<Integer> {
   @Option(names = "--role", description = "Only the nodes of this role.")
   @Nullable NodeKind role;
 
+  @Option(
+      names = "--settle",
+      paramLabel = "DURATION",
+      converter = Units.ToDuration.class,
+      description =
+          "How long a restarted gateway or coordinator warms up before it may get another's work."
+              + " Default: 10s.")
+  Duration settle = Duration.ofSeconds(10);
+
   @Override
   public Integer call() throws IOException {
     Layout layout = folder.read();
@@ -43,6 +53,9 @@ final class RollCommand implements Callable<Integer> {
       for (Member node : layout.nodes()) {
         if (role == null || role == node.kind()) {
           roll(health, node.name());
+          if (node.kind() == NodeKind.GATEWAY || node.kind() == NodeKind.COORDINATOR) {
+            Pause.sleep(settle);
+          }
         }
       }
       awaitWhole(health);

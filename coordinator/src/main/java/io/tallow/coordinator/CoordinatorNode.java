@@ -3,8 +3,8 @@ package io.tallow.coordinator;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.Lookout;
+import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.Predecessor;
-import io.tallow.coordinator.health.Standby;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.CatalogHistory;
 import io.tallow.coordinator.replica.Committed;
@@ -62,7 +62,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     consensus.start(this);
     presence.register(config.self());
     keepSpare();
-    new Standby(environment, () -> committed.cluster().nodes()).start();
+    new OpenConnections(environment, () -> committed.cluster().nodes()).start();
   }
 
   /** What this coordinator has applied, for metrics and checks. Read it on the loop. */

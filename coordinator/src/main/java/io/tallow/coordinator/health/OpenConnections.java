@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * Keeps a coordinator connected to every node, a few at a time. A new leader would otherwise begin
  * with thousands of look-ups and handshakes, just when failovers are waiting for it.
  */
-public final class Standby {
+public final class OpenConnections {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final int PERIODS_A_ROUND = 20;
 
@@ -22,7 +22,7 @@ public final class Standby {
   private final Deque<Address> waiting = new ArrayDeque<>();
   private int periods;
 
-  public Standby(Environment environment, Supplier<Collection<Node>> nodes) {
+  public OpenConnections(Environment environment, Supplier<Collection<Node>> nodes) {
     this.environment = environment;
     this.nodes = nodes;
   }

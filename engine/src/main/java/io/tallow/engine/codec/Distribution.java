@@ -24,6 +24,11 @@ final class Distribution {
   private static final int SCALE_OF_ONE = 12;
   private static final double LEAST_SLOT_SHARE = 0.3;
 
+  /** Small nodes run only the quick compiler, which has no instruction for a number's width. */
+  private static final int TABLED = 4096;
+
+  private static final byte[] SMALL_TOKENS = smallTokens();
+
   private Distribution() {}
 
   static int id(int shape, int scale, int zeroShare) {
@@ -37,6 +42,18 @@ final class Distribution {
   }
 
   static int token(long zigzag) {
+    return (zigzag & -TABLED) == 0 ? SMALL_TOKENS[(int) zigzag] : computeToken(zigzag);
+  }
+
+  private static byte[] smallTokens() {
+    byte[] tokens = new byte[TABLED];
+    for (int zigzag = 0; zigzag < TABLED; zigzag++) {
+      tokens[zigzag] = (byte) computeToken(zigzag);
+    }
+    return tokens;
+  }
+
+  private static int computeToken(long zigzag) {
     int rawBits = Bits.width(zigzag >>> 4);
     return Math.min(ESCAPE, rawBits * 8 + (int) (zigzag >>> rawBits));
   }

@@ -18,20 +18,35 @@ final class EntropyTable {
   private static final int SLOT_BITS = Distribution.SLOT_BITS;
   private static final int ESCAPE_WIDTH_BITS = 7;
   private static final int FIELD_WIDTH_BITS = 6;
+  private static final int AS_ESCAPE = 0xFF;
   private static final int ESCAPED = 1 << 30;
   private static final AtomicReferenceArray<@Nullable EntropyTable> BUILT =
       new AtomicReferenceArray<>(Distribution.COUNT);
 
-  private final int[] slotCounts;
-  private final int[] firstSlots = new int[Distribution.TOKENS];
+  /**
+   * By token, from the lowest bit: raw bits (8), where its next states start, less its slot count
+   * and plus SLOTS (24), and a number that, added to a state, has the state bits to write from bit
+   * 16 on (32). A token without a slot has the entry of the escape.
+   */
+  private final long[] encodings = new long[Distribution.TOKENS];
+
   private final short[] nextStates = new short[SLOTS];
 
   /** By state, from the lowest bit: state bits (6), raw bits (6), top bits (4), next state (10). */
   private final int[] steps = new int[SLOTS];
 
   private EntropyTable(int id) {
-    slotCounts = Distribution.slotCounts(id);
-    int[] tokenOfState = spread();
+    int[] slotCounts = Distribution.slotCounts(id);
+    int[] firstSlots = new int[Distribution.TOKENS];
+    int[] tokenOfState = spread(slotCounts, firstSlots);
+    for (int token = 0; token < Distribution.TOKENS; token++) {
+      int coded = slotCounts[token] == 0 ? Distribution.ESCAPE : token;
+      int most = SLOT_BITS + 1 - Bits.width(slotCounts[coded]);
+      long toStateBits = (most << 16) - (slotCounts[coded] << most);
+      int toNextState = firstSlots[coded] - slotCounts[coded] + SLOTS;
+      int rawBits = coded == Distribution.ESCAPE ? AS_ESCAPE : Distribution.rawBits(coded);
+      encodings[token] = toStateBits << 32 | (long) toNextState << 8 | rawBits;
+    }
     int[] seen = new int[Distribution.TOKENS];
     for (int state = 0; state < SLOTS; state++) {
       int token = tokenOfState[state];
@@ -55,8 +70,8 @@ final class EntropyTable {
     return table;
   }
 
-  /** Deals each token's slots out over the states at even distances. */
-  private int[] spread() {
+  /** Deals each token's slots out over the states at even distances, noting its first. */
+  private static int[] spread(int[] slotCounts, int[] firstSlots) {
     long[] places = new long[SLOTS];
     int slot = 0;
     for (int token = 0; token < Distribution.TOKENS; token++) {
@@ -94,17 +109,14 @@ final class EntropyTable {
   void encode(long[] residuals, int count, long[] fields, ByteSink sink) {
     int state = SLOTS;
     for (int i = 0; i < count; i++) {
-      int token = Distribution.token(residuals[i]);
-      token = slotCounts[token] == 0 ? Distribution.ESCAPE : token;
-      int slotCount = slotCounts[token];
-      int most = SLOT_BITS + 1 - Bits.width(slotCount);
-      int stateBits = most + ((state - (slotCount << most)) >> 31);
+      long encoding = encodings[Distribution.token(residuals[i])];
+      int stateBits = (state + (int) (encoding >> 32)) >> 16;
       long field = state & ((1 << stateBits) - 1);
-      state = nextStates[firstSlots[token] + (state >> stateBits) - slotCount];
-      if (token == Distribution.ESCAPE) {
+      state = nextStates[((int) encoding >> 8) + (state >> stateBits) - SLOTS];
+      int rawBits = (int) encoding & 0xFF;
+      if (rawBits == AS_ESCAPE) {
         fields[i] = ~(field << FIELD_WIDTH_BITS | stateBits);
       } else {
-        int rawBits = Distribution.rawBits(token);
         field |= (residuals[i] & ((1L << rawBits) - 1)) << stateBits;
         fields[i] = field << FIELD_WIDTH_BITS | (stateBits + rawBits);
       }

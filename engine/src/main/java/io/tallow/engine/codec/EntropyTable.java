@@ -42,10 +42,10 @@ final class EntropyTable {
     for (int token = 0; token < Distribution.TOKENS; token++) {
       int coded = slotCounts[token] == 0 ? Distribution.ESCAPE : token;
       int most = SLOT_BITS + 1 - Bits.width(slotCounts[coded]);
-      long toStateBits = (most << 16) - (slotCounts[coded] << most);
+      int toStateBits = (most << 16) - (slotCounts[coded] << most);
       int toNextState = firstSlots[coded] - slotCounts[coded] + SLOTS;
       int rawBits = coded == Distribution.ESCAPE ? AS_ESCAPE : Distribution.rawBits(coded);
-      encodings[token] = toStateBits << 32 | (long) toNextState << 8 | rawBits;
+      encodings[token] = (long) toStateBits << 32 | (long) toNextState << 8 | rawBits;
     }
     int[] seen = new int[Distribution.TOKENS];
     for (int state = 0; state < SLOTS; state++) {

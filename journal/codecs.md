@@ -61,3 +61,15 @@ often gave the wrong last digit. A fused multiply-add recovers what the product 
 
 Turning decimals back into doubles needs a true division to be exact. In place in a `long[]` it took 1.5 ns a value, because JDK
 25 does not vectorise a loop that ends in `doubleToRawLongBits`. Dividing into a `double[]` and then moving the bits takes 0.8.
+
+## Under the quick compiler
+
+Storage nodes with less than a core run only the JVM's quick compiler, which has no instruction for counting leading zeros. That
+count was a fifth of a compaction. Tokens of small residuals and each token's coding step now come from tables (a7fc0f0).
+
+| ns a sample, 300 series at 1 Hz, on a busy machine | Flush | Compaction |
+|---|---|---|
+| Quick compiler, before and after | 66-70, 47-55 | 98-103, 60-67 |
+| Optimizing compiler, before and after | 21-31, 17-24 | 29-38, 24-28 |
+
+Two running sums in the search for a distribution made no difference that could be told from the noise, and were not kept.

@@ -28,6 +28,8 @@ scale), so the log takes 5.25 bytes a sample where plain doubles would take 9.25
 | One late row made every scan sort the whole series: 24% of storage nodes' time under the reference load | Move only the late rows, by binary search and block copy | The sort left the profile |
 | With 180,000 narrow series, each new memtable hashed and sorted them all again | The dictionary of series passes to the next memtable while most stay active (1756ae9) | Applying fell from 102 to 55 ns a row. Flushing hardly changed. |
 | With 1.44 million series, 32 MB of log is less than one row each. | The size trigger waits for 256 bytes of log a series (63ada7e) | At 1, 4 and 8 rows a series for each flush, rewrites cost 950, 400 and 230 ns a sample, and wrote 63, 19 and 10 bytes. Such a region replays a longer log. |
+| The first flush of 1.44 million series spent a fifth of its time comparing them | Sort the keys by radix (f4f42d0) | Not measured apart |
+| Following chains is still a third of a narrow flush | Load in one loop and step back in another, in case stores held the loads up | No gain (102-111 against 93-156 ns a sample), so not kept |
 
 ## Wrong guess
 

@@ -35,4 +35,4 @@ The brake has a price: a real failure soon after two others is detected late, af
 
 Cancelling a scan when its client leaves, which would remove the second loop at its source. Memtable scans walk a chain
 of rows for each series, and were over half of the storage nodes' time in run 2; minute summaries of unflushed rows
-would raise the capacity itself.
+would raise the capacity itself, and [were built later](minute-summaries.md).

@@ -125,7 +125,7 @@ public final class Scanner {
     return Futures.all(parts);
   }
 
-  /** Gives each worker consecutive slices, so the same data always gives the same sums. */
+  /** Gives each worker consecutive slices, so that sums do not depend on the workers' timing. */
   private List<List<Slice>> divide(List<Slice> slices, long work) {
     int count = Math.clamp(work / LEAST_WORK_PER_WORKER, 1, parallelism);
     List<List<Slice>> shares = new ArrayList<>();

@@ -6,6 +6,7 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,19 +21,24 @@ final class Scans {
   private final LogWriter log;
   private final Regions regions;
   private final VersionCheck versions;
-  private final LoopAllowance allowance;
-  private final ScanGate tableScans;
-  private final ScanGate filteredScans;
+  private final Lane tableScans;
+  private final Lane filteredScans;
   private int running;
+
+  /** Keeps scans of whole tables from holding up those of a farm. */
+  private record Lane(ScanGate gate, LoopAllowance allowance) {
+    Lane(Loop loop, int places) {
+      this(new ScanGate(loop, places), new LoopAllowance(loop));
+    }
+  }
 
   Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
     this.services = services;
     this.log = log;
     this.regions = regions;
     this.versions = versions;
-    this.tableScans = new ScanGate(services.loop(), TABLE_SCANS_AT_ONCE);
-    this.filteredScans = new ScanGate(services.loop(), FILTERED_SCANS_AT_ONCE);
-    this.allowance = new LoopAllowance(services.loop());
+    this.tableScans = new Lane(services.loop(), TABLE_SCANS_AT_ONCE);
+    this.filteredScans = new Lane(services.loop(), FILTERED_SCANS_AT_ONCE);
   }
 
   CompletableFuture<Scanned> scan(Scan request) {
@@ -40,11 +46,15 @@ final class Scans {
       return refusal(Outcome.BUSY);
     }
     running++;
-    ScanGate gate = request.bulk() ? tableScans : filteredScans;
+    ScanGate gate = laneOf(request).gate();
     return regions
         .opened(request.targets())
         .thenCompose(_ -> gate.run(() -> start(request), new Scanned(Outcome.BUSY, null)))
         .whenComplete((_, _) -> running--);
+  }
+
+  private Lane laneOf(Scan request) {
+    return request.plan().tagFilters().isEmpty() ? tableScans : filteredScans;
   }
 
   private CompletableFuture<Scanned> start(Scan request) {
@@ -89,8 +99,9 @@ final class Scans {
     return services
         .loop()
         .adopt(
-            allowance.start(
-                () -> services.engine().scan(request.plan().notBefore(oldest), snapshots)))
+            laneOf(request)
+                .allowance()
+                .start(() -> services.engine().scan(request.plan().notBefore(oldest), snapshots)))
         .thenApply(result -> new Scanned(Outcome.DONE, result))
         .exceptionallyCompose(failure ->
             // The next owner may have deleted objects that these snapshots list.

@@ -26,6 +26,24 @@ final class LoopAllowanceTest {
     assertThat(allowance.start(LoopAllowanceTest::instant)).isDone();
   }
 
+  @Test
+  void scansThatUsuallyTakeMillisecondsLeaveTheLoopUntilTheyAreQuickAgain() {
+    for (int i = 0; i < 4; i++) {
+      world.runFor(Duration.ofSeconds(1));
+      allowance.start(() -> {
+        world.runFor(Duration.ofMillis(3));
+        return instant();
+      });
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(allowance.start(LoopAllowanceTest::instant)).isNotDone();
+
+    for (int i = 0; i < 4; i++) {
+      world.await(allowance.start(LoopAllowanceTest::instant));
+    }
+    assertThat(allowance.start(LoopAllowanceTest::instant)).isDone();
+  }
+
   private static CompletableFuture<String> instant() {
     return CompletableFuture.completedFuture("done");
   }

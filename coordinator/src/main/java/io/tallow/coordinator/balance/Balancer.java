@@ -29,6 +29,7 @@ public final class Balancer {
   private static final Duration REST = Duration.ofMinutes(5);
 
   private static final int FEWEST_MOVES_A_ROUND = 16;
+  private static final int MOST_MOVES_A_ROUND = 128;
   private static final int SPLITS_A_ROUND = 4;
   private static final double PRESENCE = 0.25;
   private static final double GROWTH = 1.05;
@@ -141,7 +142,7 @@ public final class Balancer {
               presence * load.regions() + perRate * load.rate(),
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
-    int most = Math.max(FEWEST_MOVES_A_ROUND, leases.size() / 32);
+    int most = Math.clamp(leases.size() / 2, FEWEST_MOVES_A_ROUND, MOST_MOVES_A_ROUND);
     TenantSpread spread = new TenantSpread(state.regions());
     BiPredicate<MovePlanner.Item, String> suits =
         (item, node) -> spread.allows(item.group().databaseId(), state.node(node).lease());

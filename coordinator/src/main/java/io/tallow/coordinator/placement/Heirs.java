@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks the next owners of a failing node's regions, and keeps to those that already stand by. */
 public final class Heirs {
-  private static final int SMALL_LOSS_ONE_IN = 6;
+  private static final double LEAST_WARM_SHARE = 0.8;
 
   private final ClusterState state;
   private final Liveness liveness;
@@ -46,12 +46,14 @@ public final class Heirs {
 
   /**
    * A node without regions has run none of the code, and would take a second longer. It is left to
-   * the balancer, unless the others would grow by much.
+   * the balancer, unless the others would then carry much more than their share.
    */
   private @Nullable OwnerChooser chooser(int count, Predicate<Lease> wanted) {
     Predicate<Lease> warm = wanted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
+    List<Lease> able =
+        state.leases().all().stream().filter(wanted.and(liveness::canServe)).toList();
     OwnerChooser chooser =
-        (long) count * SMALL_LOSS_ONE_IN <= state.regions().all().size()
+        able.stream().filter(warm).count() >= LEAST_WARM_SHARE * able.size()
             ? OwnerChooser.among(state, liveness, warm, count)
             : null;
     return chooser != null ? chooser : OwnerChooser.among(state, liveness, wanted, count);

@@ -2,6 +2,7 @@ package io.tallow.check.bench.fleet;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.tallow.check.bench.fleet.ClusterView.Region;
@@ -17,13 +18,13 @@ import io.tallow.check.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Injects one fault at a time into a local cluster, probes through it, and heals it. */
 final class FaultInjector {
@@ -136,17 +137,19 @@ final class FaultInjector {
 
   private List<Node> victims(FaultKind kind, List<Region> regions) throws IOException {
     ClusterFile file = cluster.file();
+    Map<String, String> hosts = file.nodes().stream().collect(toMap(Node::name, Node::host));
     return switch (kind.target()) {
-      case STORAGE -> {
-        Map<String, Long> owned = regions.stream().collect(groupingBy(Region::node, counting()));
-        Comparator<Node> byRegions = Comparator.comparing(n -> owned.getOrDefault(n.name(), 0L));
-        yield List.of(Collections.max(file.withRole("storage"), byRegions));
-      }
+      case STORAGE -> List.of(file.node(busiest(regions, Region::node)));
       case DISK -> List.of(pick(file.withRole("disk")));
       case GATEWAY -> List.of(pick(file.withRole("gateway")));
       case COORDINATOR -> List.of(file.node(view.leader()));
-      case HOST -> file.onHost(pick(file.nodes()).host());
+      case HOST -> file.onHost(busiest(regions, region -> hosts.getOrDefault(region.node(), "")));
     };
+  }
+
+  private static String busiest(List<Region> regions, Function<Region, String> carrier) {
+    Map<String, Long> counts = regions.stream().collect(groupingBy(carrier, counting()));
+    return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
   private <T> T pick(List<T> choices) throws IOException {

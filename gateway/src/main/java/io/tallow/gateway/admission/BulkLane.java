@@ -28,7 +28,7 @@ public final class BulkLane {
 
   private static final double WIDEST = 256;
   private static final double WIDENING = 1.25;
-  private static final double RELAXING = 1.1;
+  private static final double RELAXING = 1.01;
 
   /** A write that takes longer waits for something else, such as a failover, and makes room. */
   private static final Duration LONGEST_TURN = Duration.ofMillis(100);

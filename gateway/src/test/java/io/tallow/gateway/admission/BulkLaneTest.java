@@ -40,7 +40,7 @@ final class BulkLaneTest {
   void smallWritesThatAreAlwaysSlowDoNotHoldLargeOnesBackForLong() {
     keepWriting("south", Duration.ofMillis(60));
     sendBacklog();
-    world.runFor(Duration.ofSeconds(5));
+    world.runFor(Duration.ofSeconds(30));
 
     assertThat(mostRunning).isEqualTo(20);
   }

@@ -44,17 +44,34 @@ final class LatestCollector extends Collector {
     largestSliceBytes = Math.max(largestSliceBytes, slice.work() * Long.BYTES);
     account();
     for (LatestRows rows : index.of(slice, series)) {
-      add(rows.since(slice.selection().minTime(), columns));
+      if (rows.size() > 0) {
+        add(rows, slice.selection().minTime());
+      }
     }
     return true;
   }
 
-  private void add(Rows rows) {
+  private void add(LatestRows latest, long minTime) {
+    Rows rows = latest.since(minTime, columns);
     Expression filter = columns.plan.seriesFilter();
     Rows wanted = filter == null ? rows : rows.subset(Evaluator.select(filter, rows));
-    aggregator.expect(wanted.size());
-    aggregator.add(wanted);
+    List<Expression> keys = aggregator.plainKeys();
+    if (latest.areToldApartBy(keys)) {
+      aggregator.addDistinct(wanted);
+    } else {
+      int keysBefore = aggregator.keyCount();
+      aggregator.expect(wanted.size());
+      aggregator.add(wanted);
+      if (aggregator.keyCount() - keysBefore == latest.size()
+          && keys.stream().allMatch(this::isTag)) {
+        latest.noteToldApartBy(keys);
+      }
+    }
     account();
+  }
+
+  private boolean isTag(Expression key) {
+    return key instanceof Expression.Column && columns.readsOnlyTags(key);
   }
 
   @Override

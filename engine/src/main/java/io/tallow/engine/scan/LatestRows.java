@@ -7,6 +7,7 @@ import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.bytes.TextReader;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Samples;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -38,6 +40,9 @@ final class LatestRows {
     final IntArrayList starts = IntArrayList.of(0);
     final ByteSink tagSets = new ByteSink(64);
     final Map<Integer, Vector> tags = new ConcurrentHashMap<>();
+
+    /** Some tags in which all of the series differ, as the latest scan that found any saw them. */
+    volatile @Nullable List<Expression> tellingTags;
 
     Vector decode(int tagId) {
       @Nullable String[] values = new String[keys.size()];
@@ -77,6 +82,16 @@ final class LatestRows {
 
   int size() {
     return series.keys.size();
+  }
+
+  /** Tells whether all of the series are known to differ in these keys. */
+  boolean areToldApartBy(List<Expression> keys) {
+    List<Expression> telling = series.tellingTags;
+    return telling != null && keys.containsAll(telling);
+  }
+
+  void noteToldApartBy(List<Expression> tags) {
+    series.tellingTags = tags;
   }
 
   long heapBytes() {

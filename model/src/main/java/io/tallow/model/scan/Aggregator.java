@@ -104,17 +104,43 @@ public final class Aggregator {
   }
 
   public void add(Rows rows) {
-    int[] groupOfRow = groupsOf(rows);
+    accumulate(groupsOf(rows), rows);
+  }
+
+  /** Adds rows that are known to differ in their plain keys. The first such need no hashing. */
+  public void addDistinct(Rows rows) {
+    if (groups.size() > 0 || bucket != null) {
+      add(rows);
+      return;
+    }
+    groups.holdKeys(rows.size());
+    keys.startWith(keysOf(rows), rows.size());
+    int[] groupOfRow = new int[rows.size()];
+    for (int row = 0; row < groupOfRow.length; row++) {
+      groupOfRow[row] = row;
+    }
+    accumulate(groupOfRow, rows);
+  }
+
+  public int keyCount() {
+    return keys.size();
+  }
+
+  private void accumulate(int[] groupOfRow, Rows rows) {
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
       accumulators[i].add(groupOfRow, rows);
     }
   }
 
-  private int[] groupsOf(Rows rows) {
+  private Vector[] keysOf(Rows rows) {
     Vector[] values = new Vector[plainKeys.size()];
     Arrays.setAll(values, i -> Evaluator.evaluate(plainKeys.get(i), rows));
-    int[] numbers = keys.numbersOf(values, rows.size());
+    return values;
+  }
+
+  private int[] groupsOf(Rows rows) {
+    int[] numbers = keys.numbersOf(keysOf(rows), rows.size());
     if (bucket == null) {
       groups.holdKeys(keys.size());
       return numbers;

@@ -19,6 +19,7 @@ final class KeyTable {
   private long[] slots = new long[16];
 
   private int size;
+  private int unhashed;
   private long heapBytes;
 
   KeyTable(List<Expression> keys) {
@@ -44,16 +45,45 @@ final class KeyTable {
 
   /** Returns the number of each of the first rows. It works a column at a time where it can. */
   int[] numbersOf(Vector[] values, int count) {
-    int[] numbers = new int[count];
-    for (Vector column : values) {
-      mixIn(column, numbers);
+    if (unhashed > 0) {
+      hashFirstKeys();
     }
+    int[] numbers = hashesOf(values, count);
     Batch batch = new Batch(values, count);
     for (int row = 0; row < count; row++) {
       numbers[row] = batch.numberOf(row, numbers[row]);
     }
     batch.keepNewKeys();
     return numbers;
+  }
+
+  /**
+   * Fills an empty table with rows that are known to differ, and whose texts are held elsewhere.
+   */
+  void startWith(Vector[] values, int count) {
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].addAll(values[i]);
+    }
+    size = count;
+    unhashed = count;
+    heapBytes = (long) count * columns.length * BYTES_PER_VALUE;
+  }
+
+  private void hashFirstKeys() {
+    expect(unhashed);
+    int[] hashes = hashesOf(columns().toArray(Vector[]::new), unhashed);
+    for (int key = 0; key < unhashed; key++) {
+      HashSlots.insert(slots, (long) hashes[key] << 32 | (key + 1));
+    }
+    unhashed = 0;
+  }
+
+  private static int[] hashesOf(Vector[] values, int count) {
+    int[] hashes = new int[count];
+    for (Vector column : values) {
+      mixIn(column, hashes);
+    }
+    return hashes;
   }
 
   /** Makes room for this many keys, to save growing step by step. */

@@ -10,6 +10,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate.Function;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each value goes through an aggregator of its own, so that every answer is also a merge. */
@@ -54,6 +55,25 @@ class AggregatorTest {
   void noRowsCountAsZeroAndSumToNull() {
     assertThat(ofDoubles(Function.COUNT).asLong()).isZero();
     assertThat(ofDoubles(Function.SUM).hasValue()).isFalse();
+  }
+
+  @Test
+  void rowsThatWereNotHashedAreFoundByLaterOnes() {
+    List<Expression> key = List.of(new Expression.Column(0, ValueType.TEXT));
+    var count = new Aggregate(Function.COUNT, null, null);
+    var aggregator = new Aggregator(new ScanPlan.Groups(key, List.of(count), 10), -1);
+
+    aggregator.addDistinct(texts("a", null, "b"));
+    aggregator.addDistinct(texts("c", "b", null));
+
+    List<Vector> columns = aggregator.finish().columns();
+    assertThat(columns.getFirst().size()).isEqualTo(4);
+    assertThat(((Vector.Texts) columns.getFirst()).values()).startsWith("a", null, "b", "c");
+    assertThat(((Vector.Longs) columns.getLast()).values()).startsWith(1, 2, 2, 1);
+  }
+
+  private static Rows texts(@Nullable String... values) {
+    return Rows.of(values.length, List.of(new Vector.Texts(values, values.length)));
   }
 
   private static Expression.Constant ofLongs(Function function, ValueType type, long... values) {

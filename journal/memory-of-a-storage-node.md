@@ -37,8 +37,9 @@ them, and at a steady load those are minutes apart.
 | All pauses since the start | 2.7 and 2.8 s | 1.5 and 1.7 s |
 
 A page that is handed on too early would show one tenant another's rows. So pages go only when a flush is installed and no
-snapshot of that or an earlier version is open, and otherwise fall to the collector. The memtable then forgets its pages, so a
-reader that began too late would fail. Without the check for earlier versions, 30 of the 40 seeds of `MinuteSummariesTest` do.
+snapshot of that or an earlier version is open, and otherwise fall to the collector. The memtable then clears its list of
+pages, which makes most late readers fail, but not one that holds an older copy of that list. Without the check for earlier
+versions, 30 of the 40 seeds of `MinuteSummariesTest` fail.
 
 ## What is left
 

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One region's rows. One thread at a time calls it, and at most one rewrite is under way. */
 public interface RegionStore {
-  /** Exactly the rows as of {@link #pin}. Closing it lets its objects go. */
+  /**
+   * Exactly the rows as of {@link #pin}. Closing it lets its objects go and its memory be used
+   * again, so its scans must have ended.
+   */
   interface Snapshot extends AutoCloseable {
     @Override
     void close();

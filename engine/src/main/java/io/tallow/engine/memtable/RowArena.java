@@ -78,7 +78,7 @@ final class RowArena {
         pool.give(all[number]);
       }
     }
-    // A reader that comes too late then fails, instead of seeing another region's rows.
+    // Most readers that came too late would then fail, instead of seeing another region's rows.
     Arrays.fill(all, null);
   }
 

@@ -112,6 +112,10 @@ final class Roles {
   }
 
   private RunningNode storage(NodeIdentity self, Environment environment) {
+    // In one process, no region is ever handed over.
+    if (!whole) {
+      EngineWarmUp.run();
+    }
     Loop loop = environment.loop();
     Network network = environment.network();
     CoordinatorClient leader = leader(environment);

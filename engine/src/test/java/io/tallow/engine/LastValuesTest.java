@@ -1,0 +1,62 @@
+package io.tallow.engine;
+
+import static io.tallow.engine.Turbines.FARM;
+import static io.tallow.engine.Turbines.POWER;
+import static io.tallow.engine.Turbines.TURBINE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Enough series for the index, which remembers the tags that tell them apart. */
+class LastValuesTest {
+  private final ReferenceTable reference = new ReferenceTable();
+  private final TestRegion region = new TestRegion();
+
+  @Test
+  void seriesThatShareTheKeysStayOneGroup() {
+    write(1, "north", 0, 300);
+    write(2, "south", 200, 500);
+    region.flush(Turbines.SCHEMA, 3);
+
+    checkTwice(FARM, TURBINE);
+    checkTwice(TURBINE);
+    checkTwice(FARM);
+  }
+
+  @Test
+  void aNewSeriesJoinsTheGroupOfAnIndexedOne() {
+    write(1, "north", 0, 300);
+    region.flush(Turbines.SCHEMA, 2);
+    checkTwice(TURBINE);
+
+    write(2, "south", 290, 310);
+    checkTwice(TURBINE);
+    region.flush(Turbines.SCHEMA, 3);
+    checkTwice(TURBINE);
+  }
+
+  private void write(long time, String farm, int firstTurbine, int endTurbine) {
+    List<Object[]> rows =
+        IntStream.range(firstTurbine, endTurbine)
+            .mapToObj(turbine ->
+                new Object[] {
+                  time, farm, "t" + turbine, turbine + time / 4.0, null, null, null, null
+                })
+            .toList();
+    rows.forEach(reference::write);
+    region.apply(Turbines.batch(rows));
+  }
+
+  private void checkTwice(Expression... keys) {
+    List<Aggregate> last = List.of(Turbines.aggregate(Aggregate.Function.LAST, POWER));
+    ScanPlan plan = Turbines.plan(new ScanPlan.Groups(List.of(keys), last, 1000));
+    for (int time = 0; time < 2; time++) {
+      assertThat(region.query(plan)).containsExactlyInAnyOrderElementsOf(reference.query(plan));
+    }
+  }
+}

@@ -2,11 +2,13 @@ package io.tallow.storage;
 
 import io.tallow.disk.LogWriter;
 import io.tallow.engine.RegionStore;
+import io.tallow.wire.ScanGate;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** Runs a scan while it confirms that its answer is not stale, and answers only if both succeed. */
 final class Scans {
   private static final int MAX_RUNNING = 1024;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int TABLE_SCANS_AT_ONCE = 4;
   private static final int FILTERED_SCANS_AT_ONCE = 32;
 
@@ -28,7 +31,7 @@ final class Scans {
   /** Keeps scans of whole tables from holding up those of a farm. */
   private record Lane(ScanGate gate, LoopAllowance allowance) {
     Lane(Loop loop, int places) {
-      this(new ScanGate(loop, places), new LoopAllowance(loop));
+      this(new ScanGate(loop, places, LONGEST_WAIT), new LoopAllowance(loop));
     }
   }
 
@@ -46,10 +49,9 @@ final class Scans {
       return refusal(Outcome.BUSY);
     }
     running++;
-    ScanGate gate = laneOf(request).gate();
     return regions
         .opened(request.targets())
-        .thenCompose(_ -> gate.run(() -> start(request), new Scanned(Outcome.BUSY, null)))
+        .thenCompose(_ -> start(request))
         .whenComplete((_, _) -> running--);
   }
 
@@ -74,9 +76,13 @@ final class Scans {
         log.confirmOpen()
             .handle((_, failure) -> failure == null ? Outcome.DONE : Outcome.NOT_SERVING); // S13
     long version = request.targets().getFirst().version();
+    // The check may wait for a coordinator, and must hold no place at the gate meanwhile.
+    ScanGate gate = laneOf(request).gate();
     return checkVersion(targets, version)
         .thenCompose(outcome ->
-            outcome == Outcome.DONE ? read(request, targets, snapshots) : refusal(outcome))
+            outcome == Outcome.DONE
+                ? gate.run(() -> read(request, targets, snapshots), new Scanned(Outcome.BUSY, null))
+                : refusal(outcome))
         .whenComplete((_, _) -> snapshots.forEach(RegionStore.Snapshot::close))
         .thenCombine(
             stillOwner,

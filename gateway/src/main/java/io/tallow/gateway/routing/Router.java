@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A gateway's link to the rest of the cluster. Use it on its loop. */
 public final class Router {
@@ -50,6 +51,7 @@ public final class Router {
   private final CoordinatorClient coordinator;
   private final CatalogMirror mirror;
   private final StorageNodes nodes;
+  private final TableScans tableScans;
   private final Presence presence;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
@@ -62,6 +64,7 @@ public final class Router {
     mirror = new CatalogMirror(loop, coordinator);
     clock = new WitnessedClock(loop);
     nodes = new StorageNodes(loop, network);
+    tableScans = new TableScans(loop);
     presence =
         new Presence(
             loop,
@@ -112,13 +115,21 @@ public final class Router {
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
       TableSchema table, List<Route> regions, ScanPlan plan, Duration limit) {
-    return read(
-            table,
-            regions,
-            targets -> new StorageRequest.Scan(targets, plan),
-            Scanned::outcome,
-            limit)
-        .thenApply(found -> found.map(Router::resultsOf));
+    Deadline deadline = Deadline.after(loop, limit);
+    Deadline patience = Deadline.after(loop, PATIENCE);
+    Supplier<CompletableFuture<Optional<List<ScanResult>>>> scan =
+        () ->
+            read(
+                    table,
+                    regions,
+                    targets -> new StorageRequest.Scan(targets, plan),
+                    Scanned::outcome,
+                    deadline,
+                    patience.remaining())
+                .thenApply(found -> found.map(Router::resultsOf));
+    return regions.size() > 1 && plan.tagFilters().isEmpty()
+        ? tableScans.run(table.databaseId(), scan)
+        : scan.get();
   }
 
   private static List<ScanResult> resultsOf(List<Scanned> replies) {
@@ -129,7 +140,12 @@ public final class Router {
   public CompletableFuture<Boolean> flush(
       TableSchema table, List<Route> regions, boolean compact, Duration limit) {
     return read(
-            table, regions, targets -> new StorageRequest.Flush(targets, compact), o -> o, limit)
+            table,
+            regions,
+            targets -> new StorageRequest.Flush(targets, compact),
+            o -> o,
+            Deadline.after(loop, limit),
+            PATIENCE)
         .thenApply(Optional::isPresent);
   }
 
@@ -159,14 +175,14 @@ public final class Router {
       List<Route> regions,
       Function<List<Target>, StorageRequest<R>> request,
       Function<R, Outcome> outcomeOf,
-      Duration limit) {
+      Deadline deadline,
+      Duration patience) {
     List<Part> parts = new ArrayList<>(regions.size());
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
     }
-    var delivery =
-        new ReadDelivery<>(mirror, nodes, parts, request, outcomeOf, Deadline.after(loop, limit));
-    delivery.giveUpIfBlockedAfter(PATIENCE);
+    var delivery = new ReadDelivery<>(mirror, nodes, parts, request, outcomeOf, deadline);
+    delivery.giveUpIfBlockedAfter(patience);
     return run(delivery);
   }
 

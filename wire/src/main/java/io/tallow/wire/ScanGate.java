@@ -1,6 +1,5 @@
-package io.tallow.storage;
+package io.tallow.wire;
 
-import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,13 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Lets a few scans run at once, so that an overloaded node finishes some instead of starting all.
+ * Lets a few scans run at once, so that an overloaded cluster finishes some instead of starting
+ * all.
  *
- * <p>The newest waiter goes first, since the oldest one's client has most likely left. A scan pins
- * its rows only once it is let in, because reading an old snapshot costs more as it ages.
+ * <p>The newest waiter goes first, since the oldest one's client has most likely left.
  */
-final class ScanGate {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+public final class ScanGate {
 
   /** A scan that runs longer gives up its place, so that a few long ones cannot block the rest. */
   private static final Duration LONGEST_TURN = Duration.ofSeconds(3);
@@ -23,19 +21,27 @@ final class ScanGate {
   private static final int MOST_WAITING = 512;
 
   private final Loop loop;
+  private final int places;
+  private final Duration longestWait;
   private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
   private int freePlaces;
 
-  ScanGate(Loop loop, int places) {
+  public ScanGate(Loop loop, int places, Duration longestWait) {
+    this.places = places;
+    this.longestWait = longestWait;
     this.loop = loop;
     this.freePlaces = places;
   }
 
   /** Runs the scan in its turn, or gives the refusal if that does not come soon. */
-  <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> scan, T refusal) {
+  public <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> scan, T refusal) {
     return enter()
         .thenCompose(
             admitted -> admitted ? holdPlace(scan) : CompletableFuture.completedFuture(refusal));
+  }
+
+  public boolean isIdle() {
+    return freePlaces == places;
   }
 
   @SuppressWarnings("UndefinedEquals") // A waiter is known by its identity.
@@ -51,7 +57,7 @@ final class ScanGate {
     waiting.addLast(turn);
     Loop.Timer expiry =
         loop.schedule(
-            LONGEST_WAIT,
+            longestWait,
             () -> {
               if (waiting.remove(turn)) {
                 turn.complete(false);

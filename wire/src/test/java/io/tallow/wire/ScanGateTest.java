@@ -1,4 +1,4 @@
-package io.tallow.storage;
+package io.tallow.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 
 final class ScanGateTest {
   private final World world = new World(1);
-  private final ScanGate gate = new ScanGate(world.machine("node").boot().loop(), 1);
+  private final ScanGate gate =
+      new ScanGate(world.machine("node").boot().loop(), 1, Duration.ofSeconds(1));
   private final CompletableFuture<String> slow = new CompletableFuture<>();
 
   @Test

@@ -3,16 +3,14 @@ package io.tallow.storage;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
+import io.tallow.wire.CoordinatorRequest.TableVersion;
 import io.tallow.wire.RegionSpec.Mark;
 import io.tallow.wire.StorageRequest.Outcome;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Decides whether the schema version that a request was planned against is current (S5, S6). */
 final class VersionCheck {
@@ -23,7 +21,7 @@ final class VersionCheck {
       CompletableFuture.completedFuture(Outcome.STALE_SCHEMA);
 
   private final CoordinatorClient coordinator;
-  private Set<Long> nextTables = new TreeSet<>();
+  private Map<Long, TableSchema> nextTables = new TreeMap<>();
   private CompletableFuture<Map<Long, TableSchema>> nextAnswer = new CompletableFuture<>();
   private boolean asking;
 
@@ -53,7 +51,7 @@ final class VersionCheck {
       return CURRENT;
     }
     long tableId = region.schema().id();
-    return ask(tableId)
+    return ask(region.schema())
         .handle((schemas, failure) -> {
           if (failure != null) {
             return Outcome.BUSY;
@@ -68,8 +66,8 @@ final class VersionCheck {
   }
 
   /** Joins the next question, never one already sent, whose answer may predate the request. */
-  private CompletableFuture<Map<Long, TableSchema>> ask(long tableId) {
-    nextTables.add(tableId);
+  private CompletableFuture<Map<Long, TableSchema>> ask(TableSchema known) {
+    nextTables.put(known.id(), known);
     CompletableFuture<Map<Long, TableSchema>> answer = nextAnswer;
     sendNext();
     return answer;
@@ -79,9 +77,14 @@ final class VersionCheck {
     if (asking || nextTables.isEmpty()) {
       return;
     }
-    CheckVersions question = new CheckVersions(List.copyOf(nextTables));
+    Map<Long, TableSchema> known = nextTables;
+    CheckVersions question =
+        new CheckVersions(
+            known.values().stream()
+                .map(schema -> new TableVersion(schema.id(), schema.version()))
+                .toList());
     CompletableFuture<Map<Long, TableSchema>> answer = nextAnswer;
-    nextTables = new TreeSet<>();
+    nextTables = new TreeMap<>();
     nextAnswer = new CompletableFuture<>();
     asking = true;
     coordinator
@@ -92,9 +95,9 @@ final class VersionCheck {
           if (failure != null) {
             answer.completeExceptionally(failure);
           } else {
-            answer.complete(
-                versions.schemas().stream()
-                    .collect(Collectors.toMap(TableSchema::id, schema -> schema)));
+            known.keySet().retainAll(versions.unchanged());
+            versions.changed().forEach(schema -> known.put(schema.id(), schema));
+            answer.complete(known);
           }
         });
   }

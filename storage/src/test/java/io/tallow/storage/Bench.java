@@ -91,7 +91,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
       case CommitManifest commit ->
           new CoordinatorRequest.Committed(acceptsCommit.test(commit), PLACEMENT);
       case CoordinatorRequest.CheckVersions _ ->
-          new CoordinatorRequest.Versions(List.of(schema(currentVersion)));
+          new CoordinatorRequest.Versions(List.of(), List.of(schema(currentVersion)));
       default -> Done.DONE;
     };
   }

@@ -74,10 +74,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    */
   record TrimLog(long lease, long beforeEntry) implements CoordinatorRequest<Done> {}
 
-  /** Asks for the tables' current schemas, linearizably (S6). Dropped tables are left out. */
-  record CheckVersions(List<Long> tableIds) implements CoordinatorRequest<Versions> {}
+  /** Asks whether these versions are still their tables' current ones, linearizably (S6). */
+  record CheckVersions(List<TableVersion> known) implements CoordinatorRequest<Versions> {}
 
-  record Versions(List<TableSchema> schemas) {}
+  record TableVersion(long tableId, long version) {}
+
+  /**
+   * The ids of the tables that have not changed, and the others' schemas. Dropped ones are left
+   * out.
+   */
+  record Versions(List<Long> unchanged, List<TableSchema> changed) {}
 
   /**
    * Asks what changed after {@code sinceIndex}, or for everything if that is 0.

@@ -141,7 +141,7 @@ public final class Leader {
       case CoordinatorRequest.RollSegment r -> storage.roll(r.next());
       case CoordinatorRequest.CommitManifest r -> storage.commitManifest(r);
       case CoordinatorRequest.TrimLog r -> storage.trim(r);
-      case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.tableIds());
+      case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.FetchDuties r ->

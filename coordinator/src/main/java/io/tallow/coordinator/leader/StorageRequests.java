@@ -79,17 +79,21 @@ final class StorageRequests {
     return workspace.answer(() -> Done.DONE);
   }
 
-  CompletableFuture<CoordinatorRequest.Versions> checkVersions(List<Long> tableIds) {
+  CompletableFuture<CoordinatorRequest.Versions> checkVersions(
+      List<CoordinatorRequest.TableVersion> known) {
     Catalog catalog = workspace.committed().cluster().catalog();
     return workspace.answer(() -> {
-      List<TableSchema> schemas = new ArrayList<>();
-      for (long id : tableIds) {
-        Table table = catalog.findTable(id);
-        if (table != null) {
-          schemas.add(table.schema());
+      List<Long> unchanged = new ArrayList<>();
+      List<TableSchema> changed = new ArrayList<>();
+      for (CoordinatorRequest.TableVersion asked : known) {
+        Table table = catalog.findTable(asked.tableId());
+        if (table != null && table.schema().version() == asked.version()) {
+          unchanged.add(asked.tableId());
+        } else if (table != null) {
+          changed.add(table.schema());
         }
       }
-      return new CoordinatorRequest.Versions(schemas);
+      return new CoordinatorRequest.Versions(unchanged, changed);
     });
   }
 }

@@ -31,3 +31,19 @@ I first assumed that Netty accepts 16 connections a turn, raised that number, an
 `ss` showed a hundred connections queued for 30 s. Netty's epoll listener was accepting one a turn, whatever the number,
 until `respectMaybeMoreData(false)` was set too. The second fix came with a test that fails without it. The rule that refuses
 requests on a late loop was written between the two, for the same symptom; it came too late for [a cold gateway](a-cold-gateway.md).
+
+## A backlog beside live traffic
+
+A tenth of the fleet sent 30 minutes of backlog in 29 s, and other tenants' p99 was over a second. Turns at the parser did not help, since
+the backlog filled the whole machine: storage nodes, flushes and disks.
+
+| Option | Verdict |
+|---|---|
+| A fixed rate for large writes | Too low for an idle cluster, or too high for a busy one |
+| One large write at a time while others are active | Holds a tenant whose ordinary batches are large to a third of a gateway's speed |
+| A window that halves when others' small writes are slow, and grows when they are not | Chosen; the only one built |
+
+The first version starved large writes wherever small ones were slow for another reason. A cold cluster showed it, with 513 writes of collectors that
+were catching up refused, and so did a review. Large writes now wait 2 s at most, and the limit for "slow" creeps up while the window is at its narrowest.
+At first it rose 20% a second, and so gave way within ten seconds: the backlog took 53 s, with other tenants' p99 at 166 ms for writes and 100 ms for queries,
+on a machine where those were 74 and 43 ms without it. It now rises 2% a second. Current figures are in [performance](../docs/performance.md).

@@ -27,8 +27,7 @@ wrong one. It fills its old generation before it collects, and gives nothing bac
 
 G1 was chosen: its memory follows the live data whatever the limit is. It costs about 6% more CPU, and its p99 was worse in both of
 these runs. At a load average of 42 that gap was small (12.4 against 11.5 ms), so it seems to come from G1's threads waiting for a
-core. A single collecting thread did not close it. Disk nodes, which keep almost nothing on the heap, and one-core hosts stay on the
-serial collector.
+core. A single collecting thread did not close it. One-core hosts stay on the serial collector.
 
 A pause goal of 10 ms, in place of G1's 200, cut the 90th percentile of storage pauses from 26 to 15 ms at the same CPU time. The goal
 grows with heaps above 1 GB, so as not to shrink their young generation; that part was not measured.
@@ -43,8 +42,42 @@ Every JVM compiles the same code again, and that was a quarter of all CPU time i
 | C1 only | 220 s | 0.91 | 32 ms |
 | C2 thresholds a fifth to a quarter as high | 324 s | 1.01 | 28 ms |
 
-C1 alone wins a short benchmark, and would lose from then on: its loops ran 15-35% slower, while the default's compiling dies away.
-The default stays for nodes. Short commands use C1 only.
+C1 alone wins a short benchmark, and we expected it to lose from then on: its loops ran 15-35% slower, while the default's compiling
+dies away. So the default stayed for nodes, and short commands got C1 only. For small storage nodes that was wrong; see the next section.
+
+## The compiler and a cold cluster
+
+A cluster that was restarted under its full load needed up to 30 s to answer within a second, and clients retried tens of thousands of
+requests. In the first seconds the storage nodes' optimizing compilers used 8.2 of 16 cores. A host's failover set them off again, with
+27% of the storage nodes' time. A node that sees 30 requests a second needs many minutes to get through its compiling.
+
+All rows are `--scale 0.4` with 32 storage nodes on 16 cores, and single runs.
+
+| | Until the queries' p90 is under a second | Storage cores in the second minute | Storage memory | Query p99 |
+|---|---|---|---|---|
+| A Unix session for each node, both compilers (c1d9ff4) | Over 16 s | 2.0-2.4 | 11.5-12.5 GB | 12-16 ms |
+| One Unix session | 12 s | | | |
+| One Unix session, optimizing compilers at nice 12 | 8-14 s | | | |
+| One Unix session, all compilers at nice 8 | 4 s, and 22 s in a second run | 3.2 | 12.8 GB | 16 ms |
+| The same, with only C1 on storage nodes | 4 s | 1.85 | 10.0 GB | 12 ms |
+
+Storage nodes now run C1 alone when they outnumber the cores. That lowers the ceiling of such a node, which by then has less than a
+core anyway. We did not measure what the optimizer would save after hours.
+
+Unix sessions mattered because Linux, by default, shares the processors equally among them. A gateway's one network thread competed as a
+fraction of one share with 32 compilers that had a whole share each. Nodes are now detached by process group instead.
+
+Tried on running clusters, 40 s each, without a gain that stood out from the noise: 0.3 ms scheduler slices for the loops, idle priority for
+compilers and workers, and nice 10 for workers. Niced compilers gave the best and one of the worst runs, and were left out.
+
+At full size the first 20 to 30 s after a cold start under load are still an overload. The gateways' own compilers and the first
+building of every minute summary are what is left.
+
+## Heaps that never shrank
+
+Gateways and disk nodes held 1.0-1.2 GB each, with 31 and 17 MB live. We had set `G1PeriodicGCInterval`, but that fires only when no
+collection of any kind has run for so long, and G1 shrinks only after a marking cycle. A thread now asks for a concurrent cycle about every
+40 s, and disk nodes run G1 too. They now hold 0.23 GB, and gateways 0.47.
 
 ## Huge pages
 

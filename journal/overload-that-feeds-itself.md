@@ -23,6 +23,21 @@ took 13% of the time in the later runs. The figures are in [docs/scaling.md](../
 
 The brake has a price: a real failure soon after two others is detected late, after 7.9 s in one checked run.
 
+## The fourth loop
+
+It came back on one machine, when a host failed while other work took a third of the cores. Whole-tenant queries waited up to 56 s, and the nodes
+refused 3,500 scans a second. Two things fed it:
+
+- A scan held one of a node's four places while it asked the coordinator about a pending schema change. On a saturated machine that
+  took up to 0.9 s, so the places were full of scans that did nothing. The gate now comes after the check.
+- Each query was refused somewhere, and came back to all of its nodes. Such scans now queue at the gateway, four a database, where waiting costs nothing.
+
+The two went in together (daa4b08). Four stalled hosts of about 1,150 regions were then blind for 2.7-3.9 s with no such refusal, against 3.9-5.9 s just
+before. The other work on the machine was also reduced in between, so that gain is not all theirs.
+
+The cause of the collapse on two-core hosts was most likely [the compilers](jvm-flags.md#the-compiler-and-a-cold-cluster), together with the cost of
+[walking unflushed rows](minute-summaries.md).
+
 ## Wrong guesses
 
 - The first suspect was the garbage collector. Its threads had used about 3 s of processor time in ten minutes.

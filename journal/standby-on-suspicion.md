@@ -19,10 +19,10 @@ for the 2 s before the verdict the cluster has nothing extra to do.
 
 | Option | Result |
 |---|---|
-| Lazy loading alone, as it was | Host 3.6, 4.0 and 5.3 s; node 2.35, 2.6 and 3.7 s |
+| Lazy loading alone (c1d9ff4 and before) | Host 3.6, 4.0 and 5.3 s; node 2.35, 2.6 and 3.7 s |
 | A permanent standby for each region, following the log | Not built. It doubles memory and the cost of applying writes, and memory was already over its limit. |
 | Taking writes while the log replays | Not built. Blind time ends only when queries are answered too, so it would not move the figure. |
-| A standby from 0.6 s of silence on | Host 2.65 s, node 2.01 s. Every region was ready at the verdict, and opened within 13 ms. **Chosen.** |
+| A standby from 0.6 s of silence on (acea3c1) | Host 2.65 s, node 2.01 s. Every region was ready at the verdict, and opened within 13 ms. **Chosen.** |
 
 The leader picks heirs, asks a disk how long the suspect's log is, and sends each heir the spec that it would get if the log
 ended there. Nothing is committed and nothing is fenced. The heir uses its standby only if the real spec names the same epoch and manifest, and
@@ -45,3 +45,9 @@ Lazy loading remains the path for a killed process, where there is no wait to us
 - A processor profile of the fault showed replay at under 2% of the storage nodes' time, and the optimizing compiler at 27%. That
   nearly stopped this work. Replay is cheap, but it is a chain of round trips on a saturated machine, and it is what sets the compiler off.
 - Steps of about a second in the timeline looked like the gateway's pause after a busy reply. Logging showed only a handful of those.
+
+## Then detection
+
+With standbys, a stalled node was back 0.2 s after its verdict, so the wait itself was nine tenths of the blind time. It went from 2 s to 1.6 s: a
+pause of a second must be forgiven, a probe is held for 250 ms, and that leaves 350 ms to catch up. Holding probes for only 100 ms would have gained
+0.15 s more, at 2.5 times the probes, and was not built. The nodes of one host were given up over a quarter of a second, as their probes fell due; they now go together.

@@ -143,7 +143,7 @@ public final class SchemaChanges {
   private SchemaChange alterTable(Definition.AlterTable alter) {
     String database = administered(alter.name());
     TableSchema table = catalog.find(database, alter.name().name());
-    List<String> columns = new ArrayList<>();
+    var columns = new ColumnNames();
     if (table != null) {
       table.columns().forEach(column -> columns.add(column.name()));
     }
@@ -154,11 +154,10 @@ public final class SchemaChanges {
   }
 
   /** Keeps {@code columns} as the statement's next action will find them. */
-  private AlterAction action(Definition.Action action, List<String> columns) {
+  private AlterAction action(Definition.Action action, ColumnNames columns) {
     return switch (action) {
       case Definition.AddColumn add -> {
-        String name =
-            newName(add.column().name(), add.column().name().find(columns, column -> column));
+        String name = newName(add.column().name(), columns.find(add.column().name()));
         columns.add(name);
         ColumnDefinition column = NewTable.column(name, add.column(), add.column().inKey());
         if (column.role() == ColumnRole.TIME) {
@@ -183,8 +182,8 @@ public final class SchemaChanges {
     };
   }
 
-  private String removeColumn(Name written, List<String> columns) {
-    String name = exact(written, written.find(columns, column -> column));
+  private String removeColumn(Name written, ColumnNames columns) {
+    String name = exact(written, columns.find(written));
     columns.remove(name);
     return name;
   }

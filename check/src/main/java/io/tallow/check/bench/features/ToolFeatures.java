@@ -1,5 +1,7 @@
 package io.tallow.check.bench.features;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.client.Programs;
 import java.io.IOException;
@@ -7,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The commands that move data, and the statements that manage tables. */
 record ToolFeatures(Session session) {
@@ -57,10 +60,18 @@ record ToolFeatures(Session session) {
         Readings.definition("brief"),
         "TRUNCATE brief",
         "DROP TABLE brief");
+    time(
+        "add and drop 4,000 columns",
+        alter + forManyColumns(" ADD COLUMN extra%d BIGINT"),
+        alter + forManyColumns(" DROP COLUMN extra%d"));
     var compact =
         Request.post("/admin/compact?db=" + Session.DATABASE + "&table=" + QueryCase.TABLE, "");
     session.timeOnce("table changes: compact", rows, () -> session.http.send(compact).orThrow());
     session.requireRows(QueryCase.TABLE, "watts", rows);
+  }
+
+  private static String forManyColumns(String action) {
+    return IntStream.range(0, 4_000).mapToObj(action::formatted).collect(joining(","));
   }
 
   private void time(String name, String... statements) throws IOException {

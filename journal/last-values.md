@@ -29,9 +29,28 @@ applies. The first query after a flush pays the first row.
 `RegionModelTest` asks for last values after every step, with moving time ranges. Skipping a few of the rows written since the
 previous scan makes 2 of its 40 seeds fail.
 
-## What is left
+## The rest of the request
 
-Over HTTP on the busy machine the query took 1.2 to 1.7 ms once compacted and warm; docs/performance.md has the comparison.
-Twice QuestDB's speed would be 0.5 ms for the whole request. Grouping takes about 0.3 ms and writing 6,000 rows of JSON about as
-much, before any thread hands the request on. A plan that knew its groups to be distinct could skip the hashing, but
-`GROUP BY turbine` does not promise that when two farms may each have a `t01`.
+Twice QuestDB's speed is under 0.6 ms for the whole request. With the index it still took 1.2 to 1.7 ms. Times for single steps
+are the 5th percentile of 4,000 calls, on a busy machine.
+
+| Attempt | Result |
+|---|---|
+| Group a column at a time, with no table of groups when there is no time bucket (649a061) | Grouping: 0.23 to 0.13 ms |
+| Open no objects when the index answers (5339f7a) | The scan no longer counts as large, and stays off the workers |
+| [Stay on one thread, and compile sooner](borrowing-a-loop.md) | As written: 1.4-1.6 to 0.8-1.0 ms |
+| Hash nothing once a scan has found one group for each series (6b9c050) | From 10% of the profile to 3% |
+| JSON: reserve room for each value, not each row | Slower: 0.21 against 0.17 ms |
+| JSON: gather short texts into one word | Slower: 0.24 ms |
+| JSON: spell each column into fixed slots, then interleave them | 0.17 to 0.19 ms: no gain |
+| JSON: keep the spelling of a repeated tag, for the farm query | No gain |
+
+The JSON attempts were throwaway edits, and were never committed. `GROUP BY turbine` does not promise distinct groups, since two farms
+may each have a `t01`, which is why a scan has to find that out. `RegionModelTest` did not notice when that check was taken out, so
+`LastValuesTest` was added.
+
+**The target is missed.** What is left of the gateway's thread: JSON 40%, the scan 19%, the socket 10%, parsing and planning 9%. Waking
+two idle cores adds about 0.13 ms. Untried: spelling the rows on two threads, and keeping tags in the index as JSON. The second would
+put an encoding of the gateway's into the engine, and do nothing for a cluster, where texts cross the wire.
+
+The first query about a field is 2 to 4 times slower than QuestDB's, since it has to make the index. The benchmark now times that too.

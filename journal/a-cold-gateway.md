@@ -38,4 +38,5 @@ on a late loop needed two late turns first, so as to forgive a single pause. And
 | The JVM's start-up cache | The largest gain, but optional, so the fix must do without it. `bin/test` builds it, to be quicker. |
 
 On two cores and without the cache, both of the test's commands then passed six times in a row. The slowest write of a run took 3.2 to 7.2 s.
+So they did again at 7f00de5 (2.6 to 7.7 s). The old code had passed its two runs that day too, so the table above is the better evidence.
 The test is unchanged. On one core the cache is still needed, mostly because the checker's own cold JVM sends its requests many seconds late.

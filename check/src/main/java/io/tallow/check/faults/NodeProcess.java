@@ -47,7 +47,9 @@ public final class NodeProcess {
       note("start");
       Process started = command.start();
       process = started;
-      var _ = started.onExit().thenAcceptAsync(this::exited);
+      // Not on the common pool: on two cores its one thread would wait for this lock, and the
+      // lock's holder for an onExit that needs that thread.
+      var _ = started.onExit().thenAcceptAsync(this::exited, Thread::startVirtualThread);
     }
   }
 

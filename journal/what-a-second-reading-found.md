@@ -58,7 +58,7 @@ Some tests had been changed after they failed, and were judged again:
 
 A throw-away script also compared a cluster of real processes with a model: random overwrites and late rows, flushes, compactions,
 splits, moves, truncations, renames, added tags, TTL changes, and backups restored and written to, with nodes killed or stalled in
-some runs. None of some 96,000 answers was wrong. On a real full file system, writes got 503, queries went on, and a `DROP` cured it.
+some runs. None of some 118,000 answers was wrong. On a real full file system, writes got 503, queries went on, and a `DROP` cured it.
 
 No scenario tested the promise about backups from the clients' record. `tallow check backup` now does, with no new rule: the restored
 rows are recorded as the answer to a query that lasted as long as the backup. With the flush before the copy taken out, it reported

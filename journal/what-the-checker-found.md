@@ -41,6 +41,7 @@ there was room. In the cluster, `DROP TABLE` worked at the reserve and freed the
 - **The soak counted the checker's own connections as a gateway's open files**, and the first hour failed on that alone (349, then 489). In the second run 301 of 485 were the checker's pool, which grows with each slow moment.
   A first correction left out all of a gateway's client connections, sampled half as often and dropped the count of procedures. A review found that weaker than the original. Now only connections that the checker holds at its own end are left out.
 - Seed 402 failed because four paused nodes got SIGHUP when the shell that had started the run in the background ended. Start long runs with `setsid`.
+- Seed 3001 hung on two cores, after a stop fault. The checker's handler for a node's exit had taken the common pool's only thread, and waited for a lock whose holder needed that pool. It has a thread of its own now.
 - Two runs on loopback chose overlapping ports. Every scenario now runs in a private network where it can.
 
 ## Planted faults

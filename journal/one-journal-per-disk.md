@@ -73,6 +73,9 @@ depends on the flushes' phase, which can take any time to come about. A burst wo
 In two soaks side by side, a node's journal then moved between 21 and 91 MB instead of standing at 193. The three nodes together
 peaked at 380 MB instead of 702 in the first 19 minutes.
 
+Three full hours were then run, and all passed. Their peaks in the middle and last third were 351 and 420, 427 and 401, and 387 and
+366 MB. Use now follows the flushes' sawtooth, which the check samples only every 30 s; the first hour's limit was 453 MB.
+
 ## Torn or damaged
 
 The usual rule, that the log ends at the first bad checksum, turns one flipped bit into a silently shorter log. Each frame

@@ -6,7 +6,7 @@ import { isUnfinished, procedureTable } from "./procedures.js";
 
 const SHOWN_PER_NODE = 400;
 const SHOWN_ROWS = 8;
-const MOVED_MILLIS = 15_000;
+const MOVED_MILLIS = 15000;
 const ROLES = ["coordinator", "gateway", "disk", "storage"];
 
 /** By region: its epoch, and when it was seen to rise. */

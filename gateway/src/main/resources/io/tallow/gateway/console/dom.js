@@ -33,7 +33,7 @@ export const stateLabel = (state) => span(toneOf(state), state.replaceAll("_", "
 export const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 
 export function duration(millis) {
-  const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"], [1000, "s"]];
+  const units = [[86400000, "d"], [3600000, "h"], [60000, "min"], [1000, "s"]];
   const [size, name] = units.find(([unit]) => millis >= unit) ?? [1, "ms"];
   return `${Number((Math.max(millis, 0) / size).toFixed(size === 1 ? 0 : 1))} ${name}`;
 }

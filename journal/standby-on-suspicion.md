@@ -46,6 +46,13 @@ Lazy loading remains the path for a killed process, where there is no wait to us
   nearly stopped this work. Replay is cheap, but it is a chain of round trips on a saturated machine, and it is what sets the compiler off.
 - Steps of about a second in the timeline looked like the gateway's pause after a busy reply. Logging showed only a handful of those.
 
+## What is still missed
+
+A killed host has no wait to use. At full size it was blind for 1.35 to 3.05 s in 20 faults, and once for 3.73 s, against a limit of 3 s. In a logged
+fault of 755 regions, all had opened 1.1 s after the verdict and the first scans took until 1.4 s. The 40 waiting schema changes then committed, and made the
+gateways run their queries again, until 1.9 s. Besides the three changes above, we moved the scan gate behind the version check, and left unchanged schemas out of that check's
+reply; the second was not measured alone. Not tried: a shorter log tail, reading one log entry once for all its regions, and keeping a scan's finished parts across a change that does not touch its columns.
+
 ## Then detection
 
 With standbys, a stalled node was back 0.2 s after its verdict, so the wait itself was nine tenths of the blind time. It went from 2 s to 1.6 s: a

@@ -8,8 +8,11 @@ import io.tallow.engine.object.PageCache;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.ArrayList;
@@ -23,9 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** The engine: a memtable and runs of columnar objects for each region, and one cache for all. */
 public final class ColumnarEngine implements Engine {
   private static final int OBJECT_BYTES = 8 << 20;
+  private static final long LEAST_SCAN_BYTES = 64 << 20;
 
   private final Resources resources;
   private final Scanner scanner;
+  private final MemoryBudget scanMemory;
   private final AtomicLong regionsOpened = new AtomicLong();
 
   /**
@@ -59,9 +64,12 @@ public final class ColumnarEngine implements Engine {
 
   ColumnarEngine(Resources resources, int parallelism) {
     this.resources = resources;
-    scanner =
-        new Scanner(
-            resources.workers(), parallelism, resources.nanoClock(), resources.cache().capacity());
+    scanner = new Scanner(parallelism, resources.cache().capacity());
+    scanMemory =
+        new MemoryBudget(
+            "a storage node's memory for queries",
+            Math.max(LEAST_SCAN_BYTES, resources.cache().capacity() * 2 / 3),
+            ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Override
@@ -82,10 +90,23 @@ public final class ColumnarEngine implements Engine {
   }
 
   @Override
+  public MemoryBudget scanMemory() {
+    return scanMemory;
+  }
+
+  @Override
   public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionStore.Snapshot> snapshots) {
+    Reservation memory = scanMemory.open("");
+    return scan(plan, snapshots, resources.workers(), memory)
+        .whenComplete((_, _) -> memory.close());
+  }
+
+  @Override
+  public CompletableFuture<ScanResult> scan(
+      ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory) {
     List<RegionView> views = new ArrayList<>(snapshots.size());
     snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).view()));
-    return scanner.scan(plan, views);
+    return scanner.scan(plan, views, turns, memory);
   }
 
   /** Returns the memory that cached pages and indexes hold. */

@@ -2,10 +2,13 @@ package io.tallow.engine;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A node's regions, which share a cache and workers. Futures may complete on any thread. */
@@ -14,8 +17,21 @@ public interface Engine {
   CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
 
+  /** Returns the memory that all running scans share. */
+  MemoryBudget scanMemory();
+
   /**
-   * Scans snapshots of one table into one result. It may run a small scan on the calling thread.
+   * Scans snapshots of one table into one result, in turns of about a millisecond. The first may
+   * run on the calling thread. The future completes only once no turn is left, also after a
+   * failure.
+   *
+   * @param turns runs every later turn, several at once if it can. It must drop none.
+   * @param memory from {@link #scanMemory}. Stopping it ends the scan within a turn. It still holds
+   *     the result afterwards, so the caller closes it once that has been sent.
    */
+  CompletableFuture<ScanResult> scan(
+      ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory);
+
+  /** Scans for no tenant, on the engine's own workers, with no way to stop. */
   CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionStore.Snapshot> snapshots);
 }

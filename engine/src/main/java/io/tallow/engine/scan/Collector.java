@@ -1,6 +1,7 @@
 package io.tallow.engine.scan;
 
 import io.tallow.engine.series.SeriesMerger;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.List;
@@ -10,12 +11,14 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   /** An answer is copied as it grows, as it is merged and as it is sent. */
   private static final int COPIES = 3;
 
+  static final long STEP_BYTES = 128 << 10;
+
   final ScanColumns columns;
-  final ScanLimits.Account account;
+  final Reservation account;
 
-  private long accounted = ScanLimits.STEP_BYTES;
+  private long accounted = STEP_BYTES;
 
-  Collector(ScanColumns columns, ScanLimits.Account account) {
+  Collector(ScanColumns columns, Reservation account) {
     this.columns = columns;
     this.account = account;
   }
@@ -38,8 +41,8 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   final void account() {
     long bytes = heapBytes() * COPIES;
     if (bytes > accounted) {
-      account.grow(bytes + ScanLimits.STEP_BYTES - accounted);
-      accounted = bytes + ScanLimits.STEP_BYTES;
+      account.charge(bytes + STEP_BYTES - accounted);
+      accounted = bytes + STEP_BYTES;
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.MinuteStates;
@@ -33,10 +34,7 @@ final class GroupCollector extends SeriesCollector {
   private MinuteSummaries.@Nullable Span summarized;
 
   GroupCollector(
-      ScanColumns columns,
-      ScanLimits.Account account,
-      ScanPlan.Groups plan,
-      MinuteSummaries summaries) {
+      ScanColumns columns, Reservation account, ScanPlan.Groups plan, MinuteSummaries summaries) {
     super(columns, account);
     this.summaries = summaries;
     aggregates = plan.aggregates();

@@ -5,6 +5,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.ScanPlan;
@@ -20,10 +21,7 @@ final class LatestCollector extends Collector {
   private long largestSliceBytes;
 
   LatestCollector(
-      ScanColumns columns,
-      ScanLimits.Account account,
-      ScanPlan.Groups plan,
-      LatestIndex.Reader index) {
+      ScanColumns columns, Reservation account, ScanPlan.Groups plan, LatestIndex.Reader index) {
     super(columns, account);
     this.index = index;
     List<Aggregate> aggregates = new ArrayList<>();

@@ -9,6 +9,7 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class MinuteSummaries {
   private final Cache<Key, SeriesMinutes> entries;
 
   /** The first scan that asked a region for some aggregates, under the series key 0. */
-  private final Cache<Key, ScanLimits.Account> firstScans =
+  private final Cache<Key, Reservation> firstScans =
       Caches.weighing(MOST_FIRST_SCANS_BYTES, _ -> FIRST_SCAN_BYTES);
 
   private record Key(long region, long seriesKey, String aggregates) {}
@@ -104,7 +105,7 @@ final class MinuteSummaries {
 
   /** Tells whether a scan should use summaries. Those of few rows wait for a second scan. */
   @SuppressWarnings("ReferenceEquality") // A scan is known by its account.
-  boolean areDue(RegionView view, String name, Span span, ScanLimits.Account scan) {
+  boolean areDue(RegionView view, String name, Span span, Reservation scan) {
     return span.hasAmpleRows
         || firstScans.get(new Key(view.stamp().region(), 0, name), _ -> scan) != scan;
   }

@@ -4,6 +4,7 @@ import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.KeyRange;
 import io.tallow.model.expression.Rows;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Resume;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -24,7 +25,7 @@ final class PageCollector extends SeriesCollector {
 
   PageCollector(
       ScanColumns columns,
-      ScanLimits.Account account,
+      Reservation account,
       ScanPlan.RawRows plan,
       int pageRows,
       long pageBytes) {

@@ -28,7 +28,7 @@ final class ScanPart implements SliceWalk.Visitor {
     for (Slice slice : slices) {
       pageBytes = Math.max(pageBytes, slice.bytes());
     }
-    collector.account.grow(pageBytes < ScanLimits.STEP_BYTES ? 0 : pageBytes);
+    collector.account.charge(pageBytes < Collector.STEP_BYTES ? 0 : pageBytes);
     return new SliceWalk(slices, workers, true, this)
         .start()
         .thenApply(visited -> collector.finish(slices.subList(visited, slices.size()), statistics));
@@ -36,7 +36,7 @@ final class ScanPart implements SliceWalk.Visitor {
 
   @Override
   public CompletableFuture<Boolean> visit(Slice slice, SeriesMerger series) {
-    collector.account.grow(0);
+    collector.account.check();
     boolean hasRoom = collector.addAll(slice, series);
     if (hasRoom && collector.isPaused()) {
       return completedFuture(series).thenComposeAsync(rest -> visit(slice, rest), workers);

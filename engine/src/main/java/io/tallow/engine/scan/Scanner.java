@@ -6,6 +6,7 @@ import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.TagMatcher;
 import io.tallow.model.KeyRange;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 
 /** Runs plans over snapshots: small ones at once, and large ones spread over the workers. */
 public final class Scanner {
@@ -22,11 +22,8 @@ public final class Scanner {
 
   private static final long LEAST_WORK_PER_WORKER = 48 << 10;
   private static final long PAGE_BYTES = 16 << 20;
-  private static final long LEAST_SCAN_BYTES = 64 << 20;
 
-  private final Executor workers;
   private final int parallelism;
-  private final ScanLimits limits;
   private final MinuteSummaries summaries;
   private final LatestIndex latest;
 
@@ -34,35 +31,32 @@ public final class Scanner {
    * Besides the cache, summaries and last values may each take an eighth of its size, and running
    * scans half.
    */
-  public Scanner(Executor workers, int parallelism, LongSupplier nanoClock, long cacheBytes) {
+  public Scanner(int parallelism, long cacheBytes) {
     summaries = new MinuteSummaries(cacheBytes / 8);
     latest = new LatestIndex(cacheBytes / 8);
-    this.workers = workers;
     this.parallelism = parallelism;
-    limits = new ScanLimits(Math.max(LEAST_SCAN_BYTES, cacheBytes / 2), nanoClock);
   }
 
-  public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionView> views) {
-    ScanLimits.Account account = limits.open();
-    return completedFuture(views)
-        .thenCompose(all -> widen(plan, all, account))
-        .whenComplete((_, _) -> account.close());
+  public CompletableFuture<ScanResult> scan(
+      ScanPlan plan, List<RegionView> views, Executor workers, Reservation account) {
+    return completedFuture(views).thenCompose(all -> widen(plan, all, workers, account));
   }
 
   private CompletableFuture<ScanResult> widen(
-      ScanPlan plan, List<RegionView> views, ScanLimits.Account account) {
+      ScanPlan plan, List<RegionView> views, Executor workers, Reservation account) {
     if (plan.output() instanceof ScanPlan.RawRows rows
         && !rows.orderToCutBy().isEmpty()
         && rows.order().getFirst()
             instanceof ScanPlan.RowOrder(Expression.Column key, boolean newest, _)
         && key.id() == plan.table().timeColumnId()) {
-      return new WideningScan(plan, newest, views, narrow -> scan(narrow, views, account)).start();
+      return new WideningScan(plan, newest, views, narrow -> once(narrow, views, workers, account))
+          .start();
     }
-    return scan(plan, views, account);
+    return once(plan, views, workers, account);
   }
 
-  private CompletableFuture<ScanResult> scan(
-      ScanPlan plan, List<RegionView> views, ScanLimits.Account account) {
+  private CompletableFuture<ScanResult> once(
+      ScanPlan plan, List<RegionView> views, Executor workers, Reservation account) {
     ScanColumns columns = new ScanColumns(plan);
     TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
 
@@ -79,7 +73,7 @@ public final class Scanner {
     }
 
     return Futures.all(regions)
-        .thenCompose(slices -> run(columns, slices, lastValues, account))
+        .thenCompose(slices -> run(columns, slices, lastValues, workers, account))
         .thenApply(parts -> ScanResults.merge(plan, parts));
   }
 
@@ -98,7 +92,8 @@ public final class Scanner {
       ScanColumns columns,
       List<List<Slice>> regions,
       LatestIndex.Reader lastValues,
-      ScanLimits.Account account) {
+      Executor workers,
+      Reservation account) {
     List<Slice> slices = new ArrayList<>();
     regions.forEach(slices::addAll);
     if (columns.needsOnlyLast()) {
@@ -144,10 +139,7 @@ public final class Scanner {
   }
 
   private Collector collector(
-      ScanColumns columns,
-      int partCount,
-      LatestIndex.Reader lastValues,
-      ScanLimits.Account account) {
+      ScanColumns columns, int partCount, LatestIndex.Reader lastValues, Reservation account) {
     return switch (columns.plan.output()) {
       case ScanPlan.Groups groups when columns.needsOnlyLast() ->
           new LatestCollector(columns, account, groups, lastValues);

@@ -5,6 +5,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 
@@ -21,7 +22,7 @@ abstract sealed class SeriesCollector extends Collector
 
   private long rowsLeftInTurn = FIRST_TURN_ROWS;
 
-  SeriesCollector(ScanColumns columns, ScanLimits.Account account) {
+  SeriesCollector(ScanColumns columns, Reservation account) {
     super(columns, account);
     tags = new SeriesTags(columns.plan.table().tagIds());
     buffers = new Samples[columns.fields.length];

@@ -5,6 +5,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
@@ -30,7 +31,7 @@ final class TopRowsCollector extends SeriesCollector {
   /** Once there are enough rows, the keys of the last of them. Only rows before it can matter. */
   private Vector @Nullable [] keysToBeat;
 
-  TopRowsCollector(ScanColumns columns, ScanLimits.Account account, ScanPlan.RawRows plan) {
+  TopRowsCollector(ScanColumns columns, Reservation account, ScanPlan.RawRows plan) {
     super(columns, account);
     this.plan = plan;
     order = plan.order();

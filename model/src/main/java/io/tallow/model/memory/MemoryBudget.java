@@ -1,0 +1,209 @@
+package io.tallow.model.memory;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bytes that tenants share, each piece of work through a {@link Reservation}. No tenant may hold
+ * more than is left free, so a busy one gets half and a newcomer always finds room. A tenant's only
+ * reservation may take three quarters. It is thread-safe.
+ */
+public final class MemoryBudget {
+  private final String what;
+  private final long capacity;
+  private final ErrorCode pastLargest;
+  private final Map<String, Long> heldByTenant = new HashMap<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private long free;
+  private long mostHeld;
+
+  private record Waiter(Reservation reservation, long bytes, CompletableFuture<Long> granted) {}
+
+  /**
+   * Makes a budget.
+   *
+   * @param what names it in refusals, as in "a storage node's memory for queries"
+   * @param pastLargest the code for work that could never fit, which must not invite a retry
+   */
+  public MemoryBudget(String what, long capacity, ErrorCode pastLargest) {
+    this.what = what;
+    this.capacity = capacity;
+    this.pastLargest = pastLargest;
+    this.free = capacity;
+  }
+
+  /** Opens an empty reservation. */
+  public Reservation open(String tenant) {
+    return new Reservation(tenant);
+  }
+
+  /** Returns the most that one reservation can hold. */
+  public long largest() {
+    return capacity - capacity / 4;
+  }
+
+  public synchronized long held() {
+    return capacity - free;
+  }
+
+  /** Returns the most that was ever held at once. */
+  public synchronized long mostHeld() {
+    return mostHeld;
+  }
+
+  public synchronized long heldBy(String tenant) {
+    return heldByTenant.getOrDefault(tenant, 0L);
+  }
+
+  private TallowException full() {
+    return new TallowException(ErrorCode.OVERLOADED, "other requests hold " + what);
+  }
+
+  /** Answers the waiters that can be answered, outside the lock, since their work goes on there. */
+  private void wakeWaiters() {
+    List<Runnable> answers = new ArrayList<>(0);
+    synchronized (this) {
+      if (waiters.isEmpty()) {
+        return;
+      }
+      // The tenant that holds least goes first, and within a tenant the longest wait.
+      waiters.sort(Comparator.comparingLong(waiter -> heldBy(waiter.reservation.tenant)));
+      waiters.removeIf(waiter -> answer(waiter, answers));
+      if (answers.isEmpty() && onlyWaitersHold()) {
+        Waiter largest =
+            waiters.stream()
+                .max(Comparator.comparingLong(waiter -> waiter.reservation.amount))
+                .orElseThrow();
+        waiters.remove(largest);
+        answers.add(() -> largest.granted.completeExceptionally(full()));
+      }
+    }
+    answers.forEach(Runnable::run);
+  }
+
+  private boolean answer(Waiter waiter, List<Runnable> answers) {
+    try {
+      return waiter.reservation.tryTake(waiter.bytes)
+          && answers.add(() -> waiter.granted.complete(waiter.bytes));
+    } catch (TallowException refusal) {
+      return answers.add(() -> waiter.granted.completeExceptionally(refusal));
+    }
+  }
+
+  /** Then they wait for each other, and one of them has to give up. */
+  private boolean onlyWaitersHold() {
+    return waiters.stream().map(Waiter::reservation).distinct().mapToLong(each -> each.amount).sum()
+        == capacity - free;
+  }
+
+  /** What one piece of work holds. Whoever opens it closes it, once that work has ended. */
+  public final class Reservation implements AutoCloseable {
+    private final String tenant;
+    private long amount;
+    private volatile @Nullable TallowException stopped;
+
+    private Reservation(String tenant) {
+      this.tenant = tenant;
+    }
+
+    /** Takes more, or throws: OVERLOADED if others hold it, and the budget's code if none could. */
+    public void charge(long bytes) {
+      synchronized (MemoryBudget.this) {
+        if (!tryTake(bytes)) {
+          throw full();
+        }
+      }
+    }
+
+    /** Takes what is missing to hold this much. */
+    public void growTo(long total) {
+      synchronized (MemoryBudget.this) {
+        charge(Math.max(0, total - amount));
+      }
+    }
+
+    /**
+     * Takes more as soon as there is room, and gives that number. It fails like {@link #charge} if
+     * there never can be, and may complete on the thread of whoever makes room.
+     */
+    public CompletableFuture<Long> chargeWhenFree(long bytes) {
+      Waiter waiter = new Waiter(this, bytes, new CompletableFuture<>());
+      synchronized (MemoryBudget.this) {
+        waiters.add(waiter);
+      }
+      wakeWaiters();
+      return waiter.granted;
+    }
+
+    private boolean tryTake(long bytes) {
+      check();
+      if (bytes > largest() - amount) {
+        throw new TallowException(
+            pastLargest,
+            "the request needs more than its limit of " + largest() + " bytes of " + what);
+      }
+      long own = heldBy(tenant);
+      if (bytes > 0 && (bytes > free || (own > amount && own + bytes > free - bytes))) {
+        return false;
+      }
+      add(bytes);
+      return true;
+    }
+
+    private void add(long bytes) {
+      if (bytes != 0) {
+        amount += bytes;
+        free -= bytes;
+        mostHeld = Math.max(mostHeld, capacity - free);
+        heldByTenant.merge(tenant, bytes, (own, more) -> own + more == 0 ? null : own + more);
+      }
+    }
+
+    public void release(long bytes) {
+      synchronized (MemoryBudget.this) {
+        add(-Math.min(bytes, amount));
+      }
+      wakeWaiters();
+    }
+
+    public long held() {
+      synchronized (MemoryBudget.this) {
+        return amount;
+      }
+    }
+
+    /** Returns the most that it can hold. */
+    public long largest() {
+      return MemoryBudget.this.largest();
+    }
+
+    /** Ends the work from any thread: its waits, charges and checks fail with the first reason. */
+    public void stop(TallowException reason) {
+      synchronized (MemoryBudget.this) {
+        stopped = stopped == null ? reason : stopped;
+      }
+      wakeWaiters();
+    }
+
+    /** Throws if the work was stopped. It is cheap enough for each row. */
+    public void check() {
+      TallowException reason = stopped;
+      if (reason != null) {
+        throw reason;
+      }
+    }
+
+    @Override
+    public void close() {
+      stop(new TallowException(ErrorCode.CANCELLED, "the request has ended"));
+      release(Long.MAX_VALUE);
+    }
+  }
+}

@@ -119,7 +119,10 @@ public final class SqlEngine {
       case Statement.Explain explain -> queries.explain(context, explain);
       case Statement.Insert insert -> insert(context, insert);
       case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
-      case Definition definition -> SchemaChanges.run(session, definition, idempotencyKey);
+      case Definition definition -> {
+        session.noteChange();
+        yield SchemaChanges.run(session, definition, idempotencyKey);
+      }
       case SessionCommand command -> CompletableFuture.completedFuture(apply(session, command));
     };
   }

@@ -188,7 +188,9 @@ final class MemoryBackend implements Backend {
   public void hold(long values) {}
 
   @Override
-  public void release() {}
+  public Backend fork() {
+    return this;
+  }
 
   @Override
   public void close() {}

@@ -49,7 +49,7 @@ public final class SqlEndpoint {
     Backend backend = backends.of(call.principal(), call.database());
     call.atEnd(backend::close);
     return engine
-        .execute(new Session(backend, call.database()), statement, key)
+        .execute(Session.ofOneRequest(backend, call.database()), statement, key)
         .thenCompose(result -> new Reply(result).begin(result.first()));
   }
 

@@ -49,7 +49,8 @@ public final class LineParser {
     this.body = body;
     this.bytes = body.bytes();
     this.precision = precision;
-    this.defaultTime = precision.truncate(nowNanos);
+    // PostgreSQL clients hold microseconds, and must be able to send this time back.
+    this.defaultTime = precision.truncate(Precision.MICROSECONDS.truncate(nowNanos));
     this.sink = sink;
     text = new TextScanner(body);
     numbers = new NumberScanner(body, text);

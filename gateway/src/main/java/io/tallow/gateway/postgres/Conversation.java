@@ -56,6 +56,9 @@ final class Conversation implements Stage {
     return completedFuture(message)
         .thenCompose(this::dispatch)
         .handle((_, failure) -> {
+          if (failure != null && current != null) {
+            registry.close(current);
+          }
           current = null;
           if (failure != null) {
             replies.error(failure);
@@ -73,16 +76,19 @@ final class Conversation implements Stage {
   /** Stops the running query. A change cannot be taken back, so it runs to its end. */
   void cancel() {
     if (current != null) {
-      session.cancel();
       current.cancel();
     }
+  }
+
+  void disconnected() {
+    cancel();
+    registry.closePortals();
   }
 
   void ready() {
     skippingToSync = false;
     if (!session.inTransaction()) {
       registry.closePortals();
-      session.backend().release();
     }
     for (String name : REPORTED_SETTINGS) {
       String value = session.settings().get(name.toLowerCase(Locale.ROOT));
@@ -163,8 +169,10 @@ final class Conversation implements Stage {
   }
 
   private CompletableFuture<?> describe(Prepared prepared) {
+    Session describing = session.forStatement();
     return engine
-        .describe(session, prepared.statement(), prepared.declaredArguments())
+        .describe(describing, prepared.statement(), prepared.declaredArguments())
+        .whenComplete((_, _) -> describing.backend().close())
         .thenAccept(description -> {
           replies.parameterDescription(prepared.adopt(description));
           replies.rowDescription(description.columns(), List.of());

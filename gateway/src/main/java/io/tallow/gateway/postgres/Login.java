@@ -101,7 +101,7 @@ final class Login implements Stage {
     deadline.cancel(false);
     decoder.loggedIn();
     Conversation conversation = new Conversation(server.engine, session, replies);
-    channel.closeFuture().addListener(_ -> conversation.cancel());
+    channel.closeFuture().addListener(_ -> conversation.disconnected());
     replies.authenticated(server.allowCancel(channel, conversation::cancel));
     conversation.ready();
     return conversation;

@@ -6,6 +6,7 @@ import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
+import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 /** One run of a statement. Rows go out only as fast as the client takes them. */
 final class Portal {
   private final SqlEngine engine;
-  private final Session session;
+  private final Session connection;
   private final Replies replies;
   private final Prepared prepared;
   private final List<Boolean> formats;
   private List<Argument> arguments;
+  private @Nullable Session session;
   private @Nullable CompletableFuture<Result> started;
   private @Nullable Page page;
+  private List<ResultColumn> columns = List.of();
   private int position;
   private boolean finished;
   private boolean cancelled;
@@ -36,7 +39,7 @@ final class Portal {
       List<Argument> arguments,
       List<Boolean> formats) {
     this.engine = engine;
-    this.session = session;
+    this.connection = session;
     this.replies = replies;
     this.prepared = prepared;
     this.arguments = arguments;
@@ -53,8 +56,8 @@ final class Portal {
 
   /** Starts a query, so that the columns described are those of the rows that will follow. */
   CompletableFuture<?> describe() {
-    if (!prepared.returnsRows()) {
-      replies.rowDescription(List.of(), formats);
+    if (finished || !prepared.returnsRows()) {
+      replies.rowDescription(columns, formats);
       return completedFuture(this);
     }
     return start()
@@ -78,7 +81,7 @@ final class Portal {
           CompletableFuture<Portal> sent = new CompletableFuture<>();
           send(
               result,
-              new RowEncoder(result.columns(), formats, session.settings().zone()),
+              new RowEncoder(result.columns(), formats, connection.settings().zone()),
               0,
               mostRows,
               sent);
@@ -87,14 +90,28 @@ final class Portal {
   }
 
   void cancel() {
-    if (prepared.returnsRows()) {
+    if (session != null && prepared.returnsRows()) {
       cancelled = true;
+      session.cancel();
       awaited.completeExceptionally(Session.cancelled());
     }
   }
 
+  /** Lets go of the rows, and of the memory reserved for them. */
+  void close() {
+    if (session != null) {
+      session.backend().close();
+    }
+    session = null;
+    started = null;
+    page = null;
+    awaited = completedFuture(this);
+    arguments = List.of();
+  }
+
   private CompletableFuture<Result> start() {
     if (started == null) {
+      session = connection.forStatement();
       started =
           cancellable(engine.execute(session, prepared.statement(), arguments))
               .thenApply(result -> {
@@ -102,6 +119,7 @@ final class Portal {
                   throw new Prepared.ResultChanged();
                 }
                 page = result.first();
+                columns = result.columns();
                 return result;
               });
     }
@@ -154,9 +172,7 @@ final class Portal {
   private CompletableFuture<Portal> finish(String tag) {
     replies.commandComplete(tag);
     finished = true;
-    started = null;
-    page = null;
-    arguments = List.of();
+    close();
     return completedFuture(this);
   }
 

@@ -46,6 +46,7 @@ final class Registry {
         || portals.values().stream().filter(Portal::isOpen).count() > MOST_PORTALS) {
       throw Errors.pastLimit("a connection can have " + MOST_PORTALS + " unfinished results");
     }
+    closePortal(name);
     portals.put(name, portal);
   }
 
@@ -77,10 +78,19 @@ final class Registry {
   }
 
   void closePortal(String name) {
-    portals.remove(name);
+    Portal closed = portals.remove(name);
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
+  void close(Portal portal) {
+    portals.values().remove(portal);
+    portal.close();
   }
 
   void closePortals() {
+    portals.values().forEach(Portal::close);
     portals.clear();
   }
 }

@@ -2,6 +2,8 @@ package io.tallow.gateway.postgres;
 
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
+import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -72,13 +74,27 @@ final class RowEncoder {
     } else if (values instanceof Vector.Longs longs && type == ValueType.BOOLEAN) {
       output.putByte(longs.values()[row] == 0 ? 'f' : 't');
     } else {
-      String text = ValueText.format(type, values, row, zone);
+      String text = text(type, values, row);
       if (!text.equals(lastText[column])) {
         lastText[column] = text;
         lastBytes[column] = text.getBytes(StandardCharsets.UTF_8);
       }
       output.put(lastBytes[column], 0, lastBytes[column].length);
     }
+  }
+
+  private String text(ValueType type, Vector values, int row) {
+    return switch (type) {
+      case TIMESTAMP ->
+          Timestamps.format(micros(((Vector.Longs) values).values()[row]) * 1000, zone);
+      case INTERVAL -> Interval.format(((Vector.Longs) values).values()[row] / 1000 * 1000);
+      default -> ValueText.format(type, values, row, zone);
+    };
+  }
+
+  /** Drivers misread more than six decimals. Rounding up could move a time into the next bucket. */
+  private static long micros(long time) {
+    return Math.max(Math.floorDiv(time, 1000), Long.MIN_VALUE / 1000);
   }
 
   /** In this range Java and PostgreSQL spell a double alike, apart from a trailing ".0". */
@@ -93,7 +109,7 @@ final class RowEncoder {
             : ((Vector.Longs) values).values()[row];
     switch (type) {
       case BOOLEAN -> output.putByte((int) bits);
-      case TIMESTAMP -> output.putLong(Long.reverseBytes(Math.floorDiv(bits, 1000) - EPOCH_MICROS));
+      case TIMESTAMP -> output.putLong(Long.reverseBytes(micros(bits) - EPOCH_MICROS));
       case UNSIGNED -> writeNumeric(bits, output);
       default -> output.putLong(Long.reverseBytes(bits));
     }

@@ -51,8 +51,7 @@ final class ClusterBackend implements Backend {
   private final Principal principal;
   private final String tenant;
   private final Executor workers;
-  private volatile Reservation memory;
-  private boolean closed;
+  private final Reservation memory;
 
   ClusterBackend(Backends shared, Principal principal, String tenant) {
     this.shared = shared;
@@ -166,17 +165,13 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
-  public void release() {
-    memory.release();
-    if (!closed) {
-      memory = shared.memory.open(tenant);
-    }
+  public Backend fork() {
+    return new ClusterBackend(shared, principal, tenant);
   }
 
   @Override
   public void close() {
-    closed = true;
-    release();
+    memory.release();
   }
 
   /** After a split the version still stands, and the same plan goes to the new regions. */

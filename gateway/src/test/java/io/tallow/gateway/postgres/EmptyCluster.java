@@ -77,7 +77,9 @@ final class EmptyCluster implements Backend {
   public void hold(long values) {}
 
   @Override
-  public void release() {}
+  public Backend fork() {
+    return this;
+  }
 
   @Override
   public void close() {}

@@ -65,12 +65,12 @@ public interface Backend {
 
   /**
    * Reserves memory for this many values at once, or throws. The most that was asked for stays
-   * reserved until {@link #release}. Any thread may call it.
+   * reserved until {@link #close}. Any thread may call it.
    */
   void hold(long values);
 
-  /** Says that no result of this client is open any more. */
-  void release();
+  /** A backend for one statement of the same client, which holds and is closed on its own. */
+  Backend fork();
 
   /** Says that the client has gone. A statement that is still running fails soon after. */
   void close();

@@ -41,6 +41,12 @@ public final class Context {
     return new Context(session, arguments, false, now - Math.floorMod(now, 1000));
   }
 
+  /** For the next statement of a batch, whose {@code now()} must differ or rows would merge. */
+  public Context following(List<Argument> nextArguments) {
+    long clock = running(session, nextArguments).now;
+    return new Context(session, nextArguments, false, Math.max(clock, now + 1000));
+  }
+
   /** The arguments give only types, and there may be fewer than the statement uses. */
   public static Context describing(Session session, List<Argument> arguments) {
     return new Context(session, arguments, true, session.backend().wallNanos());

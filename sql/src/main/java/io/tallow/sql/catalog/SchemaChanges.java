@@ -38,7 +38,6 @@ public final class SchemaChanges {
       Session session, Definition definition, @Nullable String idempotencyKey) {
     SchemaChanges changes = new SchemaChanges(session);
     SchemaChange change = changes.bind(definition);
-    session.noteChange();
     Backend backend = session.backend();
     return (changes.guessed
             ? backend.refreshCatalog().thenApply(_ -> changes.bind(definition))

@@ -1,5 +1,6 @@
 package io.tallow.coordinator;
 
+import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Limits;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
@@ -23,33 +24,48 @@ public record CoordinatorConfig(
     Duration silence,
     int defaultRegions,
     boolean autoBalance,
-    Limits limits) {
+    Limits limits,
+    VersionRange versions) {
 
   /** A pause of a second, a probe's hold, and a third of a second to catch up. */
   private static final Duration DEFAULT_SILENCE = Duration.ofMillis(1600);
 
   public static CoordinatorConfig of(NodeIdentity self, List<Address> coordinators, int copies) {
     return new CoordinatorConfig(
-        self, List.copyOf(coordinators), copies, DEFAULT_SILENCE, 0, true, Limits.DEFAULT);
+        self,
+        List.copyOf(coordinators),
+        copies,
+        DEFAULT_SILENCE,
+        0,
+        true,
+        Limits.DEFAULT,
+        VersionRange.OF_THIS_BUILD);
   }
 
   public CoordinatorConfig withSilence(Duration duration) {
     return new CoordinatorConfig(
-        self, coordinators, copies, duration, defaultRegions, autoBalance, limits);
+        self, coordinators, copies, duration, defaultRegions, autoBalance, limits, versions);
   }
 
   public CoordinatorConfig withDefaultRegions(int count) {
-    return new CoordinatorConfig(self, coordinators, copies, silence, count, autoBalance, limits);
+    return new CoordinatorConfig(
+        self, coordinators, copies, silence, count, autoBalance, limits, versions);
   }
 
   public CoordinatorConfig withAutoBalance(boolean on) {
-    return new CoordinatorConfig(self, coordinators, copies, silence, defaultRegions, on, limits);
+    return new CoordinatorConfig(
+        self, coordinators, copies, silence, defaultRegions, on, limits, versions);
   }
 
   public CoordinatorConfig withKeepResults(Duration duration) {
     Limits changed = limits.withKeepResults(duration);
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, defaultRegions, autoBalance, changed);
+        self, coordinators, copies, silence, defaultRegions, autoBalance, changed, versions);
+  }
+
+  public CoordinatorConfig withVersions(VersionRange spoken) {
+    return new CoordinatorConfig(
+        self, coordinators, copies, silence, defaultRegions, autoBalance, limits, spoken);
   }
 
   /** The fewest copies that anything is written with (S11). */

@@ -99,6 +99,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       // A proposal of an earlier term got in first, so the working state is out of date.
       lead(term);
     }
+    checkVersion();
   }
 
   @Override
@@ -135,12 +136,25 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     resign();
     spare = null;
     committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
+    checkVersion();
   }
 
   @Override
   public void close() {
     environment.loop().execute(this::resign);
     consensus.close();
+  }
+
+  /** An older build would drop the components that it does not know from its next snapshot. */
+  private void checkVersion() {
+    int version = committed.cluster().version();
+    if (version > config.versions().newest()) {
+      throw new IllegalStateException(
+          "the cluster runs at version "
+              + version
+              + ", and this build speaks "
+              + config.versions());
+    }
   }
 
   /** Checks on a timer, so that the replay of a cold start is not done twice. */

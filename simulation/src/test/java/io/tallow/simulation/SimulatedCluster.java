@@ -11,6 +11,7 @@ import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
@@ -45,6 +46,7 @@ final class SimulatedCluster {
   private final IdealConsensus consensus;
   private final Map<Machine, Node> nodes = new LinkedHashMap<>();
   private final Map<Machine, Router> routers = new LinkedHashMap<>();
+  private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
   private final List<Address> coordinators;
   private final CoordinatorNode witness;
   private final Duration flushAge;
@@ -65,7 +67,10 @@ final class SimulatedCluster {
         new NodeIdentity("witness", Role.COORDINATOR, "none", apart.address(), 0);
     witness =
         new CoordinatorNode(
-            apart.boot(), CoordinatorConfig.of(identity, coordinators, 3), consensus.witness());
+            apart.boot(),
+            CoordinatorConfig.of(identity, coordinators, 3)
+                .withVersions(new VersionRange(0, Integer.MAX_VALUE)),
+            consensus.witness());
     consensus.witness().start(witness);
   }
 
@@ -85,6 +90,12 @@ final class SimulatedCluster {
     nodes.put(machine, new Node(name, role, host));
     bootIfDown(machine);
     return machine;
+  }
+
+  void restartAs(Machine machine, VersionRange build) {
+    builds.put(machine, build);
+    machine.kill();
+    bootIfDown(machine);
   }
 
   /** Takes a machine and its disk away for good. */
@@ -154,6 +165,14 @@ final class SimulatedCluster {
     Node node = nodes.get(machine);
     LoggerFactory.getLogger(SimulatedCluster.class).info("boot {}", node.name());
     Environment environment = machine.boot();
+    VersionRange build = builds.getOrDefault(machine, VersionRange.OF_THIS_BUILD);
+    if (!build.equals(VersionRange.OF_THIS_BUILD)) {
+      environment =
+          new Environment(
+              environment.loop(),
+              new OtherBuildNetwork(environment.network(), build),
+              environment.volume());
+    }
     Loop loop = environment.loop();
     Network network = environment.network();
     NodeIdentity identity =
@@ -164,7 +183,7 @@ final class SimulatedCluster {
       case COORDINATOR ->
           new CoordinatorNode(
                   environment,
-                  CoordinatorConfig.of(identity, coordinators, 3),
+                  CoordinatorConfig.of(identity, coordinators, 3).withVersions(build),
                   consensus.join(node.name(), machine, loop))
               .start();
       case DISK ->

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrative<R> {
   record ListNodes() implements AdminRequest<Reports.Nodes> {}
 
+  /** Turns on a cluster version, unless the cluster already has it. 0 thus only asks. */
+  record RaiseVersion(int to) implements AdminRequest<VersionReport> {}
+
   /** Lists the visible regions of one database, or of all. */
   record ListRegions(@Nullable String database) implements AdminRequest<Reports.Regions> {}
 

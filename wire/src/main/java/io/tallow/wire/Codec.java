@@ -6,10 +6,10 @@ import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
 
 /**
- * Turns records into bytes and back, by component name.
+ * Turns records into bytes and back, by the tags of their components.
  *
  * <p>A reader skips components that it does not know and defaults those that are missing, so a
- * component can be added. Renaming a stored record or component changes its format.
+ * component can be added. The cluster's version keeps it unused until every reader knows it.
  */
 public final class Codec {
   public static final ObjectMapper MAPPER =
@@ -18,6 +18,7 @@ public final class Codec {
           .enable(SmileWriteFeature.CHECK_SHARED_STRING_VALUES)
           .enable(tools.jackson.databind.MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .annotationIntrospector(new TagIntrospector())
           .build();
 
   private Codec() {}

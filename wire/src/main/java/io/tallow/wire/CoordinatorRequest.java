@@ -3,6 +3,7 @@ package io.tallow.wire;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.version.VersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +13,23 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   sealed interface Administrative<R> extends CoordinatorRequest<R> permits AdminRequest {}
 
   /** Announces a disk node or a gateway, at start and whenever no probe has come for a while. */
-  record Register(NodeIdentity node) implements CoordinatorRequest<Done> {}
+  record Register(NodeIdentity node, VersionRange versions) implements CoordinatorRequest<Done> {
+    public Register(NodeIdentity node) {
+      this(node, VersionRange.OF_THIS_BUILD);
+    }
+  }
 
   /**
    * Registers a storage node under a new lease, revoking its last one.
    *
    * @param attempt counts up within one boot; repeating one returns the same lease
    */
-  record AcquireLease(NodeIdentity node, long attempt) implements CoordinatorRequest<Lease> {}
+  record AcquireLease(NodeIdentity node, long attempt, VersionRange versions)
+      implements CoordinatorRequest<Lease> {
+    public AcquireLease(NodeIdentity node, long attempt) {
+      this(node, attempt, VersionRange.OF_THIS_BUILD);
+    }
+  }
 
   /** Asks a follower how many of these nodes answer it, when the leader hears few of them. */
   record Survey(Address leader, List<Address> nodes) implements CoordinatorRequest<Surveyed> {}

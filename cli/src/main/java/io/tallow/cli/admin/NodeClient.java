@@ -2,11 +2,13 @@ package io.tallow.cli.admin;
 
 import io.tallow.cli.server.ClusterIds;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.netty.Credentials;
+import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Talks to a cluster as its nodes do, so that it needs no gateway. Its methods block. */
@@ -40,6 +43,15 @@ public final class NodeClient implements AutoCloseable {
 
   public <R> R ask(Address node, Request<R> request, Duration limit) throws IOException {
     return await(() -> network.call(node, request, limit));
+  }
+
+  /** Returns the versions that a node of any release speaks, or nothing if it does not answer. */
+  public Optional<VersionRange> versionsOf(Address node) {
+    return CompletableFuture.completedFuture(node)
+        .thenComposeAsync(network::greet, loop)
+        .orTimeout(3, TimeUnit.SECONDS)
+        .handle((hello, _) -> Optional.ofNullable(hello).map(Hello::versions))
+        .join();
   }
 
   @Override

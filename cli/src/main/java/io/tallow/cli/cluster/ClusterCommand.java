@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "cluster",
     description = "Run a cluster of processes on this machine.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {UpCommand.class, StatusCommand.class, RollCommand.class})
+    subcommands = {UpCommand.class, StatusCommand.class, RollCommand.class, VersionCommand.class})
 public final class ClusterCommand {
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration READY_PATIENCE = Duration.ofSeconds(10);

@@ -2,8 +2,11 @@ package io.tallow.cli.cluster;
 
 import io.tallow.check.client.Pause;
 import io.tallow.cli.admin.NodeClient;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Reports;
+import io.tallow.wire.VersionReport;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -41,6 +44,22 @@ final class Health implements AutoCloseable {
 
   List<Reports.Region> regions() throws IOException {
     return client.askLeader(new AdminRequest.ListRegions(null), PATIENCE).regions();
+  }
+
+  /**
+   * Turns on a version, or with 0 only asks. It fails with the reason if the builds cannot talk.
+   */
+  VersionReport raiseVersion(int to) throws IOException {
+    for (Address coordinator : layout.coordinators()) {
+      VersionRange theirs = client.versionsOf(coordinator).orElse(VersionRange.OF_THIS_BUILD);
+      if (!theirs.overlaps(VersionRange.OF_THIS_BUILD)) {
+        throw new IOException(
+            ("the coordinator at %s speaks %s and this build %s, so they cannot run together;"
+                    + " CHANGELOG.md gives the steps of this upgrade")
+                .formatted(coordinator, theirs, VersionRange.OF_THIS_BUILD));
+      }
+    }
+    return client.askLeader(new AdminRequest.RaiseVersion(to), PATIENCE);
   }
 
   NodeClient client() {

@@ -4,6 +4,7 @@ import io.tallow.check.client.Pause;
 import io.tallow.cli.Units;
 import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
@@ -50,6 +51,12 @@ final class RollCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Layout layout = folder.read();
     try (var health = new Health(folder, layout)) {
+      int version = health.raiseVersion(0).version();
+      if (!VersionRange.OF_THIS_BUILD.contains(version)) {
+        throw new IOException(
+            "the cluster runs at version %d, and this build speaks %s"
+                .formatted(version, VersionRange.OF_THIS_BUILD));
+      }
       for (Member node : layout.nodes()) {
         if (role == null || role == node.kind()) {
           roll(health, node.name());

@@ -2,6 +2,7 @@ package io.tallow.cli.server;
 
 import io.tallow.check.client.Pause;
 import io.tallow.wire.Address;
+import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import java.io.IOException;
@@ -86,7 +87,8 @@ public final class ClusterIds {
         coordinators.stream()
             .map(address ->
                 CompletableFuture.completedFuture(address)
-                    .thenComposeAsync(network::askClusterId, loop)
+                    .thenComposeAsync(network::greet, loop)
+                    .thenApply(Hello::clusterId)
                     .orTimeout(2, TimeUnit.SECONDS)
                     .handle((id, _) -> Optional.ofNullable(id)))
             .toList();

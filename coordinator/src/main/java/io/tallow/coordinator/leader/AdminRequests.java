@@ -48,6 +48,7 @@ final class AdminRequests {
   CompletableFuture<?> handle(AdminRequest<?> request) {
     return switch (request) {
       case AdminRequest.ListNodes _ -> report(reporter.nodes());
+      case AdminRequest.RaiseVersion r -> workspace.version().raise(r.to());
       case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
       case AdminRequest.ListProcedures r ->
           report(reporter.procedures(r.database(), r.finishedLimit()));

@@ -73,6 +73,7 @@ public final class Leader {
 
   public void start(@Nullable Predecessor predecessor) {
 
+    workspace.version().start();
     membership.start(predecessor);
     lookout.start();
     reconciler.start();
@@ -124,6 +125,7 @@ public final class Leader {
           new TallowException(ErrorCode.OVERLOADED, "the coordinator has too many requests"));
     }
     try {
+      workspace.version().admit(request);
       return dispatch(request);
     } catch (TallowException refusal) {
       // A refusal is an answer too, and a deposed leader must not give it.

@@ -44,6 +44,7 @@ public final class Workspace implements Host<Task, Change> {
   private final Executor<Task, Change> executor;
   private final EntryWriter writer;
   private final Observer observer;
+  private final ClusterVersion version;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long promises;
 
@@ -64,6 +65,7 @@ public final class Workspace implements Host<Task, Change> {
     writer =
         new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
     observer = new Observer(executor::signal, _ -> {});
+    version = new ClusterVersion(this, config.versions());
   }
 
   public Term term() {
@@ -123,6 +125,10 @@ public final class Workspace implements Host<Task, Change> {
     return future;
   }
 
+  ClusterVersion version() {
+    return version;
+  }
+
   boolean isOverloaded() {
     return unanswered.size() >= MOST_UNANSWERED;
   }
@@ -149,6 +155,7 @@ public final class Workspace implements Host<Task, Change> {
   @Override
   public void change(Change change) {
     try {
+      version.check(change);
       state.apply(change, observer);
     } catch (RuntimeException bug) {
       // The copy may be half changed, so nothing gathered from it may reach the log.
@@ -160,6 +167,7 @@ public final class Workspace implements Host<Task, Change> {
 
   @Override
   public void record(Event<Task> event) {
+    version.check(event);
     ledger.apply(event);
     writer.add(event);
     if (event instanceof Event.Finished<Task> finished) {

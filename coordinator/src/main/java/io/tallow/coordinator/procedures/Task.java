@@ -5,12 +5,11 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Step;
 import io.tallow.procedure.Undo;
+import tools.jackson.databind.annotation.JsonTypeIdResolver;
 
-/**
- * A step of one of the coordinator's procedures. It is stored under its class's name, so renaming
- * one changes the stored format.
- */
-@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+/** A step of one of the coordinator's procedures. Each is listed in {@code steps.properties}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.CUSTOM, property = "@c")
+@JsonTypeIdResolver(StepTags.class)
 public interface Task extends Step<Task> {
   /** Only reads. A {@code TallowException} is the same as a failed outcome. */
   Outcome<Task, Change> run(Context context);

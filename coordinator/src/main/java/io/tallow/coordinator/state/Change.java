@@ -23,6 +23,10 @@ public sealed interface Change {
   /** A node has started, for the first time or again. */
   record NodeJoined(NodeIdentity node) implements Change {}
 
+  record BuildReported(Build build) implements Change {}
+
+  record VersionRaised(int version) implements Change {}
+
   record NodeDraining(String node, boolean draining) implements Change {}
 
   record NodeRemoved(String node) implements Change {}

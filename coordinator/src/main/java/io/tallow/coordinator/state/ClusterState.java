@@ -1,6 +1,7 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.Database;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
@@ -30,24 +31,31 @@ public final class ClusterState {
       List<Database> databases,
       List<Table> tables,
       List<Token> tokens,
-      List<Region> regions) {
+      List<Region> regions,
+      int version,
+      @Nullable List<Build> builds) {
     public static final Image EMPTY =
         new Image(
-            0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
+            List.of());
   }
 
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Map<Role, Map<String, Node>> nodesByRole = new EnumMap<>(Role.class);
+  private final Map<String, Build> builds = new LinkedHashMap<>();
   private final Catalog catalog = new Catalog();
   private final Leases leases = new Leases();
   private final Regions regions = new Regions();
   private long index;
   private long nextId;
+  private int version;
 
   public ClusterState(Image image) {
     index = image.index();
     nextId = image.nextId();
+    version = image.version();
     image.nodes().forEach(this::put);
+    Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     image.leases().forEach(leases::put);
     image.closures().forEach(leases::put);
     image.databases().forEach(catalog::put);
@@ -67,7 +75,9 @@ public final class ClusterState {
         List.copyOf(catalog.databases()),
         List.copyOf(catalog.tables()),
         List.copyOf(catalog.tokens()),
-        List.copyOf(regions.all()));
+        List.copyOf(regions.all()),
+        version,
+        List.copyOf(builds.values()));
   }
 
   public void apply(Change change, Observer observer) {
@@ -83,6 +93,17 @@ public final class ClusterState {
   /** The lowest id never given to a database, table, region, lease or token. */
   public long nextId() {
     return nextId;
+  }
+
+  /** The cluster's version, which decides the records that may be used. 0.1.0 stored none. */
+  public int version() {
+    return version;
+  }
+
+  /** Returns null until this life of the node has said. */
+  public @Nullable VersionRange versionsOf(NodeIdentity node) {
+    Build build = builds.get(node.name());
+    return build == null || build.bootId() != node.bootId() ? null : build.versions();
   }
 
   public Catalog catalog() {
@@ -193,7 +214,16 @@ public final class ClusterState {
     nodesByRole.computeIfAbsent(node.role(), _ -> new LinkedHashMap<>()).put(node.name(), node);
   }
 
+  void put(Build build) {
+    builds.put(build.node(), build);
+  }
+
+  void raiseVersion(int raised) {
+    version = raised;
+  }
+
   void removeNode(String name) {
+    builds.remove(name);
     nodes.remove(name);
     nodesByRole.values().forEach(ofRole -> ofRole.remove(name));
   }

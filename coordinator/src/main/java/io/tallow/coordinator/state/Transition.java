@@ -31,6 +31,8 @@ final class Transition {
   void apply(Change change) {
     switch (change) {
       case Change.NodeJoined c -> join(c.node());
+      case Change.BuildReported c -> state.put(c.build());
+      case Change.VersionRaised c -> state.raiseVersion(c.version());
       case Change.NodeDraining c -> {
         Node node = state.node(c.node());
         put(new Node(node.identity(), c.draining(), node.lease(), node.attempt()));

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How the values of one type are written.
  *
  * <p>Messages are made of records, sealed interfaces of records, enums, lists, arrays, strings and
- * numbers. Nodes of different versions understand each other if components are only ever added at a
- * record's end, and no case or constant is renamed.
+ * numbers. Components, cases and constants travel under their tags, so their order never matters.
  */
 public abstract class Layout {
   private static final ClassValue<Layout> BY_CLASS =

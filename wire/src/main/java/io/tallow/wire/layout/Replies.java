@@ -20,7 +20,7 @@ public final class Replies {
     return BY_REQUEST.get(request);
   }
 
-  static Type typeOfReply(Class<?> request) {
+  public static Type typeOfReply(Class<?> request) {
     for (Type implemented : request.getGenericInterfaces()) {
       if (implemented instanceof ParameterizedType family
           && Request.class.isAssignableFrom((Class<?>) family.getRawType())) {

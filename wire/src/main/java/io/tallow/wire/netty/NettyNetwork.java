@@ -103,13 +103,10 @@ public final class NettyNetwork implements Network {
     return connection;
   }
 
-  /** Asks a node of any cluster for its cluster's id, which is empty until it has learned it. */
-  public CompletableFuture<String> askClusterId(Address of) {
+  /** Asks a node of any cluster, and of any release, what it says of itself. */
+  public CompletableFuture<Hello> greet(Address of) {
     var connection = new Outbound(transport, loop, of, () -> {});
-    return connection
-        .open()
-        .whenComplete((_, _) -> connection.disconnect())
-        .thenApply(Hello::clusterId);
+    return connection.open().whenComplete((_, _) -> connection.disconnect());
   }
 
   NettyLoop loop() {

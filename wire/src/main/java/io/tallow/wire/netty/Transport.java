@@ -1,6 +1,7 @@
 package io.tallow.wire.netty;
 
 import io.netty.handler.codec.DecoderException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import java.io.IOException;
 import java.util.Map;
@@ -63,7 +64,7 @@ public final class Transport {
   }
 
   Hello hello(boolean serving) {
-    return new Hello(Hello.VERSION, clusterId, serving);
+    return new Hello(VersionRange.OF_THIS_BUILD, clusterId, serving);
   }
 
   boolean accepts(String peer, Hello theirs) {

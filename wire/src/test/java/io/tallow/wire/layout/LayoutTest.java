@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.TableSchema;
+import io.tallow.model.version.Since;
+import io.tallow.model.version.Tag;
+import io.tallow.model.version.Tagged;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -46,9 +49,10 @@ class LayoutTest {
       String[] texts,
       Tree tree) {}
 
-  record Old(long id) {}
+  record Old(long id, long size) {}
 
-  record New(long id, byte[] added, int alsoAdded) {}
+  record New(
+      @Tag("size") long bytes, int added, @Since(value = 3, hint = true) byte[] hint, long id) {}
 
   record OldPair(Old first, byte[] second) {}
 
@@ -93,17 +97,21 @@ class LayoutTest {
   }
 
   @Test
-  void aComponentAddedAtTheEndIsSkippedByOldNodesAndZeroFromThem() {
+  void componentsCanBeAddedMovedAndRenamed() {
     byte[] large = new byte[600];
     large[599] = 9;
-
     OldPair older =
-        convert(new NewPair(new New(7, new byte[700], 5), large), NewPair.class, OldPair.class);
+        convert(new NewPair(new New(5, 0, new byte[700], 7), large), NewPair.class, OldPair.class);
     NewPair newer = convert(older, OldPair.class, NewPair.class);
-
-    assertThat(older.first()).isEqualTo(new Old(7));
-    assertThat(newer.first()).isEqualTo(new New(7, null, 0));
+    assertThat(older.first()).isEqualTo(new Old(7, 5));
+    assertThat(newer.first()).isEqualTo(new New(5, 0, null, 7));
     assertThat(newer.second()).isEqualTo(large);
+  }
+
+  @Test
+  void anUnknownComponentThatIsInUseIsRefused() {
+    assertThatThrownBy(() -> convert(new New(5, 1, null, 7), New.class, Old.class))
+        .hasMessageContaining("unknown component of Old");
   }
 
   @Test
@@ -122,7 +130,7 @@ class LayoutTest {
   void everyRequestAndReplyHasALayout() {
     Set<Type> checked = new HashSet<>();
     check(Request.class, checked);
-    Choices.casesOf(Request.class).forEach(request -> check(Replies.typeOfReply(request), checked));
+    Tagged.casesOf(Request.class).forEach(request -> check(Replies.typeOfReply(request), checked));
 
     assertThat(checked).contains(Probe.Reply.class, TableSchema.class, double[].class);
   }
@@ -138,7 +146,7 @@ class LayoutTest {
       Stream.of(record.getRecordComponents())
           .forEach(component -> check(component.getGenericType(), checked));
     } else if (type instanceof Class<?> other) {
-      Choices.casesOf(other).forEach(each -> check(each, checked));
+      Tagged.casesOf(other).forEach(each -> check(each, checked));
     }
   }
 

@@ -143,7 +143,8 @@ class NettyNetworkTest {
     assertThat(kind(caller.send(server.address, bytes(), LONG))).isEqualTo(Kind.UNSENT);
     assertThat(
             completedFuture(server.address)
-                .thenComposeAsync(caller.network::askClusterId, caller.loop)
+                .thenComposeAsync(caller.network::greet, caller.loop)
+                .thenApply(Hello::clusterId)
                 .join())
         .isEqualTo("two");
   }

@@ -1,0 +1,98 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.state.Build;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.version.Tagged;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.VersionReport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps a cluster within its version, so that any node can go back to the release before. The
+ * version rises only when an operator asks, and every node has the new one.
+ */
+final class ClusterVersion {
+  private final Workspace workspace;
+  private final VersionRange own;
+
+  ClusterVersion(Workspace workspace, VersionRange own) {
+    this.workspace = workspace;
+    this.own = own;
+  }
+
+  /** A new cluster has no release to go back to. An older one is raised as little as it can be. */
+  void start() {
+    ClusterState state = workspace.state();
+    if (state.version() < own.oldest()) {
+      workspace.change(new Change.VersionRaised(state.index() == 0 ? own.newest() : own.oldest()));
+    }
+  }
+
+  /** Refuses a node that lacks the cluster's version, and a request that needs a later one. */
+  void admit(CoordinatorRequest<?> request) {
+    switch (request) {
+      case CoordinatorRequest.Register r -> admit(r.node(), r.versions());
+      case CoordinatorRequest.AcquireLease r -> admit(r.node(), r.versions());
+      default -> check(request);
+    }
+  }
+
+  /** Throws if a request or a record uses something that the cluster has not turned on. */
+  void check(Object value) {
+    int version = workspace.state().version();
+    int needed = version < own.newest() ? Tagged.versionNeededBy(value) : version;
+    if (needed > version) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "this needs cluster version %d, and the cluster runs at %d; see tallow cluster version"
+              .formatted(needed, version));
+    }
+  }
+
+  CompletableFuture<VersionReport> raise(int to) {
+    ClusterState state = workspace.state();
+    List<VersionReport.Node> nodes =
+        state.nodes().stream()
+            .map(node -> new VersionReport.Node(node.name(), state.versionsOf(node.identity())))
+            .toList();
+    if (to > state.version()) {
+      List<String> lacking =
+          nodes.stream().filter(node -> !node.speaks(to)).map(VersionReport.Node::name).toList();
+      if (!lacking.isEmpty()) {
+        throw refusal(to, "upgrade or remove " + String.join(", ", lacking) + " first");
+      }
+      if (!own.contains(to)
+          || state.nodes(Role.COORDINATOR).size() < workspace.config().coordinators().size()) {
+        throw refusal(to, "not every coordinator has reported that it has it");
+      }
+      workspace.change(new Change.VersionRaised(to));
+    }
+    var report = new VersionReport(state.version(), nodes);
+    return workspace.answer(() -> report);
+  }
+
+  private void admit(NodeIdentity node, VersionRange versions) {
+    ClusterState state = workspace.state();
+    if (!versions.contains(state.version())) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "%s speaks %s, and the cluster runs at version %d"
+              .formatted(node.name(), versions, state.version()));
+    }
+    if (state.versionsOf(node) == null) {
+      workspace.change(new Change.BuildReported(new Build(node.name(), node.bootId(), versions)));
+    }
+  }
+
+  private static TallowException refusal(int version, String reason) {
+    return new TallowException(
+        ErrorCode.INVALID_VALUE, "cannot turn on version " + version + ": " + reason);
+  }
+}

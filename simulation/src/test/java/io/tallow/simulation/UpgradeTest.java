@@ -1,0 +1,69 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.coordinator.state.Node;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mixes this build's nodes with those of the next, under checked writes and queries. */
+final class UpgradeTest {
+  private static final VersionRange THIS = VersionRange.OF_THIS_BUILD;
+  private static final VersionRange NEXT = new VersionRange(THIS.newest(), THIS.newest() + 1);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void nodesGoForthAndBackUntilTheLastOneLetsTheVersionRise(long seed) {
+    Stage stage = new Stage(seed);
+    List<Machine> machines = new ArrayList<>(stage.cluster.machines());
+    Collections.shuffle(machines, stage.world.random());
+    machines.subList(0, 6).forEach(machine -> install(stage, machine, NEXT));
+    machines.subList(0, 3).forEach(machine -> install(stage, machine, THIS));
+    for (Machine machine : machines.reversed()) {
+      assertThatThrownBy(() -> raise(stage)).hasMessageContaining("cannot turn on version");
+      install(stage, machine, NEXT);
+    }
+    assertThat(stage.state().version()).isEqualTo(THIS.newest());
+    raise(stage);
+    stage.settle();
+    assertThat(stage.state().version()).isEqualTo(NEXT.newest());
+  }
+
+  @Test
+  void anOlderNodeGetsNoLeaseOnceTheVersionHasRisen() {
+    Stage stage = new Stage(4);
+    stage.cluster.machines().forEach(machine -> install(stage, machine, NEXT));
+    raise(stage);
+    stage.cluster.restartAs(stage.world.machine(stage.firstOwner), THIS);
+    stage.world.runFor(Duration.ofSeconds(10));
+    stage.settle();
+    assertThat(stage.state().leases().findLive(stage.state().node(stage.firstOwner).lease()))
+        .isNull();
+  }
+
+  private static void raise(Stage stage) {
+    stage.await(stage.ask(new AdminRequest.RaiseVersion(NEXT.newest())));
+  }
+
+  private static void install(Stage stage, Machine machine, VersionRange build) {
+    stage.cluster.restartAs(machine, build);
+    stage.world.runFor(Duration.ofMillis(500));
+    stage.until(
+        "it reports its build",
+        () ->
+            stage.state().nodes().stream()
+                .map(Node::identity)
+                .filter(node -> node.address().equals(machine.address()))
+                .anyMatch(node -> build.equals(stage.state().versionsOf(node))));
+    stage.awaitService();
+  }
+}

@@ -76,11 +76,7 @@ public final class ColumnarEngine implements Engine {
   public CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
     CompletableFuture<List<Run>> runs =
-        manifest == null
-            ? completedFuture(List.of())
-            : objects
-                .read(manifest, 0, -1)
-                .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
+        manifest == null ? completedFuture(List.of()) : runsOf(manifest, objects);
     return runs.thenApply(all -> {
       long number = regionsOpened.getAndIncrement();
       ColumnarRegion region = new ColumnarRegion(resources, number, range, objects, manifest, all);
@@ -92,6 +88,17 @@ public final class ColumnarEngine implements Engine {
   @Override
   public MemoryBudget scanMemory() {
     return scanMemory;
+  }
+
+  @Override
+  public CompletableFuture<Long> oldestTime(ObjectName manifest, RegionObjects objects) {
+    return runsOf(manifest, objects).thenApply(Run::minTimeOf);
+  }
+
+  private CompletableFuture<List<Run>> runsOf(ObjectName manifest, RegionObjects objects) {
+    return objects
+        .read(manifest, 0, -1)
+        .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
   }
 
   @Override

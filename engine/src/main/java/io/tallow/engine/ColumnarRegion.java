@@ -28,7 +28,7 @@ final class ColumnarRegion implements RegionStore {
   private static final int MOST_EARLY_INDEXES = 16;
 
   private final ColumnarEngine.Resources resources;
-  private final long number;
+  private long number;
   private final KeyRange range;
   private final RegionObjects folder;
   private final Versions versions;
@@ -110,6 +110,17 @@ final class ColumnarRegion implements RegionStore {
         .filter(o -> range.contains(o.extent().firstKey()) && range.contains(o.extent().lastKey()))
         .mapToLong(object -> object.summary().bytes())
         .sum();
+  }
+
+  @Override
+  public long oldestStoredTime() {
+    return Run.minTimeOf(versions.current().runs);
+  }
+
+  @Override
+  public void forgetSummaries() {
+    // Summaries are filed under the number. Its low half alone tells the regions apart.
+    number += 1L << Integer.SIZE;
   }
 
   @Override

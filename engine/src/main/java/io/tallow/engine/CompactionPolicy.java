@@ -100,10 +100,10 @@ final class CompactionPolicy {
     return schema.ttlNanos() == 0 ? span : Math.min(span, schema.ttlNanos() / 4);
   }
 
-  /** Tells whether a run keeps rows that expired long ago, as one with a backfill in it can. */
+  /** Tells whether a run keeps rows that expired long ago, or under an earlier TTL. */
   private boolean isStale(Run run) {
     double expiredFor = (double) schema.oldestLiveTime(nowNanos) - run.minTime();
-    return expiredFor > schema.ttlNanos() / 2.0 && expiredFor > 0;
+    return expiredFor > schema.ttlNanos() / 2.0 || run.minTime() < schema.expiredBefore();
   }
 
   private RewritePlan merging(List<Run> runs, int start, int end) {

@@ -20,6 +20,9 @@ public interface Engine {
   /** Returns the memory that all running scans share. */
   MemoryBudget scanMemory();
 
+  /** Gives the earliest time in the objects that a manifest lists, or {@code Long.MAX_VALUE}. */
+  CompletableFuture<Long> oldestTime(ObjectName manifest, RegionObjects objects);
+
   /**
    * Scans snapshots of one table into one result, in turns of about a millisecond. The first may
    * run on the calling thread. The future completes only once no turn is left, also after a

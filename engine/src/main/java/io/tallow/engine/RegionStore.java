@@ -42,6 +42,12 @@ public interface RegionStore {
   /** Returns the size of the objects that the installed manifest lists. */
   long storedBytes();
 
+  /** Returns the earliest time in those objects, expired or not, or {@code Long.MAX_VALUE}. */
+  long oldestStoredTime();
+
+  /** Drops what earlier scans have summarized, since it may count rows that were deleted. */
+  void forgetSummaries();
+
   /** Returns a few keys, in no order, that show where in the range the series lie. No I/O. */
   long[] sampleKeys();
 

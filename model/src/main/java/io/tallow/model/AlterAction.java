@@ -14,4 +14,10 @@ public sealed interface AlterAction {
   record RenameTable(String newName) implements AlterAction {}
 
   record SetTtl(long ttlNanos) implements AlterAction {}
+
+  /**
+   * Opens the times before {@link TableSchema#expiredBefore} to writes, once every region has
+   * deleted its rows there. It does nothing if the table has since had more than columns added.
+   */
+  record ForgetExpired(long tableId, long additiveSince) implements AlterAction {}
 }

@@ -11,6 +11,7 @@ public record Database(long id, String name, Options options) {
    *
    * @param ttlNanos the TTL of tables that writes create, or 0 for none
    * @param regions the region count of tables that do not state one, or 0 for the cluster's default
+   * @param maxFutureNanos how far ahead of the clock a row's time may be, or 0 for any time
    */
   public record Options(
       boolean autoCreate,
@@ -18,8 +19,9 @@ public record Database(long id, String name, Options options) {
       int regions,
       long maxSeries,
       long maxSamplesPerSecond,
-      int maxConcurrentQueries) {
-    public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0);
+      int maxConcurrentQueries,
+      long maxFutureNanos) {
+    public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0, 0);
   }
 
   /** The options that a statement names. A null leaves one as the statement finds it. */
@@ -29,7 +31,8 @@ public record Database(long id, String name, Options options) {
       @Nullable Integer regions,
       @Nullable Long maxSeries,
       @Nullable Long maxSamplesPerSecond,
-      @Nullable Integer maxConcurrentQueries) {
+      @Nullable Integer maxConcurrentQueries,
+      @Nullable Long maxFutureNanos) {
     public Options applyTo(Options old) {
       return new Options(
           requireNonNullElse(autoCreate, old.autoCreate()),
@@ -37,7 +40,8 @@ public record Database(long id, String name, Options options) {
           requireNonNullElse(regions, old.regions()),
           requireNonNullElse(maxSeries, old.maxSeries()),
           requireNonNullElse(maxSamplesPerSecond, old.maxSamplesPerSecond()),
-          requireNonNullElse(maxConcurrentQueries, old.maxConcurrentQueries()));
+          requireNonNullElse(maxConcurrentQueries, old.maxConcurrentQueries()),
+          requireNonNullElse(maxFutureNanos, old.maxFutureNanos()));
     }
   }
 }

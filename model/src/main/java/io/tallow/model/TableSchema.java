@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstTagId the tag that picks the high half of the series key, or {@link #NO_TAG}
  * @param ttlNanos how long rows are kept, or 0 for ever
  * @param expiredBefore rows before this time stay gone even if the TTL is raised; {@code
- *     Long.MIN_VALUE} when none has expired
+ *     Long.MIN_VALUE} when none has expired, or once they are deleted
  */
 public record TableSchema(
     long id,

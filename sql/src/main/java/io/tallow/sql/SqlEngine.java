@@ -137,9 +137,7 @@ public final class SqlEngine {
           InsertValues rows = new InsertValues(context.again(), table, insert);
           session.noteChange();
           return () ->
-              session
-                  .backend()
-                  .write(table, rows)
+              rows.writeTo(session.backend(), table)
                   .thenApply(_ -> Result.done("INSERT 0 " + rows.size()));
         });
   }

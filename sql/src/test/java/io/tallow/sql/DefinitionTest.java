@@ -52,7 +52,7 @@ class DefinitionTest {
   void namesAreResolvedAsEachActionWillFindThem() {
     assertThat(
             changeOf(
-                "ALTER TABLE FLEET RENAME power TO kw, DROP kw, ADD IF NOT EXISTS Site TEXT TAG, RESET (ttl)"))
+                "ALTER TABLE \"Fleet\" RENAME power TO kw, DROP kw, ADD IF NOT EXISTS Site TEXT TAG, RESET (ttl)"))
         .isEqualTo(
             new SchemaChange.AlterTable(
                 "north",
@@ -76,6 +76,16 @@ class DefinitionTest {
   }
 
   @Test
+  void aTableTakesItsDatabasesTtlOnlyIfItAsks() {
+    var options = new Database.Options(true, Timestamps.DAY, 0, 0, 0, 0, 0);
+    client.backend.databases.add(new Database(2, "brief", options));
+    String create = "CREATE TABLE brief.t (time TIMESTAMP PRIMARY KEY)";
+    client.run(create);
+    client.run(create + " WITH (ttl = 'default')");
+    assertThat(client.backend.changes).extracting("ttlNanos").containsExactly(0L, Timestamps.DAY);
+  }
+
+  @Test
   void onlyTheCoordinatorRefusesAnUnknownTable() {
     assertThat(changeOf("DROP TABLE gone"))
         .isEqualTo(new SchemaChange.DropTable("north", "gone", false));
@@ -86,7 +96,7 @@ class DefinitionTest {
     assertThat(changeOf("ALTER DATABASE north SET (max_series = 5)"))
         .isEqualTo(
             new SchemaChange.AlterDatabase(
-                "north", new Database.OptionChanges(null, null, null, 5L, null, null)));
+                "north", new Database.OptionChanges(null, null, null, 5L, null, null, null)));
   }
 
   @ParameterizedTest

@@ -119,7 +119,8 @@ final class MemoryBackend implements Backend {
 
   @Override
   public CompletableFuture<?> write(TableSchema table, InsertedRows inserted) {
-    if (isStale(table)) {
+    // Like a region, it takes a write from before added columns.
+    if (table.version() < current.additiveSince() && isStale(table)) {
       return failedFuture(new StaleSchemaException());
     }
     writtenVersions.add(table.version());

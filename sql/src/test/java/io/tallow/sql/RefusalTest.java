@@ -61,7 +61,6 @@ class RefusalTest {
           INSERT INTO fleet (farm) VALUES ('a') @ not-null
           INSERT INTO fleet (time, power) VALUES (now(), true) @ is of type double precision
           INSERT INTO fleet (time, power) VALUES (now(), 1), (now()) @ row 2
-          INSERT INTO fleet (time) VALUES (now() - INTERVAL '31 days') @ TTL
           INSERT INTO fleet (time, energy) VALUES (now(), -1) @ out of range
           DROP TABLE system.nodes @ system table
           CREATE TABLE t (time TIMESTAMP, farm TEXT) @ PRIMARY KEY

@@ -3,11 +3,13 @@ package io.tallow.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.sql.api.Result;
 import java.util.ArrayList;
@@ -32,8 +34,12 @@ class ReplanningTest {
   }
 
   private void addPitch(long additiveSince) {
+    add(PITCH, additiveSince);
+  }
+
+  private void add(Column column, long additiveSince) {
     List<Column> columns = new ArrayList<>(MemoryBackend.COLUMNS);
-    columns.add(PITCH);
+    columns.add(column);
     backend.current = MemoryBackend.schema("Fleet", 2, additiveSince, columns);
   }
 
@@ -93,7 +99,7 @@ class ReplanningTest {
         "SELECT * FROM fleet",
         "INSERT INTO fleet (time, energy) VALUES (now(), 1)",
         "SELECT * FROM south.\"Fleet\"",
-        "DROP TABLE south.\"Fleet\""
+        "ALTER TABLE south.\"Fleet\" RENAME TO other"
       })
   void aMatchByCaseIsNotUsedUnlessTheCoordinatorConfirmsIt(String statement) {
     backend.databases.add(new Database(2, "South", Database.Options.DEFAULT));
@@ -111,6 +117,43 @@ class ReplanningTest {
     Result result = client.start("SELECT * FROM fleet");
     addPitch(0);
     assertThat(Client.rows(result)).hasSize(10).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aStreamedResultLeavesOutTheSeriesOfAnAddedTag() {
+    backend.rowsInPage = 3;
+    Result result = client.start("SELECT * FROM fleet");
+    add(new Column(5, "unit", ColumnType.TEXT, ColumnRole.TAG), 0);
+    backend.add(9, "marge", "t01", 9.0);
+    backend.rows.getLast().set(5, "u1");
+    assertThat(Client.rows(result)).hasSize(10).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anInsertedColumnThatMatchesByCaseIsConfirmedFirst() {
+    add(new Column(5, "power", ColumnType.BOOLEAN, ColumnRole.FIELD), 0);
+    assertThat(client.failure("INSERT INTO \"Fleet\" (time, power) VALUES (now(), 1)").code())
+        .isEqualTo(ErrorCode.TYPE_MISMATCH);
+    assertThat(backend.writtenVersions).isEmpty();
+  }
+
+  @Test
+  void aMatchByCaseNeverSelectsWhatIsDestroyed() {
+    backend.databases.add(new Database(2, "South", Database.Options.DEFAULT));
+    client.run("DROP TABLE fleet");
+    client.run("TRUNCATE south.fleet");
+    client.run("ALTER TABLE fleet DROP COLUMN energy");
+    client.run("ALTER TABLE \"Fleet\" DROP COLUMN power");
+    client.run("DROP DATABASE south");
+    assertThat(backend.changes)
+        .containsExactly(
+            new SchemaChange.DropTable("north", "fleet", false),
+            new SchemaChange.TruncateTable("south", "fleet"),
+            new SchemaChange.AlterTable(
+                "north", "fleet", List.of(new AlterAction.DropColumn("energy", false)), false),
+            new SchemaChange.AlterTable(
+                "north", "Fleet", List.of(new AlterAction.DropColumn("power", false)), false),
+            new SchemaChange.DropDatabase("south", false));
   }
 
   @Test

@@ -134,7 +134,7 @@ public final class StorageNode {
               new StorageRequest.Written(
                   Collections.nCopies(write.batches().size(), Outcome.NOT_SERVING));
           case StorageRequest.Scan _ -> new StorageRequest.Scanned(Outcome.NOT_SERVING, null);
-          case StorageRequest.Flush _ -> Outcome.NOT_SERVING;
+          case StorageRequest.Flush _, StorageRequest.Purge _ -> Outcome.NOT_SERVING;
           default -> throw new TallowException(ErrorCode.UNAVAILABLE, "the node has no lease");
         });
   }

@@ -71,6 +71,7 @@ final class Tenure {
       case StorageRequest.Write write -> writes.write(write);
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
+      case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
       case StorageRequest.StandBy hint -> {
         standbys.begin(hint.specs());
         yield CompletableFuture.completedFuture(Done.DONE);

@@ -86,4 +86,9 @@ public sealed interface StorageRequest<R> extends Request<R> {
 
   /** Flushes the regions, compacts them fully if asked, and answers once that is committed. */
   record Flush(List<Target> targets, boolean compact) implements StorageRequest<Outcome> {}
+
+  /**
+   * Flushes the regions, and deletes the rows from before their version's {@code expiredBefore}.
+   */
+  record Purge(List<Target> targets) implements StorageRequest<Outcome> {}
 }

@@ -22,6 +22,7 @@ final class SchemaEditor {
   private int nextColumnId;
   private long ttlNanos;
   private boolean onlyAdded = true;
+  private boolean forgetsExpired;
 
   private SchemaEditor(String name, List<Column> columns, int nextColumnId, long ttlNanos) {
     this.name = name;
@@ -64,11 +65,12 @@ final class SchemaEditor {
   static TableSchema alter(TableSchema old, List<AlterAction> actions, long nowNanos) {
     SchemaEditor editor =
         new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
-    actions.forEach(editor::apply);
+    actions.forEach(action -> editor.apply(action, old));
     boolean same =
         editor.name.equals(old.name())
             && editor.columns.equals(old.columns())
-            && editor.ttlNanos == old.ttlNanos();
+            && editor.ttlNanos == old.ttlNanos()
+            && !editor.forgetsExpired;
     return same ? old : editor.successorOf(old, nowNanos);
   }
 
@@ -107,11 +109,24 @@ final class SchemaEditor {
         old.firstTagId(),
         nextColumnId,
         ttlNanos,
-        ttlNanos == old.ttlNanos() ? old.expiredBefore() : old.oldestLiveTime(nowNanos));
+        expiredBefore(old, nowNanos));
   }
 
-  private void apply(AlterAction action) {
+  private long expiredBefore(TableSchema old, long nowNanos) {
+    if (ttlNanos != old.ttlNanos()) {
+      return old.oldestLiveTime(nowNanos);
+    }
+    return forgetsExpired ? Long.MIN_VALUE : old.expiredBefore();
+  }
+
+  private void apply(AlterAction action, TableSchema table) {
     switch (action) {
+      case AlterAction.ForgetExpired(long tableId, long additiveSince) -> {
+        if (table.id() == tableId && table.additiveSince() == additiveSince) {
+          forgetsExpired = true;
+          onlyAdded = false;
+        }
+      }
       case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
         if (!ifNotExists || !names.contains(column.name())) {
           add(column);

@@ -26,6 +26,10 @@ public record Run(List<StoredObject> objects, long firstFlush, long lastFlush) {
     return objects.stream().mapToLong(object -> object.extent().minTime()).min().orElseThrow();
   }
 
+  public static long minTimeOf(List<Run> runs) {
+    return runs.stream().mapToLong(Run::minTime).min().orElse(Long.MAX_VALUE);
+  }
+
   public static List<StoredObject> objectsOf(List<Run> runs) {
     return runs.stream().flatMap(run -> run.objects.stream()).toList();
   }

@@ -1,5 +1,6 @@
 package io.tallow.gateway.ingest;
 
+import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Line;
 import io.tallow.gateway.lineprotocol.LineParser;
@@ -40,6 +41,7 @@ public final class LineEncoder implements LineParser.Sink {
   private @Nullable Binding[] bindings = new Binding[16];
 
   private @Nullable Found[] foundByName = new Found[64];
+  private @Nullable String refusingTable;
 
   private LineEncoder(WritePlan plan) {
     this.plan = plan;
@@ -51,17 +53,30 @@ public final class LineEncoder implements LineParser.Sink {
 
   @Override
   public void refuse(int lineNumber, String cause) {
-    plan.refusals().add("line", lineNumber, cause);
+    plan.refusals().add("line", lineNumber, cause, refusingTable);
+    refusingTable = null;
   }
 
   @Override
   public void accept(Line line) {
     Binding binding = bindingOf(line);
-    binding.table.requireLive(line.time());
+    if (binding.table.isSettled()) {
+      return;
+    }
+    try {
+      encode(line, binding);
+    } catch (BadLine bad) {
+      refusingTable = line.table().text();
+      throw bad;
+    }
+  }
+
+  private void encode(Line line, Binding binding) {
+    boolean admitted = binding.table.admits(line.time());
     if (line.isReshaped()) {
       bind(line, binding);
     }
-    if (!binding.complete) {
+    if (!binding.complete || !admitted) {
       return;
     }
     row.clear();

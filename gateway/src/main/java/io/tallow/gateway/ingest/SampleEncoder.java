@@ -73,10 +73,15 @@ public final class SampleEncoder {
         continue;
       }
       readSeries();
+      String name = null;
       try {
-        encodeSeries();
+        TablePlan table = tableOfSeries();
+        if (table != null && !table.isSettled()) {
+          name = table.name();
+          encodeSeries(table);
+        }
       } catch (BadLine bad) {
-        plan.refusals().add("series", number, String.valueOf(bad.getMessage()));
+        plan.refusals().add("series", number, String.valueOf(bad.getMessage()), name);
       }
       number++;
     }
@@ -153,15 +158,16 @@ public final class SampleEncoder {
     }
   }
 
-  private void encodeSeries() {
+  /** Gives null for a series without samples. */
+  private @Nullable TablePlan tableOfSeries() {
     ByteString metric = labels.remove("__name__");
     if (flaw != null || metric == null) {
       throw new BadLine(flaw != null ? flaw : "the label __name__ is missing");
     }
-    if (sampleCount == 0) {
-      return;
-    }
-    TablePlan table = plan.table(metric.toStringUtf8());
+    return sampleCount == 0 ? null : plan.table(metric.toStringUtf8());
+  }
+
+  private void encodeSeries(TablePlan table) {
     List<ColumnDefinition> missing = new ArrayList<>();
     row.clear();
     labels.forEach((name, value) -> {
@@ -183,18 +189,21 @@ public final class SampleEncoder {
     }
   }
 
-  /** An expired sample is reported, but does not cost the series its other samples. */
+  /** A sample whose time is refused is reported, but does not cost the series its other samples. */
   private void appendSamples(TablePlan table, Column field) {
-    long oldest = Long.MAX_VALUE;
+    int refused = -1;
     for (int i = 0; i < sampleCount; i++) {
       long time = samples[2 * i];
-      oldest = Math.min(oldest, time);
-      if (table.isLive(time)) {
+      if (!table.isInRange(time)) {
+        refused = i;
+      } else if (table.admits(time)) {
         row.clearFields();
         row.doubleField(field.id(), Double.longBitsToDouble(samples[2 * i + 1]));
         table.append(row, time);
       }
     }
-    table.requireLive(oldest);
+    if (refused >= 0) {
+      throw table.refuseTime(samples[2 * refused]);
+    }
   }
 }

@@ -14,6 +14,7 @@ import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,13 +31,17 @@ public final class TablePlan {
 
   private final @Nullable ActiveSeries activeSeries;
 
-  private final long oldestLiveTime;
+  private final boolean settled;
+  private final long earliestTime;
+  private final long latestTime;
+  private final long expiredBefore;
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
   private final Map<String, ColumnDefinition> wanted = new LinkedHashMap<>();
   private boolean incomplete;
+  private long samples;
   private boolean hasRows;
-  private boolean overSeriesQuota;
+  private boolean reachesExpiredTimes;
   private boolean refusedBySchema;
   private boolean refusedUnknownName;
 
@@ -46,7 +51,10 @@ public final class TablePlan {
     this.activeSeries = plan.activeSeries();
     this.table = table;
 
-    oldestLiveTime = plan.oldestLiveTime(table);
+    settled = plan.hasSettled(name);
+    earliestTime = plan.earliestTime(table);
+    latestTime = plan.latestTime();
+    expiredBefore = table == null ? Long.MIN_VALUE : table.schema().expiredBefore();
     firstTagId = table == null ? TableSchema.NO_TAG : table.schema().firstTagId();
     writers = new RowBatchWriter[table == null ? 0 : table.routes().size()];
   }
@@ -86,21 +94,46 @@ public final class TablePlan {
     incomplete = true;
   }
 
-  public boolean isLive(long time) {
-    return time >= oldestLiveTime;
+  String name() {
+    return name;
   }
 
-  public void requireLive(long time) {
-    if (!isLive(time)) {
-      Instant instant = Instant.EPOCH.plusNanos(time);
-      // Seconds, milliseconds and microseconds all land in 1970 when read as nanoseconds.
-      boolean wrongUnit = instant.atOffset(ZoneOffset.UTC).getYear() == 1970;
-      throw refuse(
-          "the time "
-              + instant
-              + " is past the table's TTL"
-              + (wrongUnit ? " (is `precision` right?)" : ""));
+  /**
+   * Whether an earlier plan has stored this table's lines, so that this one must pass them over.
+   */
+  boolean isSettled() {
+    return settled;
+  }
+
+  boolean isInRange(long time) {
+    return time >= earliestTime && time <= latestTime;
+  }
+
+  /** Says whether this plan can take a row of this time, and throws if no later one could. */
+  boolean admits(long time) {
+    if (!isInRange(time)) {
+      throw refuseTime(time);
     }
+    if (time < expiredBefore) {
+      reachesExpiredTimes = true;
+      return false;
+    }
+    return true;
+  }
+
+  BadLine refuseTime(long time) {
+    Instant instant = Instant.EPOCH.plusNanos(time);
+    if (time > latestTime) {
+      return new BadLine(
+          "the time " + instant + " is further ahead than the database's max_future");
+    }
+    // Seconds, milliseconds and microseconds all land in 1970 when read as nanoseconds.
+    boolean wrongUnit = instant.atOffset(ZoneOffset.UTC).getYear() == 1970;
+    return refuse(
+        "the time "
+            + instant
+            + " is past the table's TTL"
+            + (wrongUnit ? " (is `precision` right?)" : ""));
   }
 
   /** Adds a row, all of whose columns were found, to the batch of its region. */
@@ -108,8 +141,8 @@ public final class TablePlan {
     TableView view = requireNonNull(table);
     if (activeSeries != null
         && !activeSeries.admit(view.schema().id(), row.key(firstTagId), plan.nowNanos())) {
-      overSeriesQuota = true;
-      return;
+      throw new BadLine(
+          "the series is new, and the database is at its max_series of " + activeSeries.quota());
     }
     int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));
     RowBatchWriter writer = writers[region];
@@ -152,9 +185,13 @@ public final class TablePlan {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  /** Closes the batches, and gives their number of samples. */
-  long drainTo(List<RegionBatch> batches) {
-    long samples = 0;
+  void discardRows() {
+    Arrays.fill(writers, null);
+    reachesExpiredTimes = false;
+  }
+
+  /** Closes the batches. */
+  void drainTo(List<RegionBatch> batches) {
     for (int region = 0; region < writers.length; region++) {
       RowBatchWriter writer = writers[region];
       if (writer != null && table != null) {
@@ -166,11 +203,19 @@ public final class TablePlan {
         hasRows = true;
       }
     }
+  }
+
+  long samples() {
     return samples;
   }
 
-  boolean isOverSeriesQuota() {
-    return overSeriesQuota;
+  boolean hasRows() {
+    return hasRows;
+  }
+
+  /** Whether some row is within the TTL, but of a time that expired under a shorter one. */
+  boolean reachesExpiredTimes() {
+    return reachesExpiredTimes;
   }
 
   boolean isIncomplete() {

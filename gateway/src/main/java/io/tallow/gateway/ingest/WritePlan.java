@@ -1,5 +1,7 @@
 package io.tallow.gateway.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
@@ -7,11 +9,14 @@ import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange.EnsureTable;
+import io.tallow.model.TableSchema;
 import io.tallow.model.bytes.ByteSink;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to encode a request against one state of the catalog (S5). */
@@ -27,6 +32,10 @@ public final class WritePlan {
   private final List<RegionBatch> batches = new ArrayList<>();
   private @Nullable ActiveSeries activeSeries;
   private final List<ByteSink> sinks = new ArrayList<>();
+
+  /** The samples that earlier plans have stored, by table. */
+  private final Map<String, Long> settled = new HashMap<>();
+
   private long expiryNanos;
   private long samples;
   private int wantedColumns;
@@ -80,22 +89,51 @@ public final class WritePlan {
     expiryNanos = nanos;
   }
 
-  /** The earliest time that a table takes, or that a new one would. */
-  long oldestLiveTime(@Nullable TableView table) {
-    if (table != null) {
-      return table.schema().oldestLiveTime(expiryNanos);
-    }
-    long ttlNanos = database().options().ttlNanos();
+  /** The earliest time that a table's TTL allows, or that a new table's would. */
+  long earliestTime(@Nullable TableView table) {
+    long ttlNanos = table == null ? database().options().ttlNanos() : table.schema().ttlNanos();
     return ttlNanos == 0 ? Long.MIN_VALUE : expiryNanos - ttlNanos;
+  }
+
+  long latestTime() {
+    long ahead = database().options().maxFutureNanos();
+    return ahead == 0 || ahead > Long.MAX_VALUE - nowNanos ? Long.MAX_VALUE : nowNanos + ahead;
+  }
+
+  /** Leaves out the tables that a shipment has stored. What it refused of them stays refused. */
+  void follow(Shipment shipped) {
+    WritePlan earlier = shipped.plan();
+    settled.putAll(earlier.settled);
+    earlier.tables.forEach((name, table) -> {
+      if (table.hasRows() && !shipped.withdrawn().contains(requireNonNull(table.schema()).id())) {
+        settled.put(name, table.samples());
+      }
+    });
+    samples = settled.values().stream().mapToLong(Long::longValue).sum();
+    refusals.inherit(earlier.refusals, settled.keySet());
+  }
+
+  boolean hasSettled(String table) {
+    return settled.containsKey(table);
+  }
+
+  Map<Long, TableSchema> schemasById() {
+    return tables.values().stream()
+        .filter(TablePlan::hasRows)
+        .map(table -> requireNonNull(table.schema()))
+        .collect(Collectors.toMap(TableSchema::id, schema -> schema));
+  }
+
+  /** The tables that must be rid of their expired rows before all good rows can be encoded. */
+  List<TableSchema> backfilled() {
+    return tables.values().stream()
+        .filter(TablePlan::reachesExpiredTimes)
+        .map(table -> requireNonNull(table.schema()))
+        .toList();
   }
 
   void limitTo(@Nullable ActiveSeries series) {
     activeSeries = series;
-  }
-
-  /** Whether rows were left out because their series would pass the quota. */
-  boolean isOverSeriesQuota() {
-    return tables.values().stream().anyMatch(TablePlan::isOverSeriesQuota);
   }
 
   public Refusals refusals() {
@@ -105,7 +143,10 @@ public final class WritePlan {
   /** Encodes the rows and closes their batches. */
   public WritePlan fill(RowSource source) {
     source.encode(this);
-    tables.values().forEach(table -> samples += table.drainTo(batches));
+    for (TablePlan table : tables.values()) {
+      table.drainTo(batches);
+      samples += table.samples();
+    }
     sinks.forEach(SpareSinks.ofThisThread()::giveBack);
     sinks.clear();
     return this;

@@ -4,12 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange.EnsureTable;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,7 @@ public final class Writer {
   private final Router router;
   private final Loop loop;
   private final Quotas quotas;
+  private final Backfills backfills;
   private final IngestCounts counts = new IngestCounts();
   private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
@@ -35,6 +40,7 @@ public final class Writer {
     this.router = router;
     this.loop = router.loop();
     this.quotas = new Quotas(loop);
+    this.backfills = new Backfills(router);
   }
 
   /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */
@@ -76,6 +82,8 @@ public final class Writer {
     final long expiryNanos = router.expiryNanos();
     final CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     final Map<String, String> unalterable = new HashMap<>();
+    final List<Target> stored = new ArrayList<>();
+    @Nullable Shipment shipped;
     boolean confirmed;
     boolean charged;
     @Nullable String waitingFor;
@@ -94,6 +102,9 @@ public final class Writer {
       }
       WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
       plan.expireBy(expiryNanos);
+      if (shipped != null) {
+        plan.follow(shipped);
+      }
       plan.limitTo(quotas.seriesOf(catalog, plan.database()));
       waitingFor = "a free thread; the gateway is overloaded";
       then(
@@ -107,10 +118,14 @@ public final class Writer {
 
     void act(WritePlan plan) {
       List<EnsureTable> missing = plan.missing();
+      List<TableSchema> backfilled = plan.backfilled();
       if (!missing.isEmpty()) {
         waitingFor = "new tables or columns";
         var made = missing.stream().limit(CHANGES_PER_ROUND).map(this::make);
         then(CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)), _ -> plan());
+      } else if (!backfilled.isEmpty()) {
+        waitingFor = "the removal of rows that expired under the table's earlier TTL";
+        then(backfills.prepare(database, backfilled.getFirst()), _ -> plan());
       } else if (plan.needsConfirmation() && !confirmed) {
         confirmThenPlan();
       } else {
@@ -142,22 +157,27 @@ public final class Writer {
         quotas.charge(plan.database(), plan.samples());
         charged = true;
       }
+      ship(new Shipment(plan, router.mirror()), plan.batches());
+    }
+
+    void ship(Shipment shipment, List<RegionBatch> batches) {
       waitingFor = null;
       then(
-          router.write(plan.batches(), deadline),
+          router.write(batches, deadline),
           delivered -> {
+            stored.addAll(delivered.stored());
             if (delivered.stale()) {
               waitingFor = "a schema change";
-              then(loop.sleep(PAUSE_WHEN_STALE), _ -> confirmThenPlan());
-            } else if (plan.isOverSeriesQuota()) {
-              throw new TallowException(
-                  ErrorCode.OVERLOADED,
-                  "the database is at its quota of "
-                      + plan.database().options().maxSeries()
-                      + " series; only rows of series written in the last hour were stored");
+              then(
+                  loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
+                  _ -> ship(shipment, shipment.remainderOf(delivered)));
+            } else if (shipment.withdrawn().isEmpty()) {
+              WritePlan plan = shipment.plan();
+              result.complete(new WriteOutcome(stored, plan.samples(), plan.refusals()));
             } else {
-              result.complete(
-                  new WriteOutcome(delivered.stored(), plan.samples(), plan.refusals()));
+              shipped = shipment;
+              confirmed = true;
+              plan();
             }
           });
     }
@@ -181,9 +201,18 @@ public final class Writer {
               })
           .whenComplete((_, failure) -> {
             if (failure != null) {
-              result.completeExceptionally(failure);
+              result.completeExceptionally(stored.isEmpty() ? failure : partlyStored(failure));
             }
           });
+    }
+
+    /** A final refusal says that nothing is stored, so after that only a 503 is true. */
+    Throwable partlyStored(Throwable failure) {
+      TallowException error = TallowException.of(failure);
+      return error.code().httpStatus() >= 500
+          ? failure
+          : new TallowException(
+              ErrorCode.UNAVAILABLE, "some lines are stored; " + error.getMessage());
     }
 
     /** A delivery ends by itself at the same deadline, and names the region that held it up. */

@@ -8,8 +8,7 @@ import io.tallow.gateway.admission.FairBudget.Reservation;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
-import io.tallow.gateway.ingest.TablePlan;
-import io.tallow.gateway.ingest.WritePlan;
+import io.tallow.gateway.ingest.InsertEncoder;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
@@ -19,7 +18,6 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -203,20 +201,8 @@ final class ClusterBackend implements Backend {
     if (router.mirror().table(table.id()) == null) {
       return failedFuture(new StaleSchemaException());
     }
-    return shared.writer.write(
-        databaseOf(table).name(), plan -> encode(table, rows, plan), router.loop());
-  }
-
-  private static void encode(TableSchema planned, InsertedRows rows, WritePlan plan) {
-    TablePlan table = plan.table(planned.name());
-    TableSchema current = table.schema();
-    if (current == null || current.id() != planned.id() || current.version() != planned.version()) {
-      throw new StaleSchemaException();
-    }
-    RowBuilder row = new RowBuilder();
-    for (int i = 0; i < rows.size(); i++) {
-      table.append(row, rows.fill(i, row));
-    }
+    return new InsertEncoder(table, rows)
+        .writeTo(shared.writer, databaseOf(table).name(), router.loop());
   }
 
   private Database databaseOf(TableSchema table) {

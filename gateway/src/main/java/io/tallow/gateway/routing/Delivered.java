@@ -4,9 +4,16 @@ import io.tallow.wire.StorageRequest.Target;
 import java.util.List;
 
 /**
- * How a write ended. Either way none of its batches can still be stored later.
+ * How a write ended. None of its batches can still be stored later.
  *
- * @param stale true if a table or its regions had changed: refresh, and plan all of it again (S5)
  * @param stored the regions that made their batch durable, each with the epoch that did so
+ * @param refused the batches whose table had changed, or whose region had gone (S5)
  */
-public record Delivered(boolean stale, List<Target> stored) {}
+public record Delivered(List<Target> stored, List<Refused> refused) {
+  /** {@code inDoubt} says that an earlier try got no answer, and may have stored the batch. */
+  public record Refused(RegionBatch batch, boolean inDoubt) {}
+
+  public boolean stale() {
+    return !refused.isEmpty();
+  }
+}

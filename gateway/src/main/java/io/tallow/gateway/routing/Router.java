@@ -149,6 +149,18 @@ public final class Router {
         .thenApply(Optional::isPresent);
   }
 
+  /** Deletes the regions' rows from before {@link TableSchema#expiredBefore}, or gives false. */
+  public CompletableFuture<Boolean> purge(TableSchema table, List<Route> regions, Duration limit) {
+    return read(
+            table,
+            regions,
+            StorageRequest.Purge::new,
+            o -> o,
+            Deadline.after(loop, limit),
+            PATIENCE)
+        .thenApply(Optional::isPresent);
+  }
+
   /** Runs a schema change, and gives a catalog that shows it. */
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, String key, Duration limit) {
     Deadline deadline = Deadline.after(loop, limit);

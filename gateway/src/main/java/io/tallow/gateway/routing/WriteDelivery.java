@@ -8,19 +8,29 @@ import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.runtime.CallFailure;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers row batches. One whose fate is unknown waits for a higher epoch (S9). */
 final class WriteDelivery extends Delivery<Delivered> {
+  /** The owner of a region that has gone usually still answers, which ends all doubt. */
+  private static final Duration LAST_WORD = Duration.ofMillis(250);
+
+  private final CatalogMirror mirror;
   private final StorageNodes nodes;
   private final List<RegionBatch> batches;
   private final List<Target> stored = new ArrayList<>();
+  private final List<Delivered.Refused> refused = new ArrayList<>();
+  private final BitSet inDoubt = new BitSet(0);
+  private final BitSet awaitingLastWord = new BitSet(0);
 
   WriteDelivery(
       CatalogMirror mirror, StorageNodes nodes, List<RegionBatch> batches, Deadline deadline) {
     super(mirror, partsOf(batches), deadline);
+    this.mirror = mirror;
     this.nodes = nodes;
     this.batches = batches;
   }
@@ -75,12 +85,37 @@ final class WriteDelivery extends Delivery<Delivered> {
   }
 
   @Override
+  void settleAsStale(Part part) {
+    refused.add(new Delivered.Refused(batches.get(part.position), inDoubt.get(part.position)));
+    super.settleAsStale(part);
+  }
+
+  @Override
   void abandon(Call call, Part moved) {
-    moved.call = null;
+    if (mirror.route(moved.target.regionId()) != null) {
+      stopWaiting(moved);
+    } else if (!awaitingLastWord.get(moved.position)) {
+      awaitingLastWord.set(moved.position);
+      deadline
+          .loop()
+          .schedule(
+              LAST_WORD,
+              () -> {
+                stopWaiting(moved);
+                advance();
+              });
+    }
+  }
+
+  private void stopWaiting(Part part) {
+    if (part.call != null) {
+      inDoubt.set(part.position);
+      part.call = null;
+    }
   }
 
   @Override
   Delivered outcome() {
-    return new Delivered(stale, stored);
+    return new Delivered(stored, refused);
   }
 }

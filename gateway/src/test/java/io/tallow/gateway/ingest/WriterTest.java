@@ -14,6 +14,7 @@ import io.tallow.wire.StorageRequest.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -97,7 +98,7 @@ class WriterTest {
   @Test
   void anUnknownNameIsConfirmedBeforeItIsReported() {
     cluster.coordinator.stopFeed();
-    cluster.coordinator.addDatabase("fixed", new Database.Options(false, 0, 0, 0, 0, 0));
+    cluster.coordinator.addDatabase("fixed", new Database.Options(false, 0, 0, 0, 0, 0, 0));
     addColumn("fixed", "m", "v");
     assertThat(cluster.world.await(cluster.send("fixed", "m v=1 1")).refusals().count()).isZero();
 
@@ -123,7 +124,7 @@ class WriterTest {
   @Test
   void aRowPastTheTtlIsABadLine() {
     cluster.coordinator.addDatabase(
-        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0));
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2"));
 
     assertThat(outcome.refusals().describe()).contains("line 1", "TTL");
@@ -133,7 +134,7 @@ class WriterTest {
   @Test
   void aRowPastTheTtlMakesNoTable() {
     cluster.coordinator.addDatabase(
-        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0));
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1"));
 
     assertThat(outcome.refusals().describe()).contains("line 1", "TTL");
@@ -143,7 +144,7 @@ class WriterTest {
   @Test
   void aGatewayWhoseClockIsAheadRefusesNoLiveRow() {
     cluster.coordinator.addDatabase(
-        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0));
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0));
     long now = cluster.probe().wallNanos();
     cluster.gatewayMachine.shiftWallClock(Duration.ofDays(365));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2 " + now));
@@ -154,7 +155,7 @@ class WriterTest {
 
   @Test
   void aTenantOverItsRateWaitsAndOthersDoNot() {
-    cluster.coordinator.addDatabase("metered", new Database.Options(true, 0, 0, 0, 10, 0));
+    cluster.coordinator.addDatabase("metered", new Database.Options(true, 0, 0, 0, 10, 0, 0));
     cluster.world.await(cluster.send("metered", "m v=1\n".repeat(150)));
 
     assertThat(cluster.failureOf(cluster.send("metered", "m v=1")).code())
@@ -165,16 +166,60 @@ class WriterTest {
   }
 
   @Test
-  void atTheSeriesQuotaKnownSeriesGoOnAndNewOnesWait() {
-    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 2, 0, 0));
+  void atTheSeriesQuotaKnownSeriesGoOnAndNewOnesAreBadLines() {
+    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 2, 0, 0, 0));
     cluster.world.await(cluster.send("small", "m,t=a v=1 1\nm,t=b v=1 2"));
 
     var overQuota = cluster.send("small", "m,t=c v=1 3\nm,t=a v=1 4");
-    assertThat(cluster.failureOf(overQuota).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(cluster.world.await(overQuota).refusals().describe())
+        .startsWith("1 refused")
+        .contains("line 1", "max_series");
     assertThat(cluster.owner.firstValues()).containsOnlyKeys(1L, 2L, 4L);
 
     cluster.world.runFor(Duration.ofMinutes(62));
     assertThat(cluster.world.await(cluster.send("small", "m,t=c v=1 3")).samples()).isEqualTo(1);
+  }
+
+  @Test
+  void rowsFromTheFutureAreStoredUnlessTheDatabaseRefusesThem() {
+    long now = cluster.probe().wallNanos();
+    long hour = Duration.ofHours(1).toNanos();
+    String lines = "m v=1 " + (now + hour / 2) + "\nm v=2 " + (now + 2 * hour);
+    cluster.coordinator.addDatabase("strict", new Database.Options(true, 0, 0, 0, 0, 0, hour));
+
+    WriteOutcome outcome = cluster.world.await(cluster.send("strict", lines));
+
+    assertThat(outcome.refusals().describe())
+        .startsWith("1 refused")
+        .contains("line 2", "max_future");
+    assertThat(cluster.owner.firstValues().values()).containsExactly(1.0);
+    assertThat(cluster.write(lines.replace("m ", "forecast ")).samples()).isEqualTo(2);
+  }
+
+  @Test
+  void aTableThatIsStoredIsNotSentAgainWhenAnotherIsPlannedAgain() {
+    cluster.write("a v=0 0\nb v=0 0");
+    cluster.owner.stored.clear();
+    cluster.owner.answers.addAll(List.of(Outcome.DONE, Outcome.STALE_SCHEMA));
+
+    WriteOutcome outcome = cluster.write("a v=true 1\na v=1 2\nb v=1 3\na v=true 4\na v= 5");
+
+    assertThat(cluster.owner.stored).hasSize(2);
+    assertThat(outcome.samples()).isEqualTo(2);
+    assertThat(outcome.refusals().describe()).matches("3 refused.*line 1.*line 4.*line 5.*");
+  }
+
+  @Test
+  void aWriteThatMayBeStoredInADroppedTableDoesNotMakeANewOne() {
+    cluster.write("m v=0 0");
+    cluster.owner.gate = new CompletableFuture<>();
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(Duration.ofMillis(100));
+
+    cluster.coordinator.drop("m");
+
+    assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.coordinator.table("m")).isNull();
   }
 
   private void addColumn(String database, String table, String name) {

@@ -3,6 +3,7 @@ package io.tallow.model.batch;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.bytes.Bytes;
 import java.util.Arrays;
 
 /** Steps through the rows of a batch. Offsets refer to the batch's own array. */
@@ -67,6 +68,19 @@ public final class RowBatchReader {
     fieldCounts[shapeCount] = batch.getCount();
     batch.moveTo(shapeOffsets[shapeCount] + shapeLengths[shapeCount]);
     shapeCount++;
+  }
+
+  /** Makes a builder hold this row, ready to be appended to another batch. */
+  public void copyTo(RowBuilder row) {
+    byte[] bytes = batch.array();
+    row.clear();
+    row.tags.put(bytes, tagsOffset, tagsLength);
+    int[] fields = fieldsOfShape(bytes, shapeOffset());
+    for (int i = 0; i < fields.length; i++) {
+      row.add(fields[i], Bytes.getInt(bytes, cellsOffset + i * Cells.BYTES));
+    }
+    int tail = cellsOffset + fields.length * Cells.BYTES;
+    row.tail.put(bytes, tail, batch.position() - tail);
   }
 
   public int firstTagId() {

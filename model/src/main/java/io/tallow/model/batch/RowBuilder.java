@@ -139,7 +139,7 @@ public final class RowBuilder {
     add(field, tail.size() << Cells.SCALE_BITS | Cells.IN_TAIL);
   }
 
-  private void add(int field, int cell) {
+  void add(int field, int cell) {
     int index = fieldCount;
     if (index == fields.length) {
       fields = Arrays.copyOf(fields, index * 2);

@@ -7,7 +7,9 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueOrder;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -115,6 +117,31 @@ public record ScanPlan(
   public ScanPlan within(long earliest, long latest) {
     return new ScanPlan(
         table, earliest, latest, tagFilters, seriesFilter, rowFilter, output, resume);
+  }
+
+  /**
+   * Returns this plan for a later version that only added columns. A series with an added tag is
+   * newer than the scan, and would look like a repeat of another series, so it is left out.
+   */
+  public ScanPlan withoutSeriesOfNewTags(TableSchema later) {
+    List<Integer> tagIds = new ArrayList<>(table.tagIds());
+    Expression filter = seriesFilter;
+    for (Column column : later.columns()) {
+      if (column.role() == ColumnRole.TAG && !table.tagIds().contains(column.id())) {
+        tagIds.add(column.id());
+        Expression absent =
+            Expression.Call.of(
+                Operation.IS_NULL,
+                ValueType.BOOLEAN,
+                new Expression.Column(column.id(), ValueType.TEXT));
+        filter =
+            filter == null
+                ? absent
+                : Expression.Call.of(Operation.AND, ValueType.BOOLEAN, filter, absent);
+      }
+    }
+    Table widened = new Table(table.timeColumnId(), table.firstTagId(), tagIds);
+    return new ScanPlan(widened, minTime, maxTime, tagFilters, filter, rowFilter, output, resume);
   }
 
   /** Returns the plan for one of a page's unfinished ranges. */

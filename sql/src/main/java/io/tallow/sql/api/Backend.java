@@ -54,7 +54,9 @@ public interface Backend {
    */
   CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan);
 
-  /** Writes rows whose types and times the engine has already checked against this version. */
+  /**
+   * Writes rows whose types fit this version. If one's time or series is refused, none is stored.
+   */
   CompletableFuture<?> write(TableSchema table, InsertedRows rows);
 
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */

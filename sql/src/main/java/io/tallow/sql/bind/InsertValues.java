@@ -8,7 +8,9 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.plan.Planner;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Statement;
@@ -17,15 +19,20 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The rows of an INSERT, checked against one version of its table. */
 public final class InsertValues implements InsertedRows {
   private final List<Column> columns;
+  private final boolean ignoresCase;
   private final List<List<Expression.Constant>> rows = new ArrayList<>();
 
   public InsertValues(Context context, TableSchema table, Statement.Insert insert) {
     columns = targets(table, insert);
+    ignoresCase =
+        IntStream.range(0, insert.columns().size())
+            .anyMatch(i -> !insert.columns().get(i).text().equals(columns.get(i).name()));
     int timePosition = columns.indexOf(table.timeColumn());
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
     for (List<Syntax> written : insert.rows()) {
@@ -38,11 +45,25 @@ public final class InsertValues implements InsertedRows {
       for (Column column : columns) {
         row.add(value(binder, written.get(row.size()), column));
       }
-      if (!context.describing()) {
-        checkTime(table, timePosition < 0 ? null : row.get(timePosition).bits(), context.now());
+      if (!context.describing() && (timePosition < 0 || !row.get(timePosition).hasValue())) {
+        throw new TallowException(
+            ErrorCode.NOT_NULL_VIOLATION,
+            "null value in column \""
+                + table.timeColumn().name()
+                + "\" violates not-null constraint");
       }
       rows.add(row);
     }
+  }
+
+  /**
+   * Regions take a write from before added columns, and one of those may match a name better. So a
+   * match that ignores case is first confirmed by a scan, which needs the very latest version (S5).
+   */
+  public CompletableFuture<?> writeTo(Backend backend, TableSchema table) {
+    return ignoresCase
+        ? backend.scan(table, Planner.probe(table)).thenCompose(_ -> backend.write(table, this))
+        : backend.write(table, this);
   }
 
   @Override
@@ -110,19 +131,5 @@ public final class InsertValues implements InsertedRows {
     }
     Expression converted = binder.convert(syntax, value, type);
     return converted instanceof Expression.Constant constant ? constant : Evaluator.fold(converted);
-  }
-
-  private void checkTime(TableSchema table, @Nullable Long time, long now) {
-    if (time == null) {
-      throw new TallowException(
-          ErrorCode.NOT_NULL_VIOLATION,
-          "null value in column \""
-              + table.timeColumn().name()
-              + "\" violates not-null constraint");
-    }
-    if (time < table.oldestLiveTime(now)) {
-      throw Errors.invalid(
-          "row " + (rows.size() + 1) + " of INSERT is already past the table's TTL");
-    }
   }
 }

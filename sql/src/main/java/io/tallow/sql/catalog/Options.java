@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +36,25 @@ final class Options {
     var changes =
         new Database.OptionChanges(
             read("auto_create", Options::truth),
-            read("ttl", Options::retention),
+            read("ttl", text -> length("ttl", text)),
             count("regions", 1),
             number("max_series", 0, Long.MAX_VALUE),
             number("max_samples_per_second", 0, Long.MAX_VALUE),
-            count("max_concurrent_queries", 0));
+            count("max_concurrent_queries", 0),
+            read("max_future", text -> length("max_future", text)));
     refuseOthers(
-        "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries");
+        "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries, max_future");
     return changes;
   }
 
-  /** Nanoseconds, or 0 to keep rows for ever. */
-  long ttl() {
-    return requireNonNullElse(read("ttl", Options::retention), 0L);
+  /** A table's TTL in nanoseconds, or 0 to keep rows for ever. */
+  long ttl(LongSupplier ofDatabase) {
+    Long ttl =
+        read(
+            "ttl",
+            text ->
+                text.equalsIgnoreCase("default") ? ofDatabase.getAsLong() : length("ttl", text));
+    return requireNonNullElse(ttl, 0L);
   }
 
   /** The count of a table's regions, or 0 if none is stated. */
@@ -73,14 +80,15 @@ final class Options {
   }
 
   /** Rows cannot be brought back, so a length that is open to doubt is refused or rounded up. */
-  private static long retention(String text) {
+  private static long length(String option, String text) {
     if (List.of("none", "forever", "null", "0").contains(text.toLowerCase(Locale.ROOT))) {
       return 0;
     }
     Interval length = DOUBTFUL_UNIT.matcher(text).matches() ? null : Interval.parse(text);
     if (length == null || length.totalNanos() < 0) {
       throw Errors.invalid(
-          "ttl must be a length of time with a unit that is clear, such as '30 days', or 'none'");
+          option
+              + " must be a length of time with a unit that is clear, such as '30 days', or 'none'");
     }
     long days = length.months() / 12 * LONGEST_YEAR + length.months() % 12 * LONGEST_MONTH;
     return new Interval(0, days + length.days(), length.nanos()).totalNanos();

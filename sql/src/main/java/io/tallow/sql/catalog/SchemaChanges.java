@@ -4,8 +4,10 @@ import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
@@ -43,7 +45,10 @@ public final class SchemaChanges {
             ? backend.refreshCatalog().thenApply(_ -> changes.bind(definition))
             : CompletableFuture.completedFuture(change))
         .thenCompose(exact -> backend.changeSchema(exact, idempotencyKey))
-        .thenApply(_ -> Result.done(command(definition)));
+        .thenApply(_ -> Result.done(command(definition)))
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                destroys(definition) ? withAdviceOnCase(failure) : failure));
   }
 
   private static String command(Definition definition) {
@@ -69,19 +74,49 @@ public final class SchemaChanges {
           new SchemaChange.AlterDatabase(
               existingDatabase(alter.name()), new Options(alter.options()).database());
       case Definition.DropDatabase drop ->
-          new SchemaChange.DropDatabase(existingDatabase(drop.name()), drop.ifExists());
+          new SchemaChange.DropDatabase(owned(drop.name().text()), drop.ifExists());
       case Definition.CreateTable create -> createTable(create);
-      case Definition.AlterTable alter -> alterTable(alter);
-      case Definition.TruncateTable truncate -> {
-        String database = administered(truncate.name());
-        yield new SchemaChange.TruncateTable(database, tableName(database, truncate.name()));
-      }
-      case Definition.DropTable drop -> {
-        String database = administered(drop.name());
-        yield new SchemaChange.DropTable(
-            database, tableName(database, drop.name()), drop.ifExists());
-      }
+      case Definition.AlterTable alter -> alterTable(destroys(alter) ? exactly(alter) : alter);
+      case Definition.TruncateTable truncate ->
+          new SchemaChange.TruncateTable(
+              administered(exactly(truncate.name())), truncate.name().name().text());
+      case Definition.DropTable drop ->
+          new SchemaChange.DropTable(
+              administered(exactly(drop.name())), drop.name().name().text(), drop.ifExists());
     };
+  }
+
+  private static boolean destroys(Definition definition) {
+    return switch (definition) {
+      case Definition.DropDatabase _, Definition.DropTable _, Definition.TruncateTable _ -> true;
+      case Definition.AlterTable alter ->
+          alter.actions().stream().anyMatch(Definition.DropColumn.class::isInstance);
+      default -> false;
+    };
+  }
+
+  /** What a statement destroys is never chosen by ignoring case. */
+  private static TableName exactly(TableName table) {
+    Name qualifier = table.qualifier();
+    return new TableName(qualifier == null ? null : exactly(qualifier), exactly(table.name()));
+  }
+
+  private static Name exactly(Name name) {
+    return new Name(name.text(), true);
+  }
+
+  private static Definition.AlterTable exactly(Definition.AlterTable alter) {
+    return new Definition.AlterTable(exactly(alter.name()), alter.actions(), alter.ifExists());
+  }
+
+  private static Throwable withAdviceOnCase(Throwable failure) {
+    TallowException error = TallowException.of(failure);
+    return error.code().httpStatus() == 404 || error.code() == ErrorCode.UNKNOWN_COLUMN
+        ? new TallowException(
+            error.code(),
+            error.getMessage()
+                + " (DROP and TRUNCATE match case: put a name with capitals in double quotes)")
+        : failure;
   }
 
   private static String newDatabaseName(Name name) {
@@ -127,7 +162,7 @@ public final class SchemaChanges {
     NewTable table = new NewTable(create);
     Options options = new Options(create.options());
     int regions = options.regions();
-    long ttl = options.ttl();
+    long ttl = options.ttl(() -> ttlOf(database));
     options.refuseOthers("regions, ttl");
     return new SchemaChange.CreateTable(
         database,
@@ -147,13 +182,13 @@ public final class SchemaChanges {
       table.columns().forEach(column -> columns.add(column.name()));
     }
     List<AlterAction> actions = new ArrayList<>();
-    alter.actions().forEach(action -> actions.add(action(action, columns)));
+    alter.actions().forEach(action -> actions.add(action(action, database, columns)));
     return new SchemaChange.AlterTable(
         database, tableName(database, alter.name()), actions, alter.ifExists());
   }
 
   /** Keeps {@code columns} as the statement's next action will find them. */
-  private AlterAction action(Definition.Action action, ColumnNames columns) {
+  private AlterAction action(Definition.Action action, String database, ColumnNames columns) {
     return switch (action) {
       case Definition.AddColumn add -> {
         String name = newName(add.column().name(), columns.find(add.column().name()));
@@ -165,7 +200,8 @@ public final class SchemaChanges {
         yield new AlterAction.AddColumn(column, add.ifNotExists());
       }
       case Definition.DropColumn drop ->
-          new AlterAction.DropColumn(removeColumn(drop.column(), columns), drop.ifExists());
+          new AlterAction.DropColumn(
+              removeColumn(exactly(drop.column()), columns), drop.ifExists());
       case Definition.RenameColumn rename -> {
         String column = removeColumn(rename.column(), columns);
         columns.add(rename.newName().text());
@@ -174,7 +210,7 @@ public final class SchemaChanges {
       case Definition.RenameTable rename -> new AlterAction.RenameTable(rename.newName().text());
       case Definition.SetOptions set -> {
         Options options = new Options(set.options());
-        long ttl = options.ttl();
+        long ttl = options.ttl(() -> ttlOf(database));
         options.refuseOthers("ttl");
         yield new AlterAction.SetTtl(ttl);
       }
@@ -185,5 +221,11 @@ public final class SchemaChanges {
     String name = exact(written, columns.find(written));
     columns.remove(name);
     return name;
+  }
+
+  private long ttlOf(String databaseName) {
+    guessed = true;
+    Database database = backend.database(databaseName);
+    return database == null ? 0 : database.options().ttlNanos();
   }
 }

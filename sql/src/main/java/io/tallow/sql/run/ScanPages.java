@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The pages of a scan: one round over all regions, then each unfinished range in turn. */
 final class ScanPages implements Pages {
   private final Execution execution;
-  private final ScanPlan plan;
+
   private final Deque<Resume> unfinished = new ArrayDeque<>();
+  private ScanPlan plan;
   private TableSchema table;
 
   ScanPages(Execution execution, Plan.Scan scan) {
@@ -34,7 +35,7 @@ final class ScanPages implements Pages {
   public CompletableFuture<Page> next() {
     Resume resume = unfinished.poll();
     CompletableFuture<List<ScanResult>> round =
-        resume == null ? execution.backend().scan(table, plan) : resume(plan.resuming(resume));
+        resume == null ? execution.backend().scan(table, plan) : resume(resume);
     return round
         .thenCompose(
             results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
@@ -45,11 +46,13 @@ final class ScanPages implements Pages {
         });
   }
 
-  /** Columns that were added meanwhile change nothing about the rows, so a long scan goes on. */
-  private CompletableFuture<List<ScanResult>> resume(ScanPlan rest) {
+  /**
+   * A long scan goes on after columns were added, over the series that its own version can name.
+   */
+  private CompletableFuture<List<ScanResult>> resume(Resume rest) {
     return execution
         .backend()
-        .scan(table, rest)
+        .scan(table, plan.resuming(rest))
         .exceptionallyCompose(failure -> {
           TableSchema newer =
               TallowException.unwrap(failure) instanceof StaleSchemaException
@@ -59,6 +62,7 @@ final class ScanPages implements Pages {
             return CompletableFuture.failedFuture(failure);
           }
           table = newer;
+          plan = plan.withoutSeriesOfNewTags(newer);
           return resume(rest);
         });
   }

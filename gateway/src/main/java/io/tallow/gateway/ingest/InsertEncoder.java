@@ -1,0 +1,47 @@
+package io.tallow.gateway.ingest;
+
+import io.tallow.gateway.lineprotocol.BadLine;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.StaleSchemaException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Writes the rows of an INSERT. If one of them is refused, none is stored. */
+public record InsertEncoder(TableSchema planned, InsertedRows rows) implements RowSource {
+  public CompletableFuture<?> writeTo(Writer writer, String database, Executor encoder) {
+    return writer
+        .write(database, this, encoder)
+        .thenAccept(outcome -> {
+          if (outcome.refusals().count() > 0) {
+            throw new TallowException(
+                ErrorCode.INVALID_VALUE, "INSERT stored nothing: " + outcome.refusals().causes());
+          }
+        });
+  }
+
+  @Override
+  public void encode(WritePlan plan) {
+    TablePlan table = plan.table(planned.name());
+    TableSchema current = table.schema();
+    if (current == null || current.id() != planned.id() || current.version() != planned.version()) {
+      throw new StaleSchemaException();
+    }
+    RowBuilder row = new RowBuilder();
+    for (int i = 0; i < rows.size(); i++) {
+      try {
+        long time = rows.fill(i, row);
+        if (table.admits(time)) {
+          table.append(row, time);
+        }
+      } catch (BadLine bad) {
+        plan.refusals().add("row", i + 1, String.valueOf(bad.getMessage()), planned.name());
+        table.discardRows();
+        return;
+      }
+    }
+  }
+}

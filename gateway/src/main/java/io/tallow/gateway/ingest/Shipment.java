@@ -1,0 +1,120 @@
+package io.tallow.gateway.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.routing.Delivered;
+import io.tallow.gateway.routing.RegionBatch;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Decides what becomes of a plan's batches when their table changes on the way (S5).
+ *
+ * <p>The first region that stores a batch fixes the version for all of that table's lines: the
+ * request then counts as older than the change. Batches name columns by id, so the rest are sent on
+ * as they are. A table that no region has taken is withdrawn, and planned again.
+ */
+final class Shipment {
+  private final WritePlan plan;
+  private final CatalogMirror mirror;
+  private final Set<Long> taken = new HashSet<>();
+  private final Set<Long> inDoubt = new HashSet<>();
+  private final Set<Long> withdrawn = new HashSet<>();
+
+  Shipment(WritePlan plan, CatalogMirror mirror) {
+    this.plan = plan;
+    this.mirror = mirror;
+  }
+
+  WritePlan plan() {
+    return plan;
+  }
+
+  /** The ids of the tables of which nothing is stored, or ever will be under this plan. */
+  Set<Long> withdrawn() {
+    return withdrawn;
+  }
+
+  /** Gives the batches to send next. The mirror must have been confirmed since the refusals. */
+  List<RegionBatch> remainderOf(Delivered delivered) {
+    delivered.stored().forEach(target -> taken.add(target.tableId()));
+    delivered.refused().stream()
+        .filter(Delivered.Refused::inDoubt)
+        .forEach(refused -> inDoubt.add(refused.batch().tableId()));
+    Map<Long, TableSchema> planned = plan.schemasById();
+    List<RegionBatch> remainder = new ArrayList<>();
+    for (Delivered.Refused refused : delivered.refused()) {
+      RegionBatch batch = refused.batch();
+      remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId()))));
+    }
+    return remainder;
+  }
+
+  private List<RegionBatch> sendOn(RegionBatch batch, TableSchema planned) {
+    long id = planned.id();
+    TableView table = mirror.table(id);
+    if (!taken.contains(id) && !inDoubt.contains(id)) {
+      withdrawn.add(id);
+      return List.of();
+    }
+    if (table != null && table.schema().additiveSince() <= planned.version()) {
+      return addressedTo(table, batch);
+    }
+    if (!taken.contains(id)) {
+      throw undecided(planned);
+    }
+    if (table == null) {
+      return List.of(); // They were dropped with the rest of their table.
+    }
+    // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
+    if (mirror.route(batch.regionId()) == null
+        && (inDoubt.contains(id) || !keepsNames(planned, table))) {
+      throw undecided(planned);
+    }
+    return addressedTo(table, batch);
+  }
+
+  private static boolean keepsNames(TableSchema planned, TableView table) {
+    return planned.name().equals(table.schema().name())
+        && planned.columns().stream().allMatch(old -> old.equals(table.column(old.name())));
+  }
+
+  private List<RegionBatch> addressedTo(TableView table, RegionBatch batch) {
+    long version = table.schema().version();
+    if (mirror.route(batch.regionId()) != null) {
+      return List.of(new RegionBatch(batch.regionId(), batch.tableId(), version, batch.rows()));
+    }
+    Map<Long, RowBatchWriter> writers = new TreeMap<>();
+    RowBuilder row = new RowBuilder();
+    RowBatchReader rows = new RowBatchReader(batch.rows());
+    while (rows.next()) {
+      rows.copyTo(row);
+      long regionId = table.routes().get(table.indexOf(row.key(rows.firstTagId()))).regionId();
+      writers
+          .computeIfAbsent(regionId, _ -> new RowBatchWriter(rows.firstTagId(), 256))
+          .append(row, rows.time());
+    }
+    List<RegionBatch> parts = new ArrayList<>();
+    writers.forEach((regionId, writer) ->
+        parts.add(new RegionBatch(regionId, batch.tableId(), version, writer.toBytes())));
+    return parts;
+  }
+
+  private static TallowException undecided(TableSchema planned) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE,
+        "table '" + planned.name() + "' and its regions changed while the rows were on their way");
+  }
+}

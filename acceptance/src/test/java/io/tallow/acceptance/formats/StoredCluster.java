@@ -130,7 +130,7 @@ final class StoredCluster {
     }
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> tree = Files.walk(from)) {
       for (Path source : tree.filter(path -> !path.toString().endsWith("lock")).toList()) {
         Files.copy(source, to.resolve(from.relativize(source).toString()));

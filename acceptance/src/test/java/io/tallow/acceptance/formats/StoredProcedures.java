@@ -1,0 +1,142 @@
+package io.tallow.acceptance.formats;
+
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Reply;
+import io.tallow.check.client.Rows;
+import io.tallow.check.client.TallowClient;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A cluster that was killed with a token, a backup, and an unfinished procedure of each kind.
+ *
+ * <p>Run this class from the module's folder, with the zip file's path, to add a release's fixture.
+ */
+final class StoredProcedures {
+  static final ClusterShape SHAPE = new ClusterShape(1, 4, 4, 1, 4);
+  static final int ROWS = 40;
+
+  /** Procedures store this path, so it must mean the same in every checkout. */
+  static final String BACKUPS = "/proc/self/cwd/target/stored-backups";
+
+  static final Map<String, String> CHANGES =
+      Map.of(
+          "create_database", "CREATE DATABASE made",
+          "alter_database", "ALTER DATABASE altered SET (ttl = '7 days')",
+          "drop_database", "DROP DATABASE dropped",
+          "create_table",
+              "CREATE TABLE made (time TIMESTAMP, farm TEXT, power BIGINT, PRIMARY KEY (farm, time))",
+          "alter_table", "ALTER TABLE altered RENAME COLUMN power TO kilowatts",
+          "truncate_table", "TRUNCATE truncated",
+          "drop_table", "DROP TABLE dropped");
+
+  static final List<String> OTHER_KINDS =
+      List.of(
+          "ensure_table",
+          "failover",
+          "move_region",
+          "split_region",
+          "drain",
+          "backup",
+          "restore",
+          "remove_node");
+
+  private StoredProcedures() {}
+
+  static void main(String[] arguments) throws IOException {
+    Files.createDirectories(Path.of(BACKUPS));
+    try (LocalCluster cluster = LocalCluster.start(SHAPE)) {
+      TallowClient client = cluster.client();
+      fill(client);
+      beginChanges(client);
+      beginOperations(cluster);
+      Set<String> missing = new TreeSet<>(OTHER_KINDS);
+      missing.addAll(CHANGES.keySet());
+      Rows unfinished =
+          client.execute(
+              null,
+              "SELECT type, step FROM system.procedures WHERE state IN ('queued', 'running')");
+      unfinished.rows().forEach(row -> missing.remove(String.valueOf(row.getFirst())));
+      if (!missing.isEmpty()) {
+        throw new IOException("these are not under way: " + missing);
+      }
+      cluster.kill(cluster.file().nodes().stream().map(node -> node.name()).toArray(String[]::new));
+      Files.deleteIfExists(Path.of(arguments[0]));
+      try (FileSystem zip =
+          FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+        StoredCluster.copy(cluster.folder().resolve("nodes"), zip.getPath("/nodes"));
+        StoredCluster.copy(Path.of(BACKUPS), zip.getPath("/backups"));
+      }
+    }
+  }
+
+  private static void fill(TallowClient client) throws IOException {
+    for (String database : List.of("north", "south", "altered", "dropped")) {
+      client.execute(null, "CREATE DATABASE " + database);
+      client.store(database, rowsOf("fleet"));
+    }
+    for (String table : List.of("altered", "truncated", "dropped", "widened")) {
+      client.store("north", rowsOf(table));
+    }
+    administer(client, "tokens/create?name=collectors&db=north&right=write");
+    administer(client, "backup?db=south&folder=" + BACKUPS + "/finished");
+  }
+
+  private static void beginChanges(TallowClient client) throws IOException {
+    administer(client, "steps/hold?step=commit");
+    administer(client, "steps/hold?step=plan&db=made");
+    administer(client, "steps/hold?step=plan&db=altered");
+    for (String statement : CHANGES.values()) {
+      client.sql("north", statement);
+    }
+    client.write("north", "widened,farm=f0 pitch=1 1");
+  }
+
+  /** With every disk paused and the other storage nodes too, nothing can finish. */
+  private static void beginOperations(LocalCluster cluster) throws IOException {
+    TallowClient client = cluster.client();
+    Rows regions =
+        client.execute(
+            null,
+            "SELECT region_id, node FROM system.regions WHERE database = 'south' OR table_name = 'fleet' AND database = 'north' ORDER BY 1");
+    cluster.pause("disk-1", "disk-2", "disk-3");
+    cluster.kill("disk-4", "storage-4");
+    cluster.pause("storage-1", "storage-2", "storage-3");
+    for (String call :
+        List.of(
+            "regions/move?region=" + regions.integer(0, 0),
+            "regions/split?region=" + regions.integer(1, 0),
+            "nodes/drain?node=storage-3",
+            "nodes/remove?node=disk-4",
+            "backup?db=south&folder=" + BACKUPS + "/unfinished",
+            "restore?db=restored&folder=" + BACKUPS + "/finished")) {
+      administer(client, call + "&wait=0");
+    }
+    Pause.sleep(Duration.ofMillis(200));
+  }
+
+  private static String rowsOf(String table) {
+    var lines = new StringBuilder();
+    for (int row = 0; row < ROWS; row++) {
+      lines.append(table + ",farm=f" + row + " power=" + row + "i 1\n");
+    }
+    return lines.toString();
+  }
+
+  static void administer(TallowClient client, String call) throws IOException {
+    Reply reply = client.post("/admin/" + call, new byte[0]);
+    if (!reply.succeeded()) {
+      throw new IOException(call + " failed: " + reply);
+    }
+  }
+}

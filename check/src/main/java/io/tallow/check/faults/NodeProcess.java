@@ -16,13 +16,22 @@ import org.jspecify.annotations.Nullable;
 /** One node's process and folder. Faults may overlap, so every action is harmless to repeat. */
 public final class NodeProcess {
   private final ProcessBuilder command;
+  private final List<List<String>> builds;
   private final Path folder;
   private final Path log;
   private final Consumer<String> onDeath;
   private volatile @Nullable Process process;
   private boolean paused;
+  private int starts;
 
-  NodeProcess(ProcessBuilder command, Path folder, Path log, Consumer<String> onDeath) {
+  /** Each start takes the next of the command lines in {@code builds}. */
+  NodeProcess(
+      ProcessBuilder command,
+      List<List<String>> builds,
+      Path folder,
+      Path log,
+      Consumer<String> onDeath) {
+    this.builds = builds;
     this.command =
         command
             .redirectErrorStream(true)
@@ -45,7 +54,7 @@ public final class NodeProcess {
   public synchronized void start() throws IOException {
     if (process == null) {
       note("start");
-      Process started = command.start();
+      Process started = command.command(builds.get(starts++ % builds.size())).start();
       process = started;
       // Not on the common pool: on two cores its one thread would wait for this lock, and the
       // lock's holder for an onExit that needs that thread.

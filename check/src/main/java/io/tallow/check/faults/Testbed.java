@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +37,19 @@ public final class Testbed implements AutoCloseable {
    *
    * @param prefix words before each node's command line, such as those of taskset
    * @param arguments further arguments of {@code tallow server}
+   * @param otherBuilds the launchers of builds that take turns with this one, at each start
    */
   public record Setup(
-      ClusterShape shape, boolean fakeClocks, List<String> prefix, List<String> arguments) {
+      ClusterShape shape,
+      boolean fakeClocks,
+      List<String> prefix,
+      List<String> arguments,
+      List<String> otherBuilds) {
+    public Setup(
+        ClusterShape shape, boolean fakeClocks, List<String> prefix, List<String> arguments) {
+      this(shape, fakeClocks, prefix, arguments, List.of());
+    }
+
     public static Setup of(ClusterShape shape) {
       return new Setup(shape, false, List.of(), List.of());
     }
@@ -163,8 +175,16 @@ public final class Testbed implements AutoCloseable {
     if (network != null) {
       words.addAll(network.attach(node));
     }
-    words.addAll(Programs.tallow(serverArguments(node, data)));
-    var command = new ProcessBuilder(words);
+    List<List<String>> builds = new ArrayList<>();
+    for (String launcher :
+        Stream.concat(Programs.tallow(List.of()).stream(), setup.otherBuilds().stream()).toList()) {
+      builds.add(
+          Stream.of(words, List.of(launcher), serverArguments(node, data))
+              .flatMap(List::stream)
+              .toList());
+    }
+    Collections.rotate(builds, node.slot());
+    var command = new ProcessBuilder();
     command
         .environment()
         .put(
@@ -176,7 +196,7 @@ public final class Testbed implements AutoCloseable {
     }
     Path log = folder.resolve("logs").resolve(node.name() + ".log");
     var process =
-        new NodeProcess(command, data, log, how -> onDeath.accept(node.name() + " " + how));
+        new NodeProcess(command, builds, data, log, how -> onDeath.accept(node.name() + " " + how));
     processes.put(node, process);
     process.start();
   }

@@ -49,6 +49,13 @@ final class Promises extends Scenario {
   private int faults = 20;
 
   @Option(
+      names = "--other-build",
+      paramLabel = "LAUNCHER",
+      description =
+          "Another build's bin/tallow. Each restart upgrades a node to it, or takes it back.")
+  private List<String> otherBuilds = new ArrayList<>();
+
+  @Option(
       names = "--url",
       split = ",",
       paramLabel = "URL",
@@ -99,7 +106,8 @@ final class Promises extends Scenario {
   private Trial trial(long trialSeed) {
     // By default a run would end before much is flushed, trimmed or collected unasked.
     List<String> arguments = trialSeed % 2 == 0 ? List.of("--flush-age=6s") : List.of();
-    var setup = new Testbed.Setup(SHAPE, FakeClock.isAvailable(), List.of(), arguments);
+    var setup =
+        new Testbed.Setup(SHAPE, FakeClock.isAvailable(), List.of(), arguments, otherBuilds);
     return new Trial(
         "promises seed " + trialSeed,
         setup,

@@ -118,7 +118,7 @@ final class Queries {
   private <T> CompletableFuture<T> withPlan(
       Context context, Query query, Function<Planned, CompletableFuture<T>> use) {
     Session session = context.session();
-    TableName name = query.baseTable();
+    TableName name = QueryBinder.baseTable(query);
     if (name == null) {
       return use.apply(plan(context, query, null, Relation.oneRow()));
     }
@@ -138,7 +138,7 @@ final class Queries {
   }
 
   private Planned plan(Context context, Query query, @Nullable TableSchema table, Relation base) {
-    Relation result = new QueryBinder(context, planner, base).bind(query);
+    Relation result = new QueryBinder(context, planner, _ -> base).bind(query);
     Plan plan = planner.project(result.source(), result.values());
     return new Planned(context, table, plan, result.resultColumns());
   }

@@ -67,6 +67,9 @@ class RefusalTest {
           CREATE TABLE t (farm TEXT, PRIMARY KEY (farm)) @ one TIMESTAMP
           CREATE TABLE t (time TIMESTAMP, id BIGINT, PRIMARY KEY (id, time)) @ must be TEXT
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY, v FLOAT8 NOT NULL) @ NOT NULL
+          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k TEXT TAG NOT NULL) @ NOT NULL
+          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k VARCHAR(3)) @ a length or a precision
+          CREATE TABLE t (time TIMESTAMPTZ(0) PRIMARY KEY) @ a length or a precision
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY) WITH (shards = 2) @ shards
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY) WITH (regions = 0) @ at least 1
           ALTER TABLE fleet SET (ttl = 30) @ with a unit

@@ -126,6 +126,9 @@ final class Aggregates {
     if (call.distinct() && !(reduction instanceof Reduction.Plain plain && plain.distinct())) {
       throw Errors.unsupported("DISTINCT in " + arguments.function());
     }
+    if (!call.orderBy().isEmpty()) {
+      throw Errors.unsupported("ORDER BY inside " + arguments.function());
+    }
     if (call.withinGroup() != null && !call.name().startsWith("percentile_")) {
       throw Errors.syntax(arguments.function() + " is not an ordered-set aggregate");
     }

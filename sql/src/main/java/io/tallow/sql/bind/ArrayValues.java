@@ -16,9 +16,9 @@ final class ArrayValues {
     if (array instanceof Syntax.Array listed) {
       return listed.elements();
     }
-    if (array instanceof Syntax.Cast cast) {
+    if (array instanceof Syntax.Cast cast && cast.type().array()) {
       return elements(binder, cast.value(), cast.type().type()).stream()
-          .<Syntax>map(element -> new Syntax.Cast(element, cast.type()))
+          .<Syntax>map(element -> new Syntax.Cast(element, cast.type().element()))
           .toList();
     }
     if (array instanceof Syntax.Parameter parameter) {

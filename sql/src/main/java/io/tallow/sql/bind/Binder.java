@@ -65,7 +65,18 @@ final class Binder {
           case Syntax.Operator operator -> new Operators(this).bind(operator);
           case Syntax.Call call -> new Functions(this, call).bind();
           case Syntax.Star _ -> throw Errors.syntax("* is not allowed inside an expression");
+          case Syntax.Quantified(_, _, _, Syntax.Subquery _),
+              Syntax.Subquery _,
+              Syntax.Exists _,
+              Syntax.ArrayOfQuery _ ->
+              throw Errors.unsupported("a subquery outside FROM");
+          case Syntax.Windowed _ -> throw Errors.unsupported("a window function (OVER)");
+          case Syntax.Quantified quantified -> new Operators(this).bind(quantified);
+          case Syntax.Collate collate -> collated(collate);
           case Syntax.Array _ -> throw Errors.unsupported("an array outside ANY or ALL");
+          case Syntax.Subscript _, Syntax.Slice _ -> throw Errors.unsupported("an array subscript");
+          case Syntax.Row _, Syntax.Field _ -> throw Errors.unsupported("a row as a value");
+          case Syntax.NamedArgument _ -> throw Errors.unsupported("a named argument");
         };
     context.charge(bound, 0);
     return bound;
@@ -195,11 +206,31 @@ final class Binder {
   }
 
   private Expression cast(Syntax syntax, TypeName target) {
+    if (target.array()) {
+      throw Errors.unsupported("an array outside ANY or ALL");
+    }
+    if (target.fields() != null) {
+      return cast(new Syntax.Untyped(Intervals.inUnit(textOf(syntax), target)), TypeName.of("interval"));
+    }
     Expression value = convert(syntax, bindPreferring(syntax, target.type()), target.type());
-    if (target.scale() != null) {
-      return roundDecimal(value, target.scale());
+    List<Integer> modifiers = target.modifiers();
+    if (!modifiers.isEmpty()) {
+      return switch (target.name()) {
+        case "numeric" -> roundDecimal(value, modifiers.size() > 1 ? modifiers.getLast() : 0);
+        case "varchar" ->
+            Calls.call(Operation.LEFT, value.type(), value, Calls.integer(modifiers.getFirst()));
+        default -> throw Errors.unsupported("a precision for type " + target.name());
+      };
     }
     return target.name().equals("date") ? Calendar.truncate("day", value, context.zone()) : value;
+  }
+
+  /** Text is ordered by code point, which these collations ask for. */
+  private Expression collated(Syntax.Collate collate) {
+    if (!List.of("default", "C", "POSIX", "ucs_basic").contains(collate.collation().text())) {
+      throw Errors.unsupported("the collation " + collate.collation());
+    }
+    return bind(collate.value(), ValueType.TEXT, "COLLATE");
   }
 
   private static Expression number(String digits) {

@@ -42,7 +42,7 @@ final class Functions {
       throw new TallowException(
           ErrorCode.UNKNOWN_FUNCTION, "function " + arguments.function() + " is not supported");
     }
-    if (call.distinct() || call.filter() != null || call.withinGroup() != null) {
+    if (call.hasAggregateClause()) {
       throw Errors.syntax(arguments.function() + " is not an aggregate function");
     }
     return bound;

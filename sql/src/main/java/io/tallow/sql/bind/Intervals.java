@@ -6,6 +6,7 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TypeName;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
@@ -38,6 +39,9 @@ final class Intervals {
       return Interval.parse(text);
     }
     if (syntax instanceof Syntax.Cast cast) {
+      if (cast.type().fields() != null) {
+        return Interval.parse(inUnit(binder.textOf(cast.value()), cast.type()));
+      }
       if (binder.bindPreferring(cast.value(), ValueType.INTERVAL) instanceof Constant constant
           && constant.text() != null) {
         return Interval.parse(constant.text());
@@ -63,6 +67,17 @@ final class Intervals {
     return left == null || right == null
         ? null
         : left.plus(symbol.equals("-") ? right.negate() : right);
+  }
+
+  /** The text of a literal such as {@code INTERVAL '5' MINUTE}, with its unit inside. */
+  static String inUnit(@Nullable String count, TypeName type) {
+    if (count == null
+        || !count.matches("[-+]?\\d+")
+        || String.valueOf(type.fields()).contains(" ")
+        || !type.modifiers().isEmpty()) {
+      throw Errors.unsupported("an interval qualifier other than one unit after a whole number");
+    }
+    return count + " " + type.fields();
   }
 
   private static boolean isInterval(Binder binder, Syntax syntax) {

@@ -34,6 +34,9 @@ final class Operators {
   Expression bind(Syntax.Operator operator) {
     String symbol = operator.symbol();
     List<Syntax> operands = operator.operands();
+    if (operands.size() == 1 && !Character.isLetter(symbol.charAt(0)) && !"+-".contains(symbol)) {
+      throw Errors.unsupported("the prefix operator " + symbol);
+    }
     return switch (symbol) {
       case "and" -> Calls.join(Operation.AND, conditions(operands, "AND"));
       case "or" -> Calls.join(Operation.OR, conditions(operands, "OR"));
@@ -58,11 +61,6 @@ final class Operators {
   }
 
   private Expression compare(String symbol, Syntax left, Syntax right) {
-    if (right instanceof Syntax.Call call
-        && call.arguments().size() == 1
-        && List.of("any", "some", "all").contains(call.name())) {
-      return quantified(symbol, left, call.argument(0), call.name().equals("all"));
-    }
     List<Expression> sides =
         binder.unify(List.of(clamped(left, right), clamped(right, left)), "operator " + symbol);
     // With the constant always on the right, the planner has one form to look for.
@@ -121,9 +119,12 @@ final class Operators {
     return new Syntax.Untyped(Timestamps.format(nearest, ZoneOffset.UTC));
   }
 
-  private Expression quantified(String symbol, Syntax value, Syntax array, boolean all) {
+  Expression bind(Syntax.Quantified quantified) {
+    String symbol = quantified.symbol();
+    Syntax value = quantified.value();
+    boolean all = quantified.all();
     ValueType type = binder.bind(value).type();
-    List<Syntax> elements = ArrayValues.elements(binder, array, type);
+    List<Syntax> elements = ArrayValues.elements(binder, quantified.candidates(), type);
     if (elements.isEmpty()) {
       return all ? Constant.TRUE : Constant.FALSE;
     }
@@ -133,7 +134,8 @@ final class Operators {
     }
     return Calls.join(
         all ? Operation.AND : Operation.OR,
-        elements.stream().map(element -> compare(symbol, value, element)).toList());
+        elements.stream()
+.map(element -> binder.bind(quantified.against(element), BOOLEAN, "ANY or ALL")).toList());
   }
 
   private Expression in(List<Syntax> operands) {

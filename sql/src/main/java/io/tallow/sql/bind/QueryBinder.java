@@ -9,6 +9,10 @@ import io.tallow.sql.plan.FirstRows;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Source;
+import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.From;
+import io.tallow.sql.syntax.TableName;
+import java.util.function.Function;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
@@ -23,46 +27,117 @@ import org.jspecify.annotations.Nullable;
 public final class QueryBinder {
   private final Context context;
   private final Planner planner;
-  private final Relation base;
+  private final Function<TableName, Relation> tables;
 
-  /** {@code base} is the query's {@linkplain Query#baseTable() one table}. */
-  public QueryBinder(Context context, Planner planner, Relation base) {
+  /** {@code tables} gives the rows of a name that no WITH clause defines. */
+  public QueryBinder(Context context, Planner planner, Function<TableName, Relation> tables) {
     this.context = context;
     this.planner = planner;
-    this.base = base;
+    this.tables = tables;
+  }
+
+  /** The one table that a query reads, if any. */
+  public static @Nullable TableName baseTable(Query query) {
+    return baseTable(query, null);
+  }
+
+  private static @Nullable TableName baseTable(Query query, @Nullable Named outer) {
+    Named names = Named.add(query, outer);
+    From from = select(query).from();
+    return switch (from instanceof From.Aliased aliased ? aliased.from() : from) {
+      case From.Subquery inner -> baseTable(inner.query(), names);
+      case From.Table(TableName name) ->
+          Named.find(name, names) instanceof Named named
+              ? baseTable(named.with().query(), named.outer())
+              : name;
+      case From.Join _ -> throw Errors.unsupported("JOIN (more than one table in FROM)");
+      case null, default -> null;
+    };
+  }
+
+  /** The queries of the WITH clauses in sight, innermost first. */
+  private record Named(Query.With with, @Nullable Named outer) {
+    static @Nullable Named add(Query query, @Nullable Named outer) {
+      Named names = outer;
+      for (Query.With with : query.with()) {
+        if (with.recursive()) {
+          throw Errors.unsupported("WITH RECURSIVE");
+        }
+        names = new Named(with, names);
+      }
+      return names;
+    }
+
+    static @Nullable Named find(TableName table, @Nullable Named names) {
+      Named found = table.qualifier() == null ? names : null;
+      while (found != null && !found.with.name().text().equals(table.name().text())) {
+        found = found.outer;
+      }
+      return found;
+    }
+  }
+
+  private static Body.Select select(Query query) {
+    return switch (query.body()) {
+      case Body.Select select -> select;
+      case Query inner -> Body.Select.all(new From.Subquery(inner, false));
+      case Body.Values _ -> throw Errors.unsupported("VALUES outside INSERT");
+      case Body.SetOperation set -> throw Errors.unsupported(set.operator().name());
+    };
+  }
+
+  private Relation bind(From from, @Nullable Named names) {
+    return switch (from) {
+      case From.Table(TableName name) ->
+          Named.find(name, names) instanceof Named(Query.With with, var outer)
+              ? bind(with.query(), outer).as(name.name(), with.columns())
+              : tables.apply(name).as(name.name(), List.of());
+      case From.Subquery inner -> bind(inner.query(), names);
+      case From.Aliased named -> bind(named.from(), names).as(named.alias(), named.columns());
+      case From.Function function ->
+          throw Errors.unsupported("the table function " + function.call().name());
+      case From.Join _ -> throw Errors.unsupported("JOIN (more than one table in FROM)");
+    };
   }
 
   public Relation bind(Query query) {
+    return bind(query, null);
+  }
+
+  private Relation bind(Query query, @Nullable Named outer) {
+    Body.Select body = select(query);
+    if (body.groupingSets().size() > 1) {
+      throw Errors.unsupported("GROUPING SETS, ROLLUP or CUBE");
+    }
+    if (query.withTies() || !body.windows().isEmpty()) {
+      throw Errors.unsupported(query.withTies() ? "WITH TIES" : "WINDOW");
+    }
     Relation input =
-        switch (query.from()) {
-          case null -> base;
-          case Query.Table table -> base.as(table.alias(), List.of());
-          case Query.Subquery inner -> bind(inner.query()).as(inner.alias(), inner.columnAliases());
-        };
+        body.from() == null ? Relation.oneRow() : bind(body.from(), Named.add(query, outer));
     Source source = input.source();
-    if (query.where() != null) {
+    if (body.where() != null) {
       Binder where = new Binder(context, input, "WHERE");
-      source = source.where(where.bind(query.where(), ValueType.BOOLEAN, "WHERE"));
+      source = source.where(where.bind(body.where(), ValueType.BOOLEAN, "WHERE"));
     }
 
     Grouping grouping = new Grouping(input);
     Binder binder = new Binder(context, input, grouping, "SELECT");
-    SelectList select = new SelectList(binder, input, query.items());
-    query.groupBy().forEach(key -> grouping.addKey(select.groupKey(key)));
+    SelectList select = new SelectList(binder, input, body.items());
+    body.groupingSets().stream().flatMap(List::stream).forEach(key -> grouping.addKey(select.groupKey(key)));
     Expression having =
-        query.having() == null ? null : binder.bind(query.having(), ValueType.BOOLEAN, "HAVING");
+        body.having() == null ? null : binder.bind(body.having(), ValueType.BOOLEAN, "HAVING");
     List<Plan.SortKey> order = query.orderBy().stream().map(select::sortKey).toList();
     List<Plan.SortKey> distinctOn =
-        query.distinctOn().stream()
+        body.distinctOn().stream()
             .map(key -> select.sortKey(new Query.Order(key, false, false)))
             .toList();
 
     List<Expression> outputs = select.values();
-    if (grouping.isUsed() || having != null || !query.groupBy().isEmpty()) {
+    if (grouping.isUsed() || having != null || !body.groupingSets().isEmpty()) {
       source = grouping.plan(planner, source, having);
       outputs = outputs.stream().map(grouping::over).toList();
     }
-    if (query.distinct()) {
+    if (body.distinct()) {
       if (select.hasHiddenColumns()) {
         throw Errors.syntax("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
       }

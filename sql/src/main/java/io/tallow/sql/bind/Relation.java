@@ -15,6 +15,7 @@ import io.tallow.sql.plan.Source;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +103,10 @@ public record Relation(Source source, List<Named> columns, @Nullable Name alias)
         ErrorCode.AMBIGUOUS_COLUMN, "column reference " + column + " is ambiguous");
   }
 
-  void checkQualifier(@Nullable Name table) {
-    if (table != null && (alias == null || !alias.text().equalsIgnoreCase(table.text()))) {
+  void checkQualifier(@Nullable TableName table) {
+    if (table != null && (alias == null || !alias.text().equalsIgnoreCase(table.name().text()))) {
       throw new TallowException(
-          ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table);
+          ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
     }
   }
 }

@@ -4,6 +4,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.plan.Plan;
+import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
@@ -20,10 +21,10 @@ final class SelectList {
   private final List<Relation.Named> visible = new ArrayList<>();
   private final List<Expression> values = new ArrayList<>();
 
-  SelectList(Binder binder, Relation input, List<Query.Item> items) {
+  SelectList(Binder binder, Relation input, List<Body.Item> items) {
     this.binder = binder;
     this.input = input;
-    for (Query.Item item : items) {
+    for (Body.Item item : items) {
       if (item.value() instanceof Syntax.Star star) {
         input.checkQualifier(star.table());
         if (input.columns().isEmpty()) {

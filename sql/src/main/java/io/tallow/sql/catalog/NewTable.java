@@ -76,8 +76,13 @@ final class NewTable {
     if (type == ValueType.INTERVAL || List.of("date", "numeric").contains(column.type().name())) {
       throw Errors.unsupported("a column of type " + column.type().name());
     }
-    if (column.notNull() && !inKey) {
-      throw Errors.unsupported("NOT NULL on a field, since any write may leave a field out,");
+    if (column.notNull() && !(inKey && type == ValueType.TIMESTAMP)) {
+      throw Errors.unsupported(
+          "NOT NULL on " + column.name() + ", since any write may leave a tag or a field out,");
+    }
+    if (!column.type().modifiers().isEmpty()) {
+      throw Errors.unsupported(
+          "a length or a precision for " + column.name() + ", whose values are stored whole,");
     }
     if (inKey && type != ValueType.TEXT && type != ValueType.TIMESTAMP) {
       throw invalid("key column " + column.name() + " must be TEXT or TIMESTAMP");

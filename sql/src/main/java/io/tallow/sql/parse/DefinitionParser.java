@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** CREATE, ALTER, TRUNCATE and DROP. JSqlParser would hand their options back as loose words. */
+/** CREATE, ALTER, TRUNCATE and DROP. */
 final class DefinitionParser {
   private static final Set<String> CONSTRAINTS =
       Keywords.words("default unique check references foreign constraint generated collate");
@@ -85,6 +85,10 @@ final class DefinitionParser {
     do {
       if (tokens.accept("constraint")) {
         tokens.name();
+        if (!tokens.peek(0).is("primary")) {
+          refuseConstraint();
+          throw tokens.peek(0).unexpected();
+        }
       }
       if (tokens.accept("primary", "key")) {
         if (!key.isEmpty()) {
@@ -104,7 +108,7 @@ final class DefinitionParser {
     refuseConstraint();
     Name name = tokens.name();
     TypeName type = TypeNames.expect(tokens);
-    if (tokens.peek(0).is("[")) {
+    if (type.array()) {
       throw Errors.unsupported("an array column");
     }
     boolean inKey = false;

@@ -5,29 +5,22 @@ import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
-/**
- * INSERT ... VALUES. Nearly all of its cells are plain literals, which need no expression parser.
- */
+/** Parses INSERT. */
 final class InsertParser {
   private final Tokens tokens;
-  private final Function<List<Token>, Syntax> expressions;
+  private final QueryParser queries;
 
-  InsertParser(Tokens tokens, Function<List<Token>, Syntax> expressions) {
+  InsertParser(Tokens tokens) {
     this.tokens = tokens;
-    this.expressions = expressions;
+    this.queries = new QueryParser(tokens);
   }
 
   Statement parse() {
     tokens.expect("insert", "into");
     TableName table = tokens.tableName();
-    List<Name> columns =
-        tokens.peek(0).is("(") && !tokens.peek(1).is("select")
-            ? tokens.inParentheses(tokens::name)
-            : List.of();
+    List<Name> columns = queries.atQuery() ? List.of() : tokens.namesInParentheses();
     if (!tokens.accept("values")) {
       throw Errors.unsupported("INSERT without VALUES");
     }
@@ -41,25 +34,8 @@ final class InsertParser {
     return new Statement.Insert(table, columns, rows);
   }
 
+  /** No column has a default but NULL. */
   private Syntax cell() {
-    List<Token> cell = new ArrayList<>(1);
-    for (int depth = 0; depth > 0 || !(tokens.peek(0).is(",") || tokens.peek(0).is(")")); ) {
-      if (tokens.atEnd()) {
-        throw tokens.peek(0).unexpected();
-      }
-      Token token = tokens.take();
-      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
-      cell.add(token);
-    }
-    if (cell.isEmpty()) {
-      throw tokens.peek(0).unexpected();
-    }
-    Token last = cell.getLast();
-    if (cell.size() == 2 && cell.getFirst().is("-") && last.kind() == Token.Kind.NUMBER) {
-      return new Syntax.Numeral("-" + last.text());
-    }
-    Syntax literal =
-        cell.size() > 1 ? null : last.is("default") ? Syntax.Untyped.NULL : last.toLiteral();
-    return literal == null ? expressions.apply(cell) : literal;
+    return tokens.accept("default") ? Syntax.Untyped.NULL : queries.expressions().parse();
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
 
-/** Cuts text into tokens by PostgreSQL's rules, which JSqlParser's own lexer does not follow. */
+/** Cuts text into tokens by PostgreSQL's rules. */
 final class Lexer {
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final int LONGEST_NUMBER = 400;
@@ -96,12 +96,12 @@ final class Lexer {
 
   private Token symbol() {
     int start = position++;
-    if (sql.startsWith("::", start)) {
+    if (sql.startsWith("::", start) || sql.startsWith(":=", start)) {
       position++;
-    } else if (OPERATOR_CHARACTERS.indexOf(at(start)) >= 0) {
+    } else if (isOperatorCharacter(at(start))) {
       // A sign ends an operator, so that a<-1 compares with minus one.
       skipWhile(c ->
-          OPERATOR_CHARACTERS.indexOf(c) >= 0
+          isOperatorCharacter(c)
               && c != '+'
               && c != '-'
               && !sql.startsWith("/*", position));
@@ -116,6 +116,9 @@ final class Lexer {
       char character = sql.charAt(position++);
       if (character == quote) {
         if (at(position) != quote) {
+          if (quote == '\'' && skipToContinuation()) {
+            continue;
+          }
           return text.toString();
         }
         position++;
@@ -124,6 +127,22 @@ final class Lexer {
     }
     String what = quote == '"' ? "identifier" : "string";
     throw Errors.syntax("unterminated quoted " + what + " at character " + (start + 1));
+  }
+
+  /** Two strings with only spaces and a line break between them are one. */
+  private boolean skipToContinuation() {
+    int end = position;
+    boolean lineBreak = false;
+    for (; isSpace(at(end)); end++) {
+      lineBreak |= at(end) == '\n' || at(end) == '\r';
+    }
+    boolean continues = lineBreak && at(end) == '\'';
+    position = continues ? end + 1 : position;
+    return continues;
+  }
+
+  private static boolean isSpace(int character) {
+    return character == ' ' || (character >= '\t' && character <= '\r');
   }
 
   private static char escaped(char character) {
@@ -137,7 +156,7 @@ final class Lexer {
   /** Returns whether a token follows. */
   private boolean skipSpaceAndComments() {
     while (true) {
-      skipWhile(c -> c == ' ' || (c >= '\t' && c <= '\r'));
+      skipWhile(Lexer::isSpace);
       if (sql.startsWith("--", position)) {
         skipWhile(c -> c != '\n' && c != '\r');
       } else if (sql.startsWith("/*", position)) {
@@ -168,6 +187,10 @@ final class Lexer {
 
   private char at(int index) {
     return index < sql.length() ? sql.charAt(index) : '\0';
+  }
+
+  static boolean isOperatorCharacter(int character) {
+    return OPERATOR_CHARACTERS.indexOf(character) >= 0;
   }
 
   private static boolean isDigit(int character) {

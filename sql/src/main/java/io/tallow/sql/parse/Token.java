@@ -1,12 +1,12 @@
 package io.tallow.sql.parse;
 
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param start its offset in the statement
  */
 record Token(Kind kind, String text, int start) {
-  private static final TypeName BOOLEAN = new TypeName("bool", ValueType.BOOLEAN, null);
+  private static final TypeName BOOLEAN = TypeName.of("bool");
   private static final int MOST_PARAMETERS = 65_535;
 
   enum Kind {
@@ -32,6 +32,15 @@ record Token(Kind kind, String text, int start) {
   /** Whether this is the given keyword or symbol. */
   boolean is(String wordOrSymbol) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equals(wordOrSymbol);
+  }
+
+  boolean isWordIn(Set<String> words) {
+    return kind == Kind.WORD && words.contains(text);
+  }
+
+  /** Whether this is a symbol such as {@code <=} or {@code ~}, and not punctuation. */
+  boolean isOperator() {
+    return kind == Kind.SYMBOL && Lexer.isOperatorCharacter(text.charAt(0)) && !text.equals("=>");
   }
 
   boolean isName() {

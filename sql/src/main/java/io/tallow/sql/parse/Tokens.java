@@ -77,6 +77,30 @@ final class Tokens {
     return take().toName();
   }
 
+  /** A name where a keyword could stand too. */
+  Name identifier() {
+    if (!Keywords.canBeName(peek(0))) {
+      throw peek(0).unexpected();
+    }
+    return name();
+  }
+
+  /** A list of names if a parenthesis comes next, and else none. */
+  List<Name> namesInParentheses() {
+    return peek(0).is("(") ? inParentheses(this::name) : List.of();
+  }
+
+  /** The token after the parenthesis that closes the one at this distance. */
+  Token afterParentheses(int distance) {
+    int next = distance;
+    int depth = 0;
+    do {
+      Token token = peek(next++);
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    } while (depth > 0 && next < remaining());
+    return peek(next);
+  }
+
   TableName tableName() {
     return TableName.of(separatedBy(".", this::name));
   }

@@ -1,4 +1,4 @@
-/** Turns text into statements: queries through JSqlParser, Tallow's own commands directly. */
+/** Turns text into statements, by hand and with PostgreSQL's precedence. */
 @NullMarked
 package io.tallow.sql.parse;
 

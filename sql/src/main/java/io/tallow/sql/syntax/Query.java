@@ -3,37 +3,24 @@ package io.tallow.sql.syntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A SELECT. Common table expressions have already become subqueries. */
+/** A whole query: its WITH clause, its body, and the order and number of its rows. */
 public record Query(
-    boolean distinct,
-    List<Syntax> distinctOn,
-    List<Item> items,
-    @Nullable Source from,
-    @Nullable Syntax where,
-    List<Syntax> groupBy,
-    @Nullable Syntax having,
+    List<With> with,
+    Body body,
     List<Order> orderBy,
     @Nullable Syntax limit,
+    boolean withTies,
     @Nullable Syntax offset)
-    implements Statement {
-  public record Item(Syntax value, @Nullable Name alias) {}
+    implements Statement, Body {
+
+  public static Query of(Body body) {
+    return body instanceof Query query
+        ? query
+        : new Query(List.of(), body, List.of(), null, false, null);
+  }
+
+  /** {@code recursive} says only that the clause began with RECURSIVE. */
+  public record With(Name name, List<Name> columns, Query query, boolean recursive) {}
 
   public record Order(Syntax value, boolean descending, boolean nullsFirst) {}
-
-  /** What FROM names. */
-  public sealed interface Source {}
-
-  public record Table(TableName name, Name alias) implements Source {}
-
-  public record Subquery(Query query, @Nullable Name alias, List<Name> columnAliases)
-      implements Source {}
-
-  /** The table at the bottom of the subqueries. There are no joins, so there is at most one. */
-  public @Nullable TableName baseTable() {
-    return switch (from) {
-      case null -> null;
-      case Table table -> table.name();
-      case Subquery subquery -> subquery.query().baseTable();
-    };
-  }
 }

@@ -5,14 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression as written. */
 public sealed interface Syntax {
+
   /** The deepest tree that is accepted. It keeps recursion and encoded plans within bounds. */
   int DEEPEST = 200;
 
-  record ColumnName(@Nullable Name table, Name column) implements Syntax {}
+  record ColumnName(@Nullable TableName table, Name column) implements Syntax {}
 
   /** {@code *} or {@code table.*}. */
-  record Star(@Nullable Name table) implements Syntax {}
+  record Star(@Nullable TableName table) implements Syntax {}
 
+  /** A number, with its sign, point and exponent as they were written. */
   record Numeral(String digits) implements Syntax {}
 
   /** A quoted string, or NULL. Its type comes from where it is used. */
@@ -23,9 +25,22 @@ public sealed interface Syntax {
   /** {@code $1} has index 0. */
   record Parameter(int index) implements Syntax {}
 
+  /** Also a typed literal, such as {@code DATE '2026-01-01'}. */
   record Cast(Syntax value, TypeName type) implements Syntax {}
 
   record Array(List<Syntax> elements) implements Syntax {}
+
+  record Subscript(Syntax array, Syntax index) implements Syntax {}
+
+  record Slice(Syntax array, @Nullable Syntax first, @Nullable Syntax last) implements Syntax {}
+
+  /** {@code (a, b)}. Comparisons of two rows have already been spelled out. */
+  record Row(List<Syntax> values) implements Syntax {}
+
+  /** {@code (row).field}. */
+  record Field(Syntax row, Name field) implements Syntax {}
+
+  record Collate(Syntax value, Name collation) implements Syntax {}
 
   /** An operator by its symbol or its words in lower case, such as "+" or "is null". */
   record Operator(String symbol, List<Syntax> operands) implements Syntax {
@@ -35,23 +50,61 @@ public sealed interface Syntax {
   }
 
   /**
+   * {@code value symbol ANY (candidates)} or ALL. {@code IN (SELECT ...)} is {@code = ANY}.
+   *
+   * @param candidates an array or a {@link Subquery}
+   */
+  record Quantified(String symbol, Syntax value, boolean all, Syntax candidates)
+      implements Syntax {
+
+    /** The test of one candidate. */
+    public Operator against(Syntax candidate) {
+      return symbol.endsWith("like")
+          ? Operator.of(symbol, value, candidate, new Untyped("\\"))
+          : Operator.of(symbol, value, candidate);
+    }
+  }
+
+  /** A query in parentheses, which stands for its one value. */
+  record Subquery(Query query) implements Syntax {}
+
+  record Exists(Query query) implements Syntax {}
+
+  /** {@code ARRAY(SELECT ...)}. */
+  record ArrayOfQuery(Query query) implements Syntax {}
+
+  /**
    * A function or an aggregate.
    *
+   * @param orderBy the order inside an aggregate's parentheses
    * @param withinGroup the order of an ordered-set aggregate
    */
   record Call(
       String name,
       List<Syntax> arguments,
       boolean distinct,
+      List<Query.Order> orderBy,
       @Nullable Syntax filter,
       Query.@Nullable Order withinGroup)
       implements Syntax {
+
     public static Call of(String name, List<Syntax> arguments) {
-      return new Call(name, arguments, false, null, null);
+      return new Call(name, arguments, false, List.of(), null, null);
     }
 
     public Syntax argument(int index) {
       return arguments.get(index);
     }
+
+    /** Whether it has a clause that only an aggregate may have. */
+    public boolean hasAggregateClause() {
+      return distinct || !orderBy.isEmpty() || filter != null || withinGroup != null;
+    }
   }
+
+  /** {@code name => value}, among the arguments of a call. */
+  record NamedArgument(String name, Syntax value) implements Syntax {}
+
+  /** A call with OVER. */
+  record Windowed(Call call, boolean ignoreNulls, Window window) implements Syntax {}
 }

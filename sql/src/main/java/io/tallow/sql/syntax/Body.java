@@ -1,0 +1,45 @@
+package io.tallow.sql.syntax;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a query that makes its rows. */
+public sealed interface Body permits Query, Body.Select, Body.Values, Body.SetOperation {
+
+  /**
+   * One SELECT.
+   *
+   * @param groupingSets none without GROUP BY, and one for a plain list. ROLLUP and CUBE have been
+   *     spelled out.
+   */
+  record Select(
+      boolean distinct,
+      List<Syntax> distinctOn,
+      List<Item> items,
+      @Nullable From from,
+      @Nullable Syntax where,
+      List<List<Syntax>> groupingSets,
+      @Nullable Syntax having,
+      Map<String, Window.Spelled> windows)
+      implements Body {
+
+    /** {@code SELECT * FROM from}. */
+    public static Select all(From from) {
+      List<Item> star = List.of(new Item(new Syntax.Star(null), null));
+      return new Select(false, List.of(), star, from, null, List.of(), null, Map.of());
+    }
+  }
+
+  record Item(Syntax value, @Nullable Name alias) {}
+
+  record Values(List<List<Syntax>> rows) implements Body {}
+
+  record SetOperation(SetOperator operator, boolean all, Body left, Body right) implements Body {}
+
+  enum SetOperator {
+    UNION,
+    INTERSECT,
+    EXCEPT
+  }
+}

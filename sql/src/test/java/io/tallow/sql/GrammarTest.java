@@ -19,13 +19,13 @@ class GrammarTest {
       textBlock =
           """
           -2 ^ 2, 2 ^ 3 ^ 2, 2 * 3 ^ 2, - - 2, 1 - 2 - 3 @ 4|64|18|2|-4
-          'a' || 1 + 2, 'a' || 'b' = 'ab', 'a' || 'b' LIKE 'ab' @ a3|t|t
-          1 = 2 IS FALSE, NOT 1 = 2, NOT NULL IS NULL, true = NOT false @ t|t|f|t
-          1 ISNULL, 1 NOTNULL, NULL IS UNKNOWN, 1 + NULL ISNULL @ f|t|t|t
-          2 BETWEEN 1 AND 3 AND false, 2 BETWEEN SYMMETRIC 3 AND 1, 1 IN (1) = true @ f|t|t
-          (1, 2) < (1, 3), (1, NULL) = (2, 2), (1, 2) IN ((0, 0), (1, 2)), (1, NULL) IS NOT NULL @ t|f|t|f
-          'ab' LIKE ANY (ARRAY['x', 'a%']), 'ab' NOT LIKE ALL (ARRAY['x', 'a%']) @ t|f
-          'ab' OPERATOR(pg_catalog.~) '^a' COLLATE pg_catalog.default @ t
+          'a' || 1 + 2, 'a' || 'b' = 'ab', 'a' || 'b' LIKE 'ab' @ a3|true|true
+          1 = 2 IS FALSE, NOT 1 = 2, NOT NULL IS NULL, true = NOT false @ true|true|false|true
+          1 ISNULL, 1 NOTNULL, NULL IS UNKNOWN, 1 + NULL ISNULL @ false|true|true|true
+          2 BETWEEN 1 AND 3 AND false, 2 BETWEEN SYMMETRIC 3 AND 1, 1 IN (1) = true @ false|true|true
+          (1, 2) < (1, 3), (1, NULL) = (2, 2), (1, 2) IN ((0, 0), (1, 2)), (1, NULL) IS NOT NULL @ true|false|true|false
+          'ab' LIKE ANY (ARRAY['x', 'a%']), 'ab' NOT LIKE ALL (ARRAY['x', 'a%']) @ true|false
+          'ab' OPERATOR(pg_catalog.~) '^a' COLLATE pg_catalog.default @ true
           'wtg12'::varchar(3), CAST(1 > 0 AS pg_catalog.text), substring('abc' FOR 2) @ wtg|true|ab
           trim(LEADING FROM '  a'), trim('x' FROM 'xax'), position('b' IN 'a' || 'b') @ a|a|2
           """)

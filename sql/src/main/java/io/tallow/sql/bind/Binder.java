@@ -210,7 +210,8 @@ final class Binder {
       throw Errors.unsupported("an array outside ANY or ALL");
     }
     if (target.fields() != null) {
-      return cast(new Syntax.Untyped(Intervals.inUnit(textOf(syntax), target)), TypeName.of("interval"));
+      return cast(
+          new Syntax.Untyped(Intervals.inUnit(textOf(syntax), target)), TypeName.of("interval"));
     }
     Expression value = convert(syntax, bindPreferring(syntax, target.type()), target.type());
     List<Integer> modifiers = target.modifiers();

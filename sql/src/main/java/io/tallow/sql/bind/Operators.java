@@ -135,7 +135,8 @@ final class Operators {
     return Calls.join(
         all ? Operation.AND : Operation.OR,
         elements.stream()
-.map(element -> binder.bind(quantified.against(element), BOOLEAN, "ANY or ALL")).toList());
+            .map(element -> binder.bind(quantified.against(element), BOOLEAN, "ANY or ALL"))
+            .toList());
   }
 
   private Expression in(List<Syntax> operands) {

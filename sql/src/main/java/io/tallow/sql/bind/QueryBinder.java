@@ -10,15 +10,15 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Source;
 import io.tallow.sql.syntax.Body;
-import io.tallow.sql.syntax.From;
-import io.tallow.sql.syntax.TableName;
-import java.util.function.Function;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +44,15 @@ public final class QueryBinder {
   private static @Nullable TableName baseTable(Query query, @Nullable Named outer) {
     Named names = Named.add(query, outer);
     From from = select(query).from();
+    while (from instanceof From.Join join) {
+      from = join.left();
+    }
     return switch (from instanceof From.Aliased aliased ? aliased.from() : from) {
       case From.Subquery inner -> baseTable(inner.query(), names);
       case From.Table(TableName name) ->
-          Named.find(name, names) instanceof Named named
-              ? baseTable(named.with().query(), named.outer())
+          Named.find(name, names) instanceof Named(Query.With with, var around)
+              ? baseTable(with.query(), around)
               : name;
-      case From.Join _ -> throw Errors.unsupported("JOIN (more than one table in FROM)");
       case null, default -> null;
     };
   }
@@ -123,7 +125,9 @@ public final class QueryBinder {
     Grouping grouping = new Grouping(input);
     Binder binder = new Binder(context, input, grouping, "SELECT");
     SelectList select = new SelectList(binder, input, body.items());
-    body.groupingSets().stream().flatMap(List::stream).forEach(key -> grouping.addKey(select.groupKey(key)));
+    body.groupingSets().stream()
+        .flatMap(List::stream)
+        .forEach(key -> grouping.addKey(select.groupKey(key)));
     Expression having =
         body.having() == null ? null : binder.bind(body.having(), ValueType.BOOLEAN, "HAVING");
     List<Plan.SortKey> order = query.orderBy().stream().map(select::sortKey).toList();

@@ -97,7 +97,8 @@ final class CallParser {
   }
 
   private Syntax trim() {
-    String name = tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : "btrim";
+    String name =
+        tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : "btrim";
     if (name.equals("btrim")) {
       tokens.accept("both");
     }

@@ -42,9 +42,11 @@ final class ExpressionParser {
     height = 0;
     checkDepth(++depth);
     Syntax value = prefixed();
-    for (Precedence next; (next = Precedence.ofNext(tokens)).compareTo(left) > 0; ) {
+    Precedence next = Precedence.ofNext(tokens);
+    while (next.compareTo(left) > 0) {
       checkDepth(++height);
       value = continued(value, next);
+      next = Precedence.ofNext(tokens);
     }
     checkDepth(++height);
     height = Math.max(height, heightOutside);

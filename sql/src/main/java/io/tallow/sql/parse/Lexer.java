@@ -100,11 +100,8 @@ final class Lexer {
       position++;
     } else if (isOperatorCharacter(at(start))) {
       // A sign ends an operator, so that a<-1 compares with minus one.
-      skipWhile(c ->
-          isOperatorCharacter(c)
-              && c != '+'
-              && c != '-'
-              && !sql.startsWith("/*", position));
+      skipWhile(
+          c -> isOperatorCharacter(c) && c != '+' && c != '-' && !sql.startsWith("/*", position));
     }
     return new Token(Kind.SYMBOL, sql.substring(start, position), start);
   }

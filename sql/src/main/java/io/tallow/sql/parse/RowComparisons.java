@@ -58,7 +58,8 @@ final class RowComparisons {
   /** A row is null if all its fields are, and not null if none is. */
   static Syntax isNull(Syntax value, boolean negated) {
     if (value instanceof Syntax.Row(List<Syntax> fields) && !fields.isEmpty()) {
-      return new Operator("and", fields.stream().map(field -> isNullItself(field, negated)).toList());
+      return new Operator(
+          "and", fields.stream().map(field -> isNullItself(field, negated)).toList());
     }
     return isNullItself(value, negated);
   }

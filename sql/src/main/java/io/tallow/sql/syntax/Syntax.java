@@ -54,8 +54,7 @@ public sealed interface Syntax {
    *
    * @param candidates an array or a {@link Subquery}
    */
-  record Quantified(String symbol, Syntax value, boolean all, Syntax candidates)
-      implements Syntax {
+  record Quantified(String symbol, Syntax value, boolean all, Syntax candidates) implements Syntax {
 
     /** The test of one candidate. */
     public Operator against(Syntax candidate) {

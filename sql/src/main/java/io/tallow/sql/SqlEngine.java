@@ -1,15 +1,12 @@
 package io.tallow.sql;
 
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Description;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.api.Settings;
 import io.tallow.sql.api.SqlLimits;
-import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
 import io.tallow.sql.catalog.Listings;
@@ -90,6 +87,7 @@ public final class SqlEngine {
   public CompletableFuture<Description> describe(
       Session session, Statement statement, List<Argument> arguments) {
     return guarded(() -> {
+      session.transaction().requireUsableFor(statement);
       Context context = Context.describing(session, arguments);
       return switch (statement) {
         case Query query -> queries.describe(context, query);
@@ -113,33 +111,23 @@ public final class SqlEngine {
       Statement statement,
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
-    Context context = Context.running(session, arguments);
+    session.transaction().admit(statement);
     return switch (statement) {
-      case Query query -> queries.run(context, query);
-      case Statement.Explain explain -> queries.explain(context, explain);
-      case Statement.Insert insert -> insert(context, insert);
-      case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
-      case Definition definition -> {
-        session.noteChange();
-        yield SchemaChanges.run(session, definition, idempotencyKey);
+      case Query query -> queries.run(Context.running(session, arguments), query);
+      case Statement.Explain explain ->
+          queries.explain(Context.running(session, arguments), explain);
+      case Statement.Insert insert -> {
+        Inserts inserts = new Inserts(session);
+        String tag = inserts.add(insert, arguments);
+        yield inserts.store().thenApply(_ -> Result.done(tag));
       }
-      case SessionCommand command -> CompletableFuture.completedFuture(apply(session, command));
+      case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
+      case Definition definition ->
+          SchemaChanges.run(session, definition, idempotencyKey)
+              .whenComplete((_, failure) -> session.transaction().noteChanges(1, failure));
+      case SessionCommand command ->
+          CompletableFuture.completedFuture(SessionCommands.run(session, command));
     };
-  }
-
-  private static CompletableFuture<Result> insert(Context context, Statement.Insert insert) {
-    Session session = context.session();
-    return Replanning.run(
-        session,
-        insert.table(),
-        Backend.Access.WRITE,
-        table -> {
-          InsertValues rows = new InsertValues(context.again(), table, insert);
-          session.noteChange();
-          return () ->
-              rows.writeTo(session.backend(), table)
-                  .thenApply(_ -> Result.done("INSERT 0 " + rows.size()));
-        });
   }
 
   private static CompletableFuture<Description> describeInsert(
@@ -153,41 +141,6 @@ public final class SqlEngine {
           var _ = new InsertValues(context, table, insert);
           return Replanning.confirmed(first.session(), table, context.description(List.of()));
         });
-  }
-
-  private static Result apply(Session session, SessionCommand command) {
-    Settings settings = session.settings();
-    return switch (command) {
-      case SessionCommand.Empty _ -> Result.done("");
-      case SessionCommand.ShowSetting(String name) ->
-          Result.of(SystemTable.ofText(name, List.of(settings.get(name))));
-      case SessionCommand.Assign assign -> {
-        settings.set(assign.setting(), assign.value());
-        yield Result.done("SET");
-      }
-      case SessionCommand.ResetAll reset -> {
-        settings.resetAll();
-        yield Result.done(reset.andStatements() ? "DISCARD ALL" : "RESET");
-      }
-      case SessionCommand.Deallocate deallocate ->
-          Result.done(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
-      case SessionCommand.Begin _ -> {
-        session.begin();
-        yield Result.done("BEGIN");
-      }
-      case SessionCommand.Commit _ -> {
-        session.endTransaction();
-        yield Result.done("COMMIT");
-      }
-      case SessionCommand.Rollback _ -> {
-        if (session.endTransaction()) {
-          throw new TallowException(
-              ErrorCode.NOT_SUPPORTED,
-              "ROLLBACK cannot undo the changes since BEGIN: each statement took effect as it ran");
-        }
-        yield Result.done("ROLLBACK");
-      }
-    };
   }
 
   private static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> start) {

@@ -9,8 +9,11 @@ import io.tallow.check.client.TallowClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.Driver;
 
 /** Sends a gateway with a small heap more than it can hold. It must refuse, and go on serving. */
 class MemoryCapTest {
@@ -96,6 +100,27 @@ class MemoryCapTest {
 
     assertThat(statusesOf(() -> client.sql("greedy", sort))).contains(503).isSubsetOf(200, 503);
     assertThat(client.execute("greedy", sort).size()).isEqualTo(ROWS);
+  }
+
+  /** psycopg leaves its connections so, unless told otherwise. */
+  @Test
+  void connectionsThatIdleInATransactionAfterLargeResults() throws Exception {
+    String url = "jdbc:postgresql://" + cluster.file().postgres().getFirst() + "/greedy?user=a";
+    List<Connection> idle = new ArrayList<>();
+    try {
+      while (idle.size() < 8) {
+        idle.add(new Driver().connect(url, new Properties()));
+        idle.getLast().setAutoCommit(false);
+        try (var select =
+            idle.getLast().prepareStatement("SELECT time, farm, a FROM m ORDER BY a")) {
+          assertThat(select.executeQuery().next()).isTrue();
+        }
+      }
+    } finally {
+      for (Connection connection : idle) {
+        connection.close();
+      }
+    }
   }
 
   @Test

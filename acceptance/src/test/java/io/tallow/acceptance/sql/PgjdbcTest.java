@@ -87,6 +87,20 @@ class PgjdbcTest {
   }
 
   @Test
+  void nanosecondsAreCutAlikeInTextAndInBinary() throws Exception {
+    cluster.http().store(database, "t status=1i -1\nt status=2i 1999");
+    try (var select = connection.prepareStatement("SELECT time FROM t ORDER BY time")) {
+      for (int run = 0; run < RUNS; run++) {
+        assertThat(Jdbc.rows(select.executeQuery()))
+            .containsExactly(
+                List.of(Instant.EPOCH.minusNanos(1000)), List.of(Instant.EPOCH.plusNanos(1000)));
+      }
+    }
+    assertThat(cluster.http().execute(database, "SELECT max(time) FROM t").text(0, 0))
+        .contains(".000001999");
+  }
+
+  @Test
   void batchesNullsAndArrays() throws SQLException {
     try (var insert =
         connection.prepareStatement(

@@ -2,10 +2,12 @@ package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.syntax.SessionCommand;
+import io.tallow.sql.api.Transaction;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +25,8 @@ final class Conversation implements Stage {
           "application_name",
           "client_encoding",
           "DateStyle",
+          "default_transaction_read_only",
+          "in_hot_standby",
           "integer_datetimes",
           "IntervalStyle",
           "server_encoding",
@@ -32,15 +36,20 @@ final class Conversation implements Stage {
 
   private final SqlEngine engine;
   private final Session session;
+  private final Transaction transaction;
   private final Replies replies;
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
   private @Nullable Portal current;
+  private @Nullable InsertBatch batch;
   private boolean skippingToSync;
+  private boolean busy;
+  private boolean disconnected;
 
   Conversation(SqlEngine engine, Session session, Replies replies) {
     this.engine = engine;
     this.session = session;
+    this.transaction = session.transaction();
     this.replies = replies;
   }
 
@@ -53,24 +62,48 @@ final class Conversation implements Stage {
     if (skippingToSync && type != 'S' && type != 'X') {
       return completedFuture(this);
     }
-    return completedFuture(message)
-        .thenCompose(this::dispatch)
+    busy = true;
+    return (batch != null && batch.isFull() ? storeBatch() : completedFuture(this))
+        .thenCompose(_ -> dispatch(message))
         .handle((_, failure) -> {
-          if (failure != null && current != null) {
-            registry.close(current);
-          }
-          current = null;
           if (failure != null) {
-            replies.error(failure);
+            fail(failure);
             skippingToSync = type != 'Q';
           }
-          if (type == 'Q' || type == 'S') {
+          current = null;
+          busy = false;
+          if (disconnected) {
+            letGo();
+          } else if (type == 'Q' || type == 'S') {
             ready();
           } else if (failure != null || type == 'H') {
             replies.flush();
           }
           return this;
         });
+  }
+
+  private void fail(Throwable failure) {
+    String leftOut = endBatch();
+    if (current != null) {
+      registry.close(current);
+    }
+    // Only a return to a savepoint could make the other results readable again.
+    if (!transaction.hasSavepoints()) {
+      registry.closePortals();
+    }
+    replies.error(failure, leftOut + transaction.fail());
+  }
+
+  /** Comes before whatever could see the rows, and whenever the client waits for its replies. */
+  private CompletableFuture<?> storeBatch() {
+    return batch == null ? completedFuture(this) : batch.store().thenRun(this::endBatch);
+  }
+
+  private String endBatch() {
+    String leftOut = batch == null ? "" : batch.end();
+    batch = null;
+    return leftOut;
   }
 
   /** Stops the running query. A change cannot be taken back, so it runs to its end. */
@@ -81,13 +114,22 @@ final class Conversation implements Stage {
   }
 
   void disconnected() {
+    disconnected = true;
     cancel();
+    if (!busy) {
+      letGo();
+    }
+  }
+
+  private void letGo() {
     registry.closePortals();
+    endBatch();
   }
 
   void ready() {
     skippingToSync = false;
-    if (!session.inTransaction()) {
+    transaction.endUnlessInBlock();
+    if (transaction.state() == Transaction.State.IDLE) {
       registry.closePortals();
     }
     for (String name : REPORTED_SETTINGS) {
@@ -96,14 +138,19 @@ final class Conversation implements Stage {
         replies.parameterStatus(name, value);
       }
     }
-    replies.readyForQuery(session.inTransaction());
+    replies.readyForQuery(transaction.state());
     replies.flush();
   }
 
   private CompletableFuture<?> dispatch(Message message) {
     switch (message.type()) {
       case 'Q' -> {
-        return engine.parse(session, message.text()).thenCompose(all -> runEach(all.iterator()));
+        return storeBatch()
+            .thenCompose(_ -> engine.parse(session, message.text()))
+            .thenCompose(this::runAll);
+      }
+      case 'S', 'H' -> {
+        return storeBatch();
       }
       case 'P' -> {
         return parse(message);
@@ -111,10 +158,10 @@ final class Conversation implements Stage {
       case 'D' -> {
         return message.character() == 'S'
             ? describe(registry.statement(message.text()))
-            : use(registry.portal(message.text())).describe();
+            : describe(portal(message.text()));
       }
       case 'E' -> {
-        return execute(registry.portal(message.text()), message.integer());
+        return executeOrDefer(portal(message.text()), message.integer());
       }
       case 'B' -> bind(message);
       case 'C' -> close(message);
@@ -122,6 +169,14 @@ final class Conversation implements Stage {
       default -> {}
     }
     return completedFuture(this);
+  }
+
+  private CompletableFuture<?> runAll(List<Statement> statements) {
+    registry.closePortal("");
+    if (statements.size() > 1) {
+      transaction.beginImplicitBlock();
+    }
+    return runEach(statements.iterator());
   }
 
   private CompletableFuture<?> runEach(Iterator<Statement> statements) {
@@ -146,7 +201,12 @@ final class Conversation implements Stage {
     return engine
         .parse(session, sql)
         .thenAccept(statements -> {
-          registry.add(name, new Prepared(SqlEngine.only(statements), types, message.length()));
+          Statement statement = SqlEngine.only(statements);
+          transaction.requireUsableFor(statement);
+          registry.add(name, new Prepared(statement, types, message.length()));
+          if (batch != null) {
+            batch.notePrepared(name);
+          }
           replies.acknowledge(Replies.PARSE_COMPLETE);
         });
   }
@@ -154,6 +214,7 @@ final class Conversation implements Stage {
   private void bind(Message message) {
     String portalName = message.text();
     Prepared prepared = registry.statement(message.text());
+    transaction.requireUsableFor(prepared.statement());
     List<Boolean> formats = message.formats();
     int count = message.unsignedShort();
     if (formats.size() > 1 && formats.size() != count) {
@@ -179,15 +240,33 @@ final class Conversation implements Stage {
         });
   }
 
-  private CompletableFuture<?> execute(Portal portal, int mostRows) {
-    switch (portal.statement()) {
-      case SessionCommand.Deallocate(String name) when name != null ->
-          registry.closeStatement(name);
-      case SessionCommand.Deallocate _ -> registry.closeStatements();
-      case SessionCommand.ResetAll reset when reset.andStatements() -> registry.closeStatements();
-      default -> {}
+  private Portal portal(String name) {
+    Portal portal = registry.findPortal(name);
+    transaction.requireUsableFor(portal == null ? null : portal.statement());
+    if (portal == null) {
+      throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "portal \"" + name + "\" does not exist");
     }
-    return use(portal).execute(mostRows > 0 ? mostRows : Long.MAX_VALUE);
+    return portal;
+  }
+
+  private CompletableFuture<?> describe(Portal portal) {
+    return portal.returnsRows()
+        ? storeBatch().thenCompose(_ -> use(portal).describe())
+        : portal.describe();
+  }
+
+  private CompletableFuture<?> executeOrDefer(Portal portal, int mostRows) {
+    if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
+      batch = batch != null ? batch : new InsertBatch(session, replies, registry);
+      return portal.executeIn(batch, insert);
+    }
+    return storeBatch().thenCompose(_ -> execute(portal, mostRows));
+  }
+
+  private CompletableFuture<?> execute(Portal portal, int mostRows) {
+    return use(portal)
+        .execute(mostRows > 0 ? mostRows : Long.MAX_VALUE)
+        .thenRun(() -> registry.follow(portal.statement()));
   }
 
   private Portal use(Portal portal) {

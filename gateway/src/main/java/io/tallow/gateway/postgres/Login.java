@@ -5,17 +5,13 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The startup message and the password, which is a token. The user name grants nothing. */
@@ -23,7 +19,6 @@ final class Login implements Stage {
   private static final int CANCEL_REQUEST = 80877102;
   private static final int MAJOR_VERSION = 3;
   private static final int SECONDS_TO_LOG_IN = 30;
-  private static final Pattern OPTION = Pattern.compile("(?:-c ?|--)(\\w+)=(\\S+)");
 
   private final PostgresServer server;
   private final MessageDecoder decoder;
@@ -40,6 +35,10 @@ final class Login implements Stage {
     this.deadline =
         channel.eventLoop().schedule(() -> channel.close(), SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> deadline.cancel(false));
+  }
+
+  static boolean isExtension(String parameter) {
+    return parameter.startsWith("_pq_.");
   }
 
   @Override
@@ -60,8 +59,7 @@ final class Login implements Stage {
     for (String name = startup.text(); !name.isEmpty(); name = startup.text()) {
       parameters.put(name, startup.text());
     }
-    List<String> extensions =
-        parameters.keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
+    List<String> extensions = parameters.keySet().stream().filter(Login::isExtension).toList();
     if (version != MAJOR_VERSION << 16 || !extensions.isEmpty()) {
       replies.negotiateVersion(MAJOR_VERSION << 16, extensions);
     }
@@ -88,16 +86,7 @@ final class Login implements Stage {
     channel.closeFuture().addListener(_ -> backend.close());
     // The database need not exist: the client may be about to create it.
     Session session = new Session(backend, parameters.get("database"));
-    for (Matcher option = OPTION.matcher(parameters.getOrDefault("options", "")); option.find(); ) {
-      parameters.put(option.group(1), option.group(2));
-    }
-    parameters.forEach((name, value) -> {
-      String setting =
-          name.equals("user") ? "session_authorization" : name.toLowerCase(Locale.ROOT);
-      if (Settings.exists(setting)) {
-        session.settings().setAtConnection(setting, value);
-      }
-    });
+    StartupSettings.apply(parameters, session.settings());
     deadline.cancel(false);
     decoder.loggedIn();
     Conversation conversation = new Conversation(server.engine, session, replies);

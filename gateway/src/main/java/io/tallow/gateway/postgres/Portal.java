@@ -50,6 +50,10 @@ final class Portal {
     return prepared.statement();
   }
 
+  boolean returnsRows() {
+    return prepared.returnsRows();
+  }
+
   boolean isOpen() {
     return !finished;
   }
@@ -87,6 +91,15 @@ final class Portal {
               sent);
           return sent;
         });
+  }
+
+  /** Hands an INSERT over, in place of running it. */
+  CompletableFuture<?> executeIn(InsertBatch batch, Statement.Insert insert) {
+    long length = prepared.length();
+    for (Argument argument : arguments) {
+      length += Long.BYTES + (argument.text() == null ? 0 : argument.text().length());
+    }
+    return finish(batch.add(insert, arguments, length));
   }
 
   void cancel() {

@@ -3,8 +3,11 @@ package io.tallow.gateway.postgres;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.SessionCommand;
+import io.tallow.sql.syntax.Statement;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection's prepared statements and portals, by name. The unnamed ones are simply replaced.
@@ -59,12 +62,19 @@ final class Registry {
     return statement;
   }
 
-  Portal portal(String name) {
-    Portal portal = portals.get(name);
-    if (portal == null) {
-      throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "portal \"" + name + "\" does not exist");
+  @Nullable Portal findPortal(String name) {
+    return portals.get(name);
+  }
+
+  /** Forgets whatever a statement that has run puts an end to. */
+  void follow(Statement statement) {
+    switch (statement) {
+      case SessionCommand.Deallocate(String name) when name != null -> closeStatement(name);
+      case SessionCommand.Deallocate _ -> closeStatements();
+      case SessionCommand.ResetAll reset when reset.andStatements() -> closeStatements();
+      case SessionCommand.Commit _, SessionCommand.Rollback _ -> closePortals();
+      default -> {}
     }
-    return portal;
   }
 
   void closeStatement(String name) {
@@ -72,7 +82,7 @@ final class Registry {
     statementBytes -= closed == null ? 0 : closed.length();
   }
 
-  void closeStatements() {
+  private void closeStatements() {
     statements.clear();
     statementBytes = 0;
   }

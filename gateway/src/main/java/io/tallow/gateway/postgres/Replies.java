@@ -12,7 +12,9 @@ import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.Transaction;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class Replies {
   private static final int CLEARTEXT_PASSWORD = 3;
 
   private final Channel channel;
+  private @Nullable ByteBuf held;
 
   Replies(Channel channel) {
     this.channel = channel;
@@ -60,8 +63,14 @@ final class Replies {
     send('S', body -> writeText(writeText(body, name), value));
   }
 
-  void readyForQuery(boolean inTransaction) {
-    send('Z', body -> body.writeByte(inTransaction ? 'T' : 'I'));
+  void readyForQuery(Transaction.State state) {
+    char status =
+        switch (state) {
+          case IDLE -> 'I';
+          case IN_BLOCK -> 'T';
+          case FAILED -> 'E';
+        };
+    send('Z', body -> body.writeByte(status));
   }
 
   void parameterDescription(List<Integer> types) {
@@ -112,24 +121,43 @@ final class Replies {
     }
   }
 
-  void error(Throwable failure) {
+  /** The note follows the message. */
+  void error(Throwable failure, String note) {
     if (TallowException.unwrap(failure) instanceof Prepared.ResultChanged) {
       // Drivers know this code and routine, and prepare the statement again by themselves.
       var changed =
           new TallowException(ErrorCode.NOT_SUPPORTED, "cached plan must not change result type");
-      report("ERROR", changed, "RevalidateCachedQuery");
+      report("ERROR", changed, note, "RevalidateCachedQuery");
     } else {
-      report("ERROR", TallowException.of(failure), null);
+      report("ERROR", TallowException.of(failure), note, null);
     }
   }
 
   void fatal(TallowException failure) {
-    report("FATAL", failure, null);
+    report("FATAL", failure, "", null);
     close();
   }
 
   void close() {
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /** Keeps all messages back until {@link #release}. No rows may be sent meanwhile. */
+  void hold() {
+    held = Unpooled.buffer();
+  }
+
+  int heldBytes() {
+    return Objects.requireNonNull(held).writerIndex();
+  }
+
+  void dropHeldFrom(int position) {
+    Objects.requireNonNull(held).writerIndex(position);
+  }
+
+  void release() {
+    channel.write(Objects.requireNonNull(held));
+    held = null;
   }
 
   void flush() {
@@ -151,14 +179,15 @@ final class Replies {
     return drained;
   }
 
-  private void report(String severity, TallowException failure, @Nullable String routine) {
+  private void report(
+      String severity, TallowException failure, String note, @Nullable String routine) {
     send(
         'E',
         body -> {
           writeText(body.writeByte('S'), severity);
           writeText(body.writeByte('V'), severity);
           writeText(body.writeByte('C'), failure.code().sqlState());
-          writeText(body.writeByte('M'), failure.getMessage());
+          writeText(body.writeByte('M'), failure.getMessage() + note);
           if (routine != null) {
             writeText(body.writeByte('R'), routine);
           }
@@ -167,9 +196,13 @@ final class Replies {
   }
 
   private void send(char type, Consumer<ByteBuf> fields) {
-    ByteBuf buffer = channel.alloc().buffer().writeByte(type).writeInt(0);
-    fields.accept(buffer);
-    channel.write(buffer.setInt(1, buffer.writerIndex() - 1));
+    ByteBuf buffer = held != null ? held : channel.alloc().buffer();
+    int lengthAt = buffer.writeByte(type).writerIndex();
+    fields.accept(buffer.writeInt(0));
+    buffer.setInt(lengthAt, buffer.writerIndex() - lengthAt);
+    if (held == null) {
+      channel.write(buffer);
+    }
   }
 
   /** A zero byte ends the field, so one inside a user's name or value must not go out. */

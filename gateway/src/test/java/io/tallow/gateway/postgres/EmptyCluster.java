@@ -14,12 +14,25 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A cluster without databases, in which every system table has five rows. */
 final class EmptyCluster implements Backend {
+  /** Those of its forks that are not closed. */
+  final Set<EmptyCluster> running;
+
+  EmptyCluster() {
+    this(new HashSet<>());
+  }
+
+  private EmptyCluster(Set<EmptyCluster> running) {
+    this.running = running;
+  }
+
   @Override
   public CompletableFuture<SystemTable> systemTable(String name) {
     return completedFuture(SystemTable.ofText("number", List.of("1", "2", "3", "4", "5")));
@@ -78,11 +91,15 @@ final class EmptyCluster implements Backend {
 
   @Override
   public Backend fork() {
-    return this;
+    EmptyCluster fork = new EmptyCluster(running);
+    running.add(fork);
+    return fork;
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    running.remove(this);
+  }
 
   @Override
   public long wallNanos() {

@@ -25,12 +25,13 @@ class PostgresServerTest {
   private static final byte[] STARTUP = untyped(196_608, "user", "anyone", "");
   private static final byte[] LOGIN = join(STARTUP, message('p', "secret"));
 
+  private final EmptyCluster cluster = new EmptyCluster();
   private final PostgresServer server =
       new PostgresServer(
           new SqlEngine(SqlLimits.DEFAULT),
           token ->
               "secret".equals(token)
-                  ? CompletableFuture.completedFuture(new EmptyCluster())
+                  ? CompletableFuture.completedFuture(cluster)
                   : CompletableFuture.failedFuture(
                       new TallowException(ErrorCode.UNAUTHENTICATED, "bad token")),
           true,
@@ -91,6 +92,43 @@ class PostgresServerTest {
                 message('S')))
         .isEqualTo("1 2 D D s D D s D C Z");
     assertThat(exchange(twoRows, message('S'))).isEqualTo("E42704 Z");
+  }
+
+  @Test
+  void onlyAResultWithRowsLeftHoldsAnything() {
+    exchange(LOGIN, message('Q', "BEGIN"), parse("all", "SELECT * FROM system.numbers"));
+    byte[] halfRead = join(bind("all"), message('E', "", 2), message('S'));
+    for (byte[] ending :
+        List.of(
+            message('E', "", 0),
+            message('C', new byte[] {'P'}, ""),
+            bind("all"),
+            message('Q', "SELECT * FROM system.numbers"),
+            message('Q', "COMMIT; BEGIN"),
+            join(extended("INSERT INTO t VALUES (1)"), parse("", "SELEC")),
+            message('Q', "SELECT 1 / 0"))) {
+      exchange(message('Q', "ROLLBACK; BEGIN"), halfRead);
+      assertThat(cluster.running).hasSize(1);
+      exchange(ending, message('S'));
+      assertThat(cluster.running).isEmpty();
+    }
+    exchange(message('Q', "ROLLBACK; BEGIN"), message('D', new byte[] {'S'}, "all"), halfRead);
+    exchange(
+        parse("one", "INSERT INTO t VALUES (1)"),
+        message('B', "p", "one", (short) 0, (short) 0, (short) 0),
+        message('E', "p", 0));
+    assertThat(cluster.running).hasSize(2);
+    channel.close();
+    assertThat(cluster.running).isEmpty();
+  }
+
+  @Test
+  void anInsertIsNotAcknowledgedBeforeItIsStored() {
+    exchange(LOGIN);
+    exchange(extended("INSERT INTO north.t VALUES (1)"), parse("later", "SELECT 1"));
+    channel.flush();
+    assertThat(exchange(message('H'))).isEqualTo("1 2 E3D000");
+    assertThat(exchange(message('S'), parse("later", "SELECT 1"), message('S'))).isEqualTo("Z 1 Z");
   }
 
   @Test

@@ -6,15 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's connection or request: its backend, its database and its settings. */
 public final class Session {
-  private static final class Transaction {
-    final Settings settings = new Settings();
-    boolean open;
-    boolean changed;
-  }
-
   private final Backend backend;
   private final @Nullable String database;
-  private final Settings settings;
   private final Transaction transaction;
   private final boolean lasting;
   private long cancellations;
@@ -28,7 +21,6 @@ public final class Session {
       Backend backend, @Nullable String database, Transaction transaction, boolean lasting) {
     this.backend = backend;
     this.database = database;
-    this.settings = transaction.settings;
     this.transaction = transaction;
     this.lasting = lasting;
   }
@@ -60,7 +52,11 @@ public final class Session {
   }
 
   public Settings settings() {
-    return settings;
+    return transaction.settings();
+  }
+
+  public Transaction transaction() {
+    return transaction;
   }
 
   /** Stops the queries that have begun, at their next page. */
@@ -70,27 +66,5 @@ public final class Session {
 
   public long cancellations() {
     return cancellations;
-  }
-
-  /** Drivers open transactions unasked. Statements still take effect one by one. */
-  public void begin() {
-    transaction.open = true;
-  }
-
-  public boolean inTransaction() {
-    return transaction.open;
-  }
-
-  /** Notes that a statement may have changed rows or tables. */
-  public void noteChange() {
-    transaction.changed = transaction.open;
-  }
-
-  /** Returns whether anything was changed since BEGIN. */
-  public boolean endTransaction() {
-    boolean changed = transaction.changed;
-    transaction.open = false;
-    transaction.changed = false;
-    return changed;
   }
 }

@@ -1,7 +1,5 @@
 package io.tallow.sql.api;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.sql.syntax.Errors;
@@ -10,43 +8,34 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /** What SET changes and SHOW shows. Names are in lower case. */
 public final class Settings {
   /** The PostgreSQL release whose behaviour is followed. Drivers choose features by it. */
   public static final String SERVER_VERSION = "15.0";
 
-  private static final Map<String, String> DEFAULTS =
-      Map.ofEntries(
-          Map.entry("application_name", ""),
-          Map.entry("client_encoding", "UTF8"),
-          Map.entry("client_min_messages", "notice"),
-          Map.entry("datestyle", "ISO, MDY"),
-          Map.entry("extra_float_digits", "1"),
-          Map.entry("integer_datetimes", "on"),
-          Map.entry("intervalstyle", "postgres"),
-          Map.entry("search_path", "public"),
-          Map.entry("server_encoding", "UTF8"),
-          Map.entry("server_version", SERVER_VERSION),
-          Map.entry("server_version_num", "150000"),
-          Map.entry("session_authorization", "tallow"),
-          Map.entry("standard_conforming_strings", "on"),
-          Map.entry("statement_timeout", "0"),
-          Map.entry("timezone", "UTC"),
-          Map.entry("transaction_isolation", "read committed"));
+  public static final String USER = "session_authorization";
+  public static final String READ_ONLY = "transaction_read_only";
+  public static final String ISOLATION = "transaction_isolation";
+  public static final String DEFERRABLE = "transaction_deferrable";
+  static final String ZONE = "timezone";
+  static final String TIMEOUT = "statement_timeout";
 
+  private static final List<String> MODES = List.of(READ_ONLY, ISOLATION, DEFERRABLE);
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?i)(?:utc|gmt)?([+-])(\\d\\d?)(?::(\\d\\d))?");
-  private static final int LONGEST_VALUE = 1024;
 
-  private final Map<String, String> values = new HashMap<>();
-  private final Map<String, String> atConnection = new HashMap<>();
+  /** What has been set for the session, and what overrides it until the transaction ends. */
+  record Values(Map<String, String> lasting, Map<String, String> local) {}
+
+  private Values values = new Values(Map.of(), Map.of());
+  private Values committed = values;
+  private Map<String, String> atConnection = Map.of();
   private ZoneId zone = ZoneOffset.UTC;
   private long timeoutNanos;
 
@@ -61,69 +50,59 @@ public final class Settings {
     return Timestamps.zone(sign + hours + ":" + Objects.requireNonNullElse(posix.group(3), "00"));
   }
 
-  public static boolean exists(String name) {
-    return DEFAULTS.containsKey(name);
+  static ZoneId sessionZone(String value) {
+    return value.matches("[+-]?\\d\\d?")
+        ? Timestamps.zone(value.matches("\\d+") ? "+" + value : value)
+        : zoneNamed(value);
+  }
+
+  static long timeoutNanos(String value) {
+    long nanos = Interval.parse(value.matches("[\\d. +-]+") ? value + "ms" : value).totalNanos();
+    if (nanos < 0) {
+      throw Errors.invalid(TIMEOUT + " cannot be negative");
+    }
+    return nanos;
+  }
+
+  /** Whether this belongs to one transaction. Its default is a setting too. */
+  public static boolean isMode(String name) {
+    return MODES.contains(name);
   }
 
   public String get(String name) {
-    String fallback = DEFAULTS.get(name);
-    if (fallback == null) {
-      throw new TallowException(
-          ErrorCode.UNKNOWN_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    String value = values.local().getOrDefault(name, values.lasting().get(name));
+    if (value != null) {
+      return value;
     }
-    return values.getOrDefault(name, fallback);
+    return isMode(name) ? get("default_" + name) : Setting.named(name).initial();
   }
 
-  /** Sets a value that RESET returns to. */
+  /** The value that RESET gives. */
+  public String initial(String name) {
+    return isMode(name)
+        ? get("default_" + name)
+        : atConnection.getOrDefault(name, Setting.named(name).initial());
+  }
+
+  /** Sets a value that RESET returns to. A mode given so early is meant for every transaction. */
   public void setAtConnection(String name, String value) {
-    set(name, value);
-    atConnection.put(name, value);
+    String lasting = isMode(name) ? "default_" + name : name;
+    atConnection = with(atConnection, lasting, Setting.named(name).read(name, value));
+    restore(new Values(atConnection, Map.of()));
+    committed = values;
   }
 
-  /** A null value restores the default. */
-  public void set(String name, @Nullable String newValue) {
-    String current = get(name);
-    String value =
-        newValue != null
-            ? newValue
-            : atConnection.getOrDefault(name, DEFAULTS.getOrDefault(name, ""));
-    if (value.length() > LONGEST_VALUE) {
-      throw Errors.pastLimit("a setting is longer than " + LONGEST_VALUE + " characters");
-    }
-    switch (name) {
-      case "timezone" ->
-          zone =
-              value.matches("[+-]?\\d\\d?")
-                  ? Timestamps.zone(value.matches("\\d+") ? "+" + value : value)
-                  : zoneNamed(value);
-      case "statement_timeout" ->
-          timeoutNanos = Interval.parse(value.matches("\\d+") ? value + "ms" : value).totalNanos();
-      case "application_name",
-          "client_min_messages",
-          "extra_float_digits",
-          "session_authorization" -> {}
-      default -> {
-        if (!meansTheSame(name, value.toLowerCase(Locale.ROOT), current)) {
-          throw Errors.unsupported("a " + name + " other than " + current);
-        }
-        return;
-      }
-    }
-    values.put(name, value);
-  }
-
-  private static boolean meansTheSame(String name, String value, String current) {
-    return switch (name) {
-      // psql asks for SQL_ASCII in the C locale, which means that bytes pass unchanged.
-      case "client_encoding" -> value.matches("'?(utf-?8|unicode|sql_ascii)'?");
-      case "datestyle" -> value.contains("iso");
-      case "search_path" -> value.contains("public");
-      default -> value.equalsIgnoreCase(current);
-    };
+  /** Sets anything but a mode. */
+  public void set(String name, String value) {
+    Map<String, String> local = new HashMap<>(values.local());
+    local.remove(name);
+    restore(new Values(with(values.lasting(), name, checked(name, value)), local));
   }
 
   public void resetAll() {
-    List.copyOf(values.keySet()).forEach(name -> set(name, null));
+    Map<String, String> modes = new HashMap<>(values.local());
+    modes.keySet().retainAll(MODES);
+    restore(new Values(atConnection, modes));
   }
 
   public ZoneId zone() {
@@ -135,5 +114,57 @@ public final class Settings {
     return timeoutNanos > 0 && timeoutNanos < serverLimit.toNanos()
         ? Duration.ofNanos(timeoutNanos)
         : serverLimit;
+  }
+
+  boolean isReadOnly() {
+    return get(READ_ONLY).equals("on");
+  }
+
+  /** The value as SHOW would give it, if it can be honoured. */
+  String checked(String name, String value) {
+    if (name.equals(USER) && !value.equals(get(USER))) {
+      throw Errors.unsupported("becoming another user without connecting with its token");
+    }
+    return Setting.named(name).read(name, value);
+  }
+
+  void setLocally(String name, String value) {
+    restore(new Values(values.lasting(), with(values.local(), name, checked(name, value))));
+  }
+
+  Map<String, String> modes() {
+    return MODES.stream().collect(Collectors.toMap(name -> name, this::get));
+  }
+
+  /** Keeps the modes as they are until the transaction ends, whatever becomes of their defaults. */
+  void fixModes() {
+    Map<String, String> local = new HashMap<>(values.local());
+    local.putAll(modes());
+    values = new Values(values.lasting(), local);
+  }
+
+  void endTransaction(boolean keepChanges) {
+    if (!values.equals(committed)) {
+      committed = keepChanges ? new Values(values.lasting(), Map.of()) : committed;
+      restore(committed);
+    }
+  }
+
+  Values values() {
+    return values;
+  }
+
+  void restore(Values next) {
+    String zoneBefore = get(ZONE);
+    String timeoutBefore = get(TIMEOUT);
+    values = next;
+    zone = get(ZONE).equals(zoneBefore) ? zone : sessionZone(get(ZONE));
+    timeoutNanos = get(TIMEOUT).equals(timeoutBefore) ? timeoutNanos : timeoutNanos(get(TIMEOUT));
+  }
+
+  private static Map<String, String> with(Map<String, String> old, String name, String value) {
+    Map<String, String> copy = new HashMap<>(old);
+    copy.put(name, value);
+    return copy;
   }
 }

@@ -8,9 +8,7 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
-import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
-import io.tallow.sql.plan.Planner;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Statement;
@@ -19,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The rows of an INSERT, checked against one version of its table. */
@@ -56,14 +53,9 @@ public final class InsertValues implements InsertedRows {
     }
   }
 
-  /**
-   * Regions take a write from before added columns, and one of those may match a name better. So a
-   * match that ignores case is first confirmed by a scan, which needs the very latest version (S5).
-   */
-  public CompletableFuture<?> writeTo(Backend backend, TableSchema table) {
-    return ignoresCase
-        ? backend.scan(table, Planner.probe(table)).thenCompose(_ -> backend.write(table, this))
-        : backend.write(table, this);
+  /** Whether a column's name matched only by ignoring case. */
+  public boolean ignoresCase() {
+    return ignoresCase;
   }
 
   @Override

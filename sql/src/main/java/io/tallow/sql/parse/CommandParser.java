@@ -1,9 +1,12 @@
 package io.tallow.sql.parse;
 
+import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** SHOW, SET and the other short commands that drivers and shells send. */
@@ -11,7 +14,7 @@ final class CommandParser {
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
           "update delete merge copy grant revoke vacuum analyze prepare execute declare fetch move"
-              + " close listen notify unlisten savepoint release lock call do comment reindex"
+              + " close listen notify unlisten lock call do comment reindex"
               + " cluster checkpoint refresh table values use");
 
   private final Tokens tokens;
@@ -35,7 +38,7 @@ final class CommandParser {
       case "reset" ->
           tokens.accept("all")
               ? new SessionCommand.ResetAll(false)
-              : new SessionCommand.Assign(setting(), null);
+              : new SessionCommand.Reset(setting());
       case "discard" -> {
         tokens.expect("all");
         yield new SessionCommand.ResetAll(true);
@@ -44,9 +47,26 @@ final class CommandParser {
         tokens.accept("prepare");
         yield new SessionCommand.Deallocate(tokens.accept("all") ? null : tokens.name().text());
       }
-      case "begin", "start" -> transaction(new SessionCommand.Begin());
-      case "commit", "end" -> transaction(new SessionCommand.Commit());
-      case "rollback", "abort" -> transaction(new SessionCommand.Rollback());
+      case "begin" -> {
+        skipNoiseWord();
+        yield new SessionCommand.Begin("BEGIN", modes());
+      }
+      case "start" -> {
+        tokens.expect("transaction");
+        yield new SessionCommand.Begin("START TRANSACTION", modes());
+      }
+      case "commit", "end" -> {
+        skipNoiseWord();
+        yield new SessionCommand.Commit(chain());
+      }
+      case "rollback", "abort" -> {
+        skipNoiseWord();
+        yield tokens.accept("to")
+            ? new SessionCommand.RollbackTo(savepoint())
+            : new SessionCommand.Rollback(chain());
+      }
+      case "savepoint" -> new SessionCommand.Savepoint(tokens.name().text());
+      case "release" -> new SessionCommand.Release(savepoint());
       default ->
           throw UNSUPPORTED.contains(first.text())
               ? Errors.unsupported(first.inCapitals())
@@ -75,22 +95,30 @@ final class CommandParser {
   }
 
   private Statement set() {
-    if (tokens.accept("session", "characteristics", "as") || tokens.peek(0).is("transaction")) {
-      return transaction(new SessionCommand.Assign("transaction_isolation", null));
+    boolean asDefaults = tokens.accept("session", "characteristics", "as");
+    boolean local = tokens.accept("local");
+    if (!local && !tokens.peek(1).is("authorization")) {
+      tokens.accept("session");
     }
-    if (tokens.accept("local")) {
-      throw Errors.unsupported("SET LOCAL");
+    if (tokens.accept("transaction")) {
+      if (tokens.atEnd()) {
+        throw tokens.peek(0).unexpected();
+      }
+      return new SessionCommand.SetModes(modes(), asDefaults);
     }
-    tokens.accept("session");
+    if (asDefaults) {
+      throw tokens.peek(0).unexpected();
+    }
     String setting = setting();
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
+    boolean toDefault =
+        tokens.accept("default") || (setting.equals("timezone") && tokens.accept("local"));
     return new SessionCommand.Assign(
         setting,
-        tokens.accept("default")
-            ? null
-            : String.join(", ", tokens.separatedBy(",", tokens::value)));
+        toDefault ? null : String.join(", ", tokens.separatedBy(",", tokens::value)),
+        local);
   }
 
   private String setting() {
@@ -98,28 +126,52 @@ final class CommandParser {
       return "timezone";
     }
     if (tokens.accept("transaction", "isolation", "level")) {
-      return "transaction_isolation";
+      return Settings.ISOLATION;
+    }
+    if (tokens.accept("session", "authorization")) {
+      return Settings.USER;
     }
     return tokens.name().text().toLowerCase(Locale.ROOT);
   }
 
-  /**
-   * Each statement sees all earlier writes, which is READ COMMITTED. Nothing stronger is offered.
-   */
-  private Statement transaction(SessionCommand command) {
-    while (tokens.accept("transaction")
-        || tokens.accept("work")
-        || tokens.accept(",")
-        || tokens.accept("read", "only")
-        || tokens.accept("read", "write")
-        || tokens.accept("isolation", "level", "read", "committed")
-        || tokens.accept("isolation", "level", "read", "uncommitted")) {}
-    if (tokens.accept("isolation", "level")) {
-      throw Errors.unsupported("an isolation level above READ COMMITTED");
+  private Map<String, String> modes() {
+    Map<String, String> modes = new HashMap<>();
+    while (!tokens.atEnd()) {
+      if (!modes.isEmpty()) {
+        tokens.accept(",");
+      }
+      if (tokens.accept("read", "only")) {
+        modes.put(Settings.READ_ONLY, "on");
+      } else if (tokens.accept("read", "write")) {
+        modes.put(Settings.READ_ONLY, "off");
+      } else if (tokens.accept("deferrable")) {
+        modes.put(Settings.DEFERRABLE, "on");
+      } else if (tokens.accept("not", "deferrable")) {
+        modes.put(Settings.DEFERRABLE, "off");
+      } else {
+        tokens.expect("isolation", "level");
+        modes.put(
+            Settings.ISOLATION,
+            tokens.accept("serializable") ? "serializable" : tokens.value() + " " + tokens.value());
+      }
     }
-    if (tokens.peek(0).is("to")) {
-      throw Errors.unsupported("ROLLBACK TO SAVEPOINT");
+    return modes;
+  }
+
+  private boolean chain() {
+    return !tokens.accept("and", "no", "chain") && tokens.accept("and", "chain");
+  }
+
+  private String savepoint() {
+    if (tokens.remaining() > 1) {
+      tokens.expect("savepoint");
     }
-    return command;
+    return tokens.name().text();
+  }
+
+  private void skipNoiseWord() {
+    if (!tokens.accept("transaction")) {
+      tokens.accept("work");
+    }
   }
 }

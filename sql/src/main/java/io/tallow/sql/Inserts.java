@@ -1,0 +1,157 @@
+package io.tallow.sql;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.Context;
+import io.tallow.sql.bind.InsertValues;
+import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * INSERTs that are all checked before any is stored, so that a bad one stops them all. Neighbours
+ * that name the same table become one write.
+ */
+public final class Inserts {
+  private record Added(Context context, Statement.Insert insert) {}
+
+  /** Neighbours with one table, of which the first has this position among all. */
+  private record Run(TableName table, int start, List<Added> inserts) {}
+
+  private final Session session;
+  private final List<Run> runs = new ArrayList<>();
+  private int size;
+  private int position;
+  private int perhapsStored;
+
+  public Inserts(Session session) {
+    this.session = session;
+  }
+
+  /** Returns the statement's command tag, which is true only once {@link #store} has succeeded. */
+  public String add(Statement.Insert insert, List<Argument> arguments) {
+    session.transaction().admit(insert);
+    Context context =
+        runs.isEmpty()
+            ? Context.running(session, arguments)
+            : runs.getLast().inserts().getLast().context().following(arguments);
+    if (runs.isEmpty() || !runs.getLast().table().equals(insert.table())) {
+      runs.add(new Run(insert.table(), size, new ArrayList<>()));
+    }
+    runs.getLast().inserts().add(new Added(context, insert));
+    size++;
+    return "INSERT 0 " + insert.rows().size();
+  }
+
+  public CompletableFuture<?> store() {
+    CompletableFuture<?> checked = runs.size() > 1 ? inTurn(this::check) : completedFuture(this);
+    return checked.thenCompose(_ -> inTurn(this::write));
+  }
+
+  /** After a failure, the position of the statement to blame. */
+  public int failedAt() {
+    return position;
+  }
+
+  /** How many statements are known not to be stored. They are the last ones. */
+  public int notStored() {
+    return size - perhapsStored;
+  }
+
+  private CompletableFuture<?> inTurn(Function<Run, CompletableFuture<?>> step) {
+    CompletableFuture<?> done = completedFuture(this);
+    for (Run run : runs) {
+      done =
+          done.thenCompose(_ -> {
+            position = run.start();
+            return step.apply(run);
+          });
+    }
+    return done;
+  }
+
+  private CompletableFuture<?> check(Run run) {
+    return Replanning.run(
+        session,
+        run.table(),
+        Backend.Access.WRITE,
+        table -> {
+          List<InsertValues> values = bind(run, table);
+          return () -> completedFuture(values);
+        });
+  }
+
+  private CompletableFuture<?> write(Run run) {
+    return Replanning.run(
+        session,
+        run.table(),
+        Backend.Access.WRITE,
+        table -> {
+          List<InsertValues> values = bind(run, table);
+          return () -> confirmNames(table, values).thenCompose(_ -> write(table, values));
+        });
+  }
+
+  /**
+   * Regions take a write from before added columns, and one of those may match a name better. So a
+   * match that ignores case is first confirmed by a scan, which needs the very latest version (S5).
+   */
+  private CompletableFuture<?> confirmNames(TableSchema table, List<InsertValues> values) {
+    return values.stream().anyMatch(InsertValues::ignoresCase)
+        ? Replanning.confirmed(session, table, values).get()
+        : completedFuture(values);
+  }
+
+  private CompletableFuture<?> write(TableSchema table, List<InsertValues> values) {
+    List<Row> rows = new ArrayList<>();
+    for (InsertValues each : values) {
+      for (int row = 0; row < each.size(); row++) {
+        rows.add(new Row(each, row));
+      }
+    }
+    return session
+        .backend()
+        .write(table, new Joined(rows))
+        .whenComplete((_, failure) -> {
+          if ((failure == null || !Replanning.isStale(failure))
+              && session.transaction().noteChanges(values.size(), failure)) {
+            perhapsStored += values.size();
+          }
+        });
+  }
+
+  private List<InsertValues> bind(Run run, TableSchema table) {
+    List<InsertValues> values = new ArrayList<>();
+    position = run.start();
+    for (Added added : run.inserts()) {
+      values.add(new InsertValues(added.context().again(), table, added.insert()));
+      position++;
+    }
+    position = run.start();
+    return values;
+  }
+
+  private record Row(InsertedRows source, int index) {}
+
+  private record Joined(List<Row> rows) implements InsertedRows {
+    @Override
+    public int size() {
+      return rows.size();
+    }
+
+    @Override
+    public long fill(int row, RowBuilder builder) {
+      return rows.get(row).source().fill(rows.get(row).index(), builder);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.tallow.sql.api;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.SessionCommand;
+import io.tallow.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's transaction: a block from BEGIN, or else the statements that arrived together. It
+ * follows PostgreSQL's states, but changes take effect as they run. So it counts them, and whatever
+ * PostgreSQL would undo is named in an error instead.
+ */
+public final class Transaction {
+  private static final int MOST_SAVEPOINTS = 1000;
+  private static final int LONGEST_NAME = 63;
+
+  public enum State {
+    IDLE,
+    IN_BLOCK,
+    FAILED
+  }
+
+  /** How many statements changed something, and how many failed without saying whether they did. */
+  private record Changes(long made, long inDoubt) {
+    static final Changes NONE = new Changes(0, 0);
+
+    /** To follow an error's message. Empty if there were none. */
+    String since(Changes earlier) {
+      return count(made - earlier.made, "earlier statement", "took effect and cannot be undone")
+          + count(inDoubt - earlier.inDoubt, "failed statement", "may have taken effect");
+    }
+
+    private static String count(long number, String noun, String outcome) {
+      return number == 0 ? "" : "; " + number + " " + noun + (number == 1 ? " " : "s ") + outcome;
+    }
+  }
+
+  private record Savepoint(String name, Changes changes, Settings.Values settings) {}
+
+  private final Settings settings = new Settings();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private State state = State.IDLE;
+  private Changes changes = Changes.NONE;
+  private boolean implicitBlock;
+  private boolean queried;
+
+  Settings settings() {
+    return settings;
+  }
+
+  public State state() {
+    return state;
+  }
+
+  /** Throws unless the statement may be prepared or run in this state. Null is an unknown one. */
+  public void requireUsableFor(@Nullable Statement statement) {
+    if (state == State.FAILED && !(statement instanceof SessionCommand.AllowedAfterError)) {
+      throw new TallowException(
+          ErrorCode.FAILED_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Called as a statement starts. Any kind that is not known to only read counts as a change. */
+  public void admit(Statement statement) {
+    requireUsableFor(statement);
+    if (!onlyReads(statement) && settings.isReadOnly()) {
+      throw new TallowException(
+          ErrorCode.READ_ONLY,
+          "cannot change rows, tables or databases in a read-only transaction");
+    }
+    queried |= !(statement instanceof SessionCommand);
+  }
+
+  private static boolean onlyReads(Statement statement) {
+    return statement instanceof Query
+        || statement instanceof Statement.Explain
+        || statement instanceof Statement.Show
+        || statement instanceof SessionCommand;
+  }
+
+  /**
+   * Notes how statements that change something ended, and returns whether they may have done so.
+   */
+  public boolean noteChanges(int statements, @Nullable Throwable failure) {
+    if (failure == null) {
+      changes = new Changes(changes.made + statements, changes.inDoubt);
+    } else if (TallowException.of(failure).code().httpStatus() >= 500) {
+      changes = new Changes(changes.made, changes.inDoubt + statements);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Says that the statements up to {@link #endUnlessInBlock} came as one text. */
+  public void beginImplicitBlock() {
+    implicitBlock = true;
+  }
+
+  /** Says that the statements which arrived together have all run. */
+  public void endUnlessInBlock() {
+    implicitBlock = false;
+    if (state == State.IDLE) {
+      end(true, false);
+    }
+  }
+
+  /** Notes an error, and returns what its message must add about the changes that stay. */
+  public String fail() {
+    String lasting = changes.since(Changes.NONE);
+    if (state == State.IDLE) {
+      end(false, false);
+    } else {
+      state = State.FAILED;
+    }
+    return lasting;
+  }
+
+  public boolean hasSavepoints() {
+    return !savepoints.isEmpty();
+  }
+
+  /** The modes are values of the settings whose names start with "transaction_". */
+  public void begin(Map<String, String> modes) {
+    if (state == State.IDLE) {
+      settings.fixModes();
+    }
+    modes.forEach(this::setMode);
+    state = State.IN_BLOCK;
+  }
+
+  /** Sets a value until the transaction ends. */
+  public void setLocally(String name, String value) {
+    if (state == State.IDLE && !implicitBlock) {
+      if (!settings.checked(name, value).equals(settings.get(name))) {
+        requireBlock("a value of " + name + " for one transaction");
+      }
+    } else if (Settings.isMode(name)) {
+      setMode(name, value);
+    } else {
+      settings.setLocally(name, value);
+    }
+  }
+
+  private void setMode(String name, String value) {
+    if (name.equals(Settings.READ_ONLY)
+        && settings.isReadOnly()
+        && settings.checked(name, value).equals("off")
+        && (queried || hasSavepoints())) {
+      throw new TallowException(
+          ErrorCode.ACTIVE_TRANSACTION, "transaction read-write mode must be set before any query");
+    }
+    settings.setLocally(name, value);
+  }
+
+  /** Returns false if the block had failed, and was rolled back instead. */
+  public boolean commit(boolean chain) {
+    if (state == State.FAILED) {
+      undo("the transaction block failed, and COMMIT cannot undo it", chain);
+      return false;
+    }
+    end(true, chain);
+    return true;
+  }
+
+  public void rollback(boolean chain) {
+    undo("ROLLBACK cannot undo the transaction, which has now ended", chain);
+  }
+
+  private void undo(String refusal, boolean chain) {
+    String lasting = changes.since(Changes.NONE);
+    end(false, chain);
+    if (!lasting.isEmpty()) {
+      throw new TallowException(ErrorCode.NOT_SUPPORTED, refusal + lasting);
+    }
+  }
+
+  private void end(boolean keepSettings, boolean chain) {
+    if (chain) {
+      requireBlock("AND CHAIN");
+    }
+    Map<String, String> modes = chain ? settings.modes() : Map.of();
+    settings.endTransaction(keepSettings);
+    savepoints.clear();
+    changes = Changes.NONE;
+    queried = false;
+    state = State.IDLE;
+    if (chain) {
+      begin(modes);
+    }
+  }
+
+  public void savepoint(String name) {
+    requireBlock("SAVEPOINT");
+    if (savepoints.size() == MOST_SAVEPOINTS || name.length() > LONGEST_NAME) {
+      throw Errors.pastLimit(
+          "a transaction can hold %d savepoints, with names of %d characters"
+              .formatted(MOST_SAVEPOINTS, LONGEST_NAME));
+    }
+    savepoints.add(new Savepoint(name, changes, settings.values()));
+  }
+
+  public void release(String name) {
+    requireBlock("RELEASE SAVEPOINT");
+    savepoints.subList(positionOf(name), savepoints.size()).clear();
+  }
+
+  public void rollbackTo(String name) {
+    requireBlock("ROLLBACK TO SAVEPOINT");
+    int position = positionOf(name);
+    Savepoint savepoint = savepoints.get(position);
+    if (!changes.equals(savepoint.changes())) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED, "ROLLBACK cannot undo the changes since the savepoint");
+    }
+    savepoints.subList(position + 1, savepoints.size()).clear();
+    settings.restore(savepoint.settings());
+    state = State.IN_BLOCK;
+  }
+
+  private int positionOf(String name) {
+    for (int position = savepoints.size() - 1; position >= 0; position--) {
+      if (savepoints.get(position).name().equals(name)) {
+        return position;
+      }
+    }
+    throw new TallowException(
+        ErrorCode.UNKNOWN_SAVEPOINT, "savepoint \"" + name + "\" does not exist");
+  }
+
+  private void requireBlock(String what) {
+    if (state == State.IDLE) {
+      throw new TallowException(
+          ErrorCode.NO_TRANSACTION, what + " can only be used in transaction blocks");
+    }
+  }
+}

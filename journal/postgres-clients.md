@@ -21,8 +21,7 @@ functions. As text the value reads the same in psql and works in every driver, t
 result columns never name their table.
 
 **Transactions.** psycopg and a JDBC fetch size both send `BEGIN` unasked, so refusing it would lock those clients out.
-Accepting `ROLLBACK` after a write would be a lie. So `BEGIN` and `COMMIT` are accepted, and `ROLLBACK` is an error
-exactly when something was changed.
+Accepting `ROLLBACK` after a write would be a lie. [Transaction blocks that undo nothing](transactions-that-undo-nothing.md) has the rules.
 
 **Prepared statements hold syntax, not plans.** Each run binds against the current schema, which costs microseconds.
 The one thing to remember is which columns the client was told about: pgjdbc stops asking after the fifth run, and would

@@ -2,6 +2,7 @@ package io.tallow.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.sql.BatchUpdateException;
@@ -177,6 +178,28 @@ class TransactionsTest {
                   stored[0] =
                       Arrays.stream(failure.getUpdateCounts()).filter(count -> count == 1).count());
       assertThat(rows()).isEqualTo(1 + stored[0]);
+    }
+  }
+
+  @Test
+  void aBatchThatIsStoredInPartSaysHowMuch() throws SQLException {
+    run("CREATE TABLE brief (time TIMESTAMP PRIMARY KEY, note TEXT) WITH (ttl = '1 day')");
+    String expired = "INSERT INTO brief VALUES ('2001-01-01', 'old')";
+    assertFails(GOOD_ROW + ";" + expired, "22023")
+        .hasMessageContainingAll("1 earlier statement took effect", "the last 1 of");
+    assertThat(rows()).isEqualTo(2);
+
+    String large = "INSERT INTO brief VALUES (now(), '" + "x".repeat(30_000) + "');";
+    assertFails(large.repeat(20) + expired, "22023").hasMessageNotContaining("effect");
+    try (var insert = connection.prepareStatement("INSERT INTO brief VALUES (?::timestamptz, ?)")) {
+      for (int row = 0; row < 50; row++) {
+        insert.setString(1, row < 49 ? "2200-01-01 00:00:" + (10 + row) : "never");
+        insert.setString(2, "x".repeat(30_000));
+        insert.addBatch();
+      }
+      Throwable failure = catchThrowable(insert::executeBatch);
+      Object stored = Jdbc.query(connection, "SELECT count(*) FROM brief").getFirst().getFirst();
+      assertThat(failure).hasMessageContaining("; " + stored + " earlier statements took effect");
     }
   }
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** One seeded run: load under faults, then recovery, then a power cut of everything. */
 final class Simulation {
   private static final Logger logger = LoggerFactory.getLogger(Simulation.class);
-  private static final Duration FAULTY_TIME = Duration.ofSeconds(20);
+  static final Duration FAULTY_TIME = Duration.ofSeconds(20);
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   final World world;
@@ -64,12 +64,23 @@ final class Simulation {
 
   Summary run() {
     start();
+    disturb();
+    world.runFor(FAULTY_TIME);
+    return finish();
+  }
+
+  /** Starts the schema changes, moves, splits and faults. */
+  void disturb() {
     repeat(world.random().nextInt(200, 2000), operator::changeSchema);
     repeat(world.random().nextInt(300, 4000), operator::reshape);
     repeat(4000, operator::resend);
     repeat(world.random().nextInt(400, 4000), faults::inject);
-    world.runFor(FAULTY_TIME);
-    return finish();
+  }
+
+  /** Ends the load and the faults. */
+  void calm() {
+    loaded = false;
+    faults.stop();
   }
 
   /** Boots the cluster, makes tables, and starts writing and reading them. */
@@ -98,8 +109,7 @@ final class Simulation {
 
   /** Ends the load and the faults, and checks everything, before and after a power cut. */
   Summary finish() {
-    loaded = false;
-    faults.stop();
+    calm();
     logger.info("Faults have stopped");
     awaitRecovery();
 
@@ -177,6 +187,7 @@ final class Simulation {
   private static List<TableView> tablesOf(Router router) {
     return router.mirror().current().databases().values().stream()
         .flatMap(database -> database.tables().values().stream())
+        .filter(table -> isOperators(table.schema()))
         .sorted(Comparator.comparingLong(table -> table.schema().id()))
         .toList();
   }
@@ -205,8 +216,15 @@ final class Simulation {
                       && report.locks().isEmpty();
                 }));
     for (TableSchema table : catalog.liveTables()) {
-      eventually(() -> "table " + table.id() + " does not serve", () -> serves(table));
+      if (isOperators(table)) {
+        eventually(() -> "table " + table.id() + " does not serve", () -> serves(table));
+      }
     }
+  }
+
+  /** A test's own tables get no rows from this load. */
+  private static boolean isOperators(TableSchema table) {
+    return table.name().startsWith("table");
   }
 
   private CompletableFuture<Boolean> serves(TableSchema schema) {

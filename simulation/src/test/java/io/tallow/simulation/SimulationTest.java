@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
@@ -46,18 +47,30 @@ final class SimulationTest {
   }
 
   private static LongStream seeds() {
-    String[] range = System.getProperty("tallow.seeds", "1-300").split("-", 2);
+    return seeds("1-300");
+  }
+
+  static LongStream seeds(String usual) {
+    String[] range = System.getProperty("tallow.seeds", usual).split("-", 2);
     return LongStream.rangeClosed(
         Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]));
   }
 
   private static List<String> failuresOf(LongStream seeds) {
-    return seeds.parallel().mapToObj(SimulationTest::failureOf).flatMap(Optional::stream).toList();
+    return failuresOf(seeds, seed -> new Simulation(seed).run());
   }
 
-  private static Optional<String> failureOf(long seed) {
+  static List<String> failuresOf(LongStream seeds, LongFunction<Simulation.Summary> run) {
+    return seeds
+        .parallel()
+        .mapToObj(seed -> failureOf(seed, run))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static Optional<String> failureOf(long seed, LongFunction<Simulation.Summary> run) {
     try {
-      Simulation.Summary summary = new Simulation(seed).run();
+      Simulation.Summary summary = run.apply(seed);
       LoggerFactory.getLogger(SimulationTest.class).info("{}", summary);
       return Optional.empty();
     } catch (AssertionError violation) {

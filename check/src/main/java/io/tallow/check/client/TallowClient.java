@@ -3,6 +3,7 @@ package io.tallow.check.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -102,6 +103,21 @@ public final class TallowClient {
   public Reply sql(@Nullable String database, String statement) throws IOException {
     String target = database == null ? "/sql" : "/sql?db=" + encode(database);
     return post(target, statement.getBytes(UTF_8));
+  }
+
+  /** As {@link #sql}, but the answer stays unread from its headers until {@code pause} returns. */
+  public Reply sqlWithPause(String database, String statement, Runnable pause) throws IOException {
+    HttpRequest query =
+        request("/sql?db=" + encode(database)).POST(BodyPublishers.ofString(statement)).build();
+    try {
+      HttpResponse<InputStream> response = http.send(query, BodyHandlers.ofInputStream());
+      try (InputStream body = response.body()) {
+        pause.run();
+        return new Reply(response.statusCode(), response.headers(), body.readAllBytes());
+      }
+    } catch (InterruptedException interrupted) {
+      throw Pause.interrupted();
+    }
   }
 
   /** Runs a statement to its end. A schema change takes effect once, however often it is sent. */

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** All recorded clients of a run. They work in two databases of their own. */
+/** All recorded clients of a run. They work in databases of their own. */
 public final class Workload {
   static final String STRICT_SUFFIX = "_strict";
 
   private static final double WRITES_PER_CHANGING_TABLE = 15;
   private static final double QUERIES_PER_CHANGING_TABLE = 20;
+
+  private static final double RACES_PER_SECOND = 1;
 
   private final Gateways gateways;
   private final String database = "check_" + RunClock.now() / 1000;
@@ -22,6 +24,7 @@ public final class Workload {
   private final LedgerTraffic traffic;
   private final Upkeep upkeep;
   private final List<ChangingTable> changingTables = new ArrayList<>();
+  private final Races races;
   private final Pacer pacer;
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
@@ -29,6 +32,7 @@ public final class Workload {
     ledger = new Ledger(gateways, recorder, database);
     traffic = new LedgerTraffic(ledger, gateways, profile);
     upkeep = new Upkeep(gateways, recorder, ledger, database);
+    races = new Races(gateways, recorder, database);
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
       changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
@@ -99,6 +103,7 @@ public final class Workload {
     if (!changingTables.isEmpty()) {
       gateways.execute(
           null, "CREATE DATABASE " + database + STRICT_SUFFIX + " WITH (auto_create = false)");
+      races.createDatabases();
     }
     for (ChangingTable table : changingTables) {
       table.change(new SplittableRandom(seed));
@@ -116,6 +121,9 @@ public final class Workload {
     }
     pacer.repeat(2, (gateway, _) -> upkeep.watchOwners(gateway));
     pacer.repeat(profile.upkeep(), (gateway, random) -> upkeep.run(gateway, tables, random));
+    if (!changingTables.isEmpty()) {
+      pacer.repeatOneAtATime(RACES_PER_SECOND, (gateway, _) -> races.runOne(gateway));
+    }
     for (ChangingTable table : changingTables) {
       pacer.repeatOneAtATime(
           profile.changes() / changingTables.size(), (_, random) -> table.change(random));

@@ -1,0 +1,159 @@
+package io.tallow.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.client.Rows;
+import io.tallow.gateway.admission.FairWorkers;
+import io.tallow.gateway.ingest.LineEncoder;
+import io.tallow.gateway.ingest.RowSource;
+import io.tallow.gateway.ingest.Writer;
+import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Authenticator;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Vector;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Sends line protocol and SQL through the gateways' real writers and SQL engines. */
+final class TextClient {
+  static final int NO_REPLY = 0;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** An HTTP status, with the rows of a query or the text of an error. */
+  record Answer(int status, Rows rows, String error) {
+    boolean succeeded() {
+      return status / 100 == 2;
+    }
+  }
+
+  private record Front(Writer writer, Backends backends) {}
+
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
+  private final Map<Router, Front> fronts = new HashMap<>();
+  private int keys;
+
+  TextClient(World world, SimulatedCluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<Answer> write(String database, String lines) {
+    RowSource rows = LineEncoder.of(Body.copyOf(lines.getBytes(UTF_8)), Precision.NANOSECONDS);
+    return send(router ->
+        frontOf(router)
+            .writer()
+            .write(database, rows, router.loop())
+            .thenApply(outcome ->
+                outcome.refusals().count() == 0
+                    ? withoutRows(204, "")
+                    : withoutRows(400, outcome.refusals().describe())));
+  }
+
+  CompletableFuture<Answer> sql(String database, String statement) {
+    return sql(database, statement, null, () -> completedFuture(null));
+  }
+
+  /** Asks {@code pause} once the first page is in hand, and reads on when its future completes. */
+  CompletableFuture<Answer> sql(
+      String database, String statement, String key, Supplier<CompletableFuture<?>> pause) {
+    return send(router ->
+        frontOf(router)
+            .backends()
+            .open(null)
+            .thenCompose(backend ->
+                engine
+                    .execute(new Session(backend, database), statement, key)
+                    .thenCompose(result ->
+                        router
+                            .loop()
+                            .adopt(pause.get())
+                            .thenCompose(_ -> read(result, result.first(), new ArrayList<>())))
+                    .whenComplete((_, _) -> backend.close())));
+  }
+
+  /** Sends a statement under one idempotency key until the answer is final. */
+  Answer decide(String database, String statement) {
+    String key = "text" + keys++;
+    return untilDecided(() -> sql(database, statement, key, () -> completedFuture(null)));
+  }
+
+  Answer untilDecided(Supplier<CompletableFuture<Answer>> attempt) {
+    long limit = world.nanoTime() + Duration.ofMinutes(2).toNanos();
+    while (true) {
+      Answer answer = world.await(attempt.get());
+      if (answer.status() != NO_REPLY && answer.status() != 503) {
+        return answer;
+      }
+      assertThat(world.nanoTime()).as(answer.error()).isLessThan(limit);
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private static CompletableFuture<Answer> read(Result result, Page page, List<List<Object>> rows) {
+    for (int row = 0; row < page.size(); row++) {
+      List<Object> cells = new ArrayList<>();
+      for (Vector column : page.columns()) {
+        cells.add(
+            column.isNull(row)
+                ? null
+                : column instanceof Vector.Texts texts
+                    ? texts.get(row)
+                    : (Object) ((Vector.Longs) column).values()[row]);
+      }
+      rows.add(cells);
+    }
+    if (!page.last()) {
+      return result.rest().next().thenCompose(next -> read(result, next, rows));
+    }
+    var columns =
+        result.columns().stream().map(column -> new Rows.Column(column.name(), "")).toList();
+    return completedFuture(new Answer(200, new Rows(columns, rows), ""));
+  }
+
+  private CompletableFuture<Answer> send(Function<Router, CompletableFuture<Answer>> request) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    world.schedule(TIMEOUT, () -> answer.complete(withoutRows(NO_REPLY, "no reply")));
+    cluster.onAnyGateway(router ->
+        request.apply(router).exceptionally(TextClient::failed).thenAccept(answer::complete));
+    return answer;
+  }
+
+  private static Answer failed(Throwable failure) {
+    TallowException error = TallowException.of(failure);
+    return withoutRows(error.code().httpStatus(), error.getMessage());
+  }
+
+  private static Answer withoutRows(int status, String error) {
+    return new Answer(status, new Rows(List.of(), List.of()), error);
+  }
+
+  private Front frontOf(Router router) {
+    return fronts.computeIfAbsent(
+        router,
+        _ -> {
+          var writer = new Writer(router);
+          var anyone = new Authenticator(router.mirror(), null);
+          var workers = new FairWorkers(router.loop().workers());
+          return new Front(writer, new Backends(router, writer, anyone, workers, 1 << 30));
+        });
+  }
+}

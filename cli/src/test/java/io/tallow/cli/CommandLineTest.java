@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -42,6 +43,9 @@ class CommandLineTest {
           cluster up --dir D --storage 0                               | 1 | at least one storage node
           cluster up --dir D --disk 2 --copies 3                       | 1 | 3 copies need disk nodes on as many hosts
           cluster up --dir D --memory lots                             | 2 | a size such as 512m
+          backup --db q s3://bucket/q                                  | 2 | not at URLs
+          restore --db q backups@host:/q                               | 2 | not at URLs
+          restore --db q --ttl some D                                  | 2 | 'some'
           cluster status --dir D                                       | 1 | there is no cluster in
           """)
   void aMistakeIsNamedAndStartsNothing(String line, int status, String message) {
@@ -70,6 +74,34 @@ class CommandLineTest {
   @Test
   void everyCommandHasHelp() {
     assertHelp(Tallow.commandLine());
+  }
+
+  @Test
+  void noHelpShowsASecretFromTheEnvironment() throws IOException {
+    var java =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            AllHelp.class.getName());
+    java.environment().put("TALLOW_TOKEN", "hunter2");
+    java.environment().put("TALLOW_URL", "http://me:hunter2@127.0.0.1:4000");
+
+    assertThat(java.redirectErrorStream(true).start().getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("tallow bench fleet", "--token")
+        .doesNotContain("hunter2");
+  }
+
+  static final class AllHelp {
+    static void main() {
+      print(Tallow.commandLine());
+    }
+
+    private static void print(CommandLine command) {
+      command.usage(System.out);
+      command.getSubcommands().values().forEach(AllHelp::print);
+    }
   }
 
   @Test

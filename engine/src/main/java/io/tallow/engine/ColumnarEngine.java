@@ -76,7 +76,11 @@ public final class ColumnarEngine implements Engine {
   public CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
     CompletableFuture<List<Run>> runs =
-        manifest == null ? completedFuture(List.of()) : runsOf(manifest, objects);
+        manifest == null
+            ? completedFuture(List.of())
+            : objects
+                .read(manifest, 0, -1)
+                .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
     return runs.thenApply(all -> {
       long number = regionsOpened.getAndIncrement();
       ColumnarRegion region = new ColumnarRegion(resources, number, range, objects, manifest, all);
@@ -91,14 +95,8 @@ public final class ColumnarEngine implements Engine {
   }
 
   @Override
-  public CompletableFuture<Long> oldestTime(ObjectName manifest, RegionObjects objects) {
-    return runsOf(manifest, objects).thenApply(Run::minTimeOf);
-  }
-
-  private CompletableFuture<List<Run>> runsOf(ObjectName manifest, RegionObjects objects) {
-    return objects
-        .read(manifest, 0, -1)
-        .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
+  public long oldestTime(ObjectName manifest, byte[] contents) {
+    return Manifest.oldestTime(manifest, contents);
   }
 
   @Override

@@ -21,7 +21,7 @@ public interface Engine {
   MemoryBudget scanMemory();
 
   /** Gives the earliest time in the objects that a manifest lists, or {@code Long.MAX_VALUE}. */
-  CompletableFuture<Long> oldestTime(ObjectName manifest, RegionObjects objects);
+  long oldestTime(ObjectName manifest, byte[] contents);
 
   /**
    * Scans snapshots of one table into one result, in turns of about a millisecond. The first may

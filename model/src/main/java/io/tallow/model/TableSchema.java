@@ -45,6 +45,21 @@ public record TableSchema(
     return columns.stream().filter(c -> c.role() == ColumnRole.TIME).findFirst().orElseThrow();
   }
 
+  /** Returns this version with another TTL and another limit of expired rows. */
+  public TableSchema withExpiry(long newTtlNanos, long newExpiredBefore) {
+    return new TableSchema(
+        id,
+        databaseId,
+        name,
+        version,
+        additiveSince,
+        columns,
+        firstTagId,
+        nextColumnId,
+        newTtlNanos,
+        newExpiredBefore);
+  }
+
   /** Returns the earliest time that a row may have at this wall-clock time. */
   public long oldestLiveTime(long nowNanos) {
     return ttlNanos == 0 ? expiredBefore : Math.max(expiredBefore, nowNanos - ttlNanos);

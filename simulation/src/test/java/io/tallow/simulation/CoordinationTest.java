@@ -200,7 +200,8 @@ final class CoordinationTest {
     assertThat(stage.run(new Operation.Backup(DATABASE, folder.toString())).failure()).isNull();
 
     Stage fresh = new Stage(3);
-    assertThat(fresh.run(new Operation.Restore("copy", folder.toString())).failure()).isNull();
+    assertThat(fresh.run(new Operation.Restore("copy", folder.toString(), null)).failure())
+        .isNull();
     Map<RowHistory.Cell, Long> restored = fresh.cells("copy", "fleet");
     assertThat(before).isNotEmpty();
     assertThat(restored.keySet()).containsAll(before.keySet());
@@ -230,18 +231,19 @@ final class CoordinationTest {
     stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, false)));
     stage.settle();
 
-    assertThat(stage.run(new Operation.Restore("copy", folder.toString())).failure()).isNull();
+    assertThat(stage.run(new Operation.Restore("copy", folder.toString(), null)).failure())
+        .isNull();
     assertThat(stage.cells("copy", "wide")).isEmpty();
   }
 
   @Test
   void unfitFoldersAreRefusedAndLeaveNoTrace(@TempDir Path folder) throws IOException {
     String path = folder.toString();
-    assertThat(failureOf(new Operation.Restore("copy", path))).contains("header is missing");
+    assertThat(failureOf(new Operation.Restore("copy", path, null))).contains("header is missing");
     assertThat(failureOf(new Operation.Backup(DATABASE, "relative"))).contains("must be absolute");
     stage.run(new Operation.Backup(DATABASE, path));
     assertThat(failureOf(new Operation.Backup(DATABASE, path))).contains("not empty");
-    assertThat(failureOf(new Operation.Restore(DATABASE, path))).contains("already exists");
+    assertThat(failureOf(new Operation.Restore(DATABASE, path, null))).contains("already exists");
 
     try (Stream<Path> files = Files.walk(folder.resolve("data/regions"))) {
       Path object = files.filter(Files::isRegularFile).sorted().findFirst().orElseThrow();
@@ -249,7 +251,7 @@ final class CoordinationTest {
       bytes[0] ^= 1;
       Files.write(object, bytes);
     }
-    assertThat(failureOf(new Operation.Restore("copy", path))).contains("is damaged");
+    assertThat(failureOf(new Operation.Restore("copy", path, null))).contains("is damaged");
     assertThat(stage.state().catalog().findDatabase("copy")).isNull();
     stage.settle();
   }

@@ -245,7 +245,7 @@ final class EveryStepTest {
         stage.stopLoad();
         Map<RowHistory.Cell, Long> cells = stage.cells(DATABASE, "fleet");
         yield _ -> {
-          stage.run(new Operation.Restore("copy", folder));
+          stage.run(new Operation.Restore("copy", folder, null));
           return !cells.isEmpty()
               && stage.cells("copy", "fleet").entrySet().containsAll(cells.entrySet());
         };
@@ -267,7 +267,7 @@ final class EveryStepTest {
       case DRAIN -> stage.start(new Operation.Drain(stage.ownerName(region)));
       case REMOVE_NODE -> stage.start(new Operation.RemoveNode("disk-4"));
       case BACKUP -> stage.start(new Operation.Backup(DATABASE, folder));
-      case RESTORE -> stage.start(new Operation.Restore("copy", folder));
+      case RESTORE -> stage.start(new Operation.Restore("copy", folder, null));
     }
   }
 

@@ -37,6 +37,7 @@ final class ProcedureWork {
       }
       case RegionRequest.HandDown handDown -> handDown(handDown);
       case RegionRequest.Export export -> export(export);
+      case RegionRequest.FindOldest find -> findOldest(find);
       case RegionRequest.Import copy ->
           new BackupFolder(services.loop(), copy.folder())
               .read(BackupFolder.objectFile(copy.sourceId(), copy.object()))
@@ -99,6 +100,21 @@ final class ProcedureWork {
             present
                 ? CompletableFuture.completedFuture(Done.DONE)
                 : region.folder().read(object, 0, -1).thenCompose(b -> to.write(file, b)));
+  }
+
+  private CompletableFuture<RegionRequest.Oldest> findOldest(RegionRequest.FindOldest request) {
+    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
+    CompletableFuture<Long> oldest = CompletableFuture.completedFuture(Long.MAX_VALUE);
+    for (RegionRequest.Source region : request.regions()) {
+      String file = BackupFolder.objectFile(region.regionId(), region.manifest());
+      oldest =
+          oldest.thenCompose(soFar ->
+              folder
+                  .read(file)
+                  .thenApply(bytes ->
+                      Math.min(soFar, services.engine().oldestTime(region.manifest(), bytes))));
+    }
+    return oldest.thenApply(RegionRequest.Oldest::new);
   }
 
   private CompletableFuture<Done> flush(Region region) {

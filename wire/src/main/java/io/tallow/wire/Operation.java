@@ -21,8 +21,18 @@ public sealed interface Operation {
   /** Copies a database to a new or empty folder, which all coordinators and storage nodes share. */
   record Backup(String database, String folder) implements Operation {}
 
-  /** Makes a new database from such a folder. */
-  record Restore(String database, String folder) implements Operation {}
+  /**
+   * Makes a new database from such a folder. Without {@code ttl}, it fails if rows would expire.
+   */
+  record Restore(String database, String folder, @Nullable Ttl ttl) implements Operation {
+    /** What becomes of the tables' TTLs. */
+    public enum Ttl {
+      /** They are lifted, so every row comes back. */
+      NONE,
+      /** They stay, and rows that have passed them since the backup are left out. */
+      KEEP
+    }
+  }
 
   /** Forgets a node that is down for good, once nothing depends on it. */
   record RemoveNode(String node) implements Operation {}

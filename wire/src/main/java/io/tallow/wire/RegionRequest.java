@@ -31,6 +31,14 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
 
   record Exported(@Nullable ObjectName manifest, List<ObjectName> objects) {}
 
+  /** Finds the earliest time in some backed-up regions, from their manifests alone. */
+  record FindOldest(String folder, List<Source> regions) implements RegionRequest<Oldest> {}
+
+  record Source(long regionId, ObjectName manifest) {}
+
+  /** The time is {@code Long.MAX_VALUE} if they hold no row. */
+  record Oldest(long time) {}
+
   /** Copies one object of a backed-up region into a region that has no owner yet. */
   record Import(String folder, long sourceId, ObjectName object, long regionId, Placement placement)
       implements RegionRequest<Done> {}

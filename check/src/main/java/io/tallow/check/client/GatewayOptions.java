@@ -12,6 +12,7 @@ import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,6 +22,7 @@ public final class GatewayOptions {
       names = "--url",
       paramLabel = "URL",
       defaultValue = "${env:TALLOW_URL:-http://127.0.0.1:4000}",
+      showDefaultValue = Visibility.NEVER,
       description = "A gateway. Default: TALLOW_URL, else http://127.0.0.1:4000.")
   private URI url = URI.create("http://127.0.0.1:4000");
 
@@ -35,6 +37,7 @@ public final class GatewayOptions {
     @Option(
         names = "--token",
         defaultValue = "${env:TALLOW_TOKEN}",
+        showDefaultValue = Visibility.NEVER,
         description = "An access token. Default: TALLOW_TOKEN, which other users cannot see.")
     private @Nullable String token;
 

@@ -31,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -65,6 +66,7 @@ final class Promises extends Scenario {
   @Option(
       names = "--token",
       defaultValue = "${env:TALLOW_TOKEN}",
+      showDefaultValue = Visibility.NEVER,
       description = "With --url: an administrator's token. Default: TALLOW_TOKEN.")
   private @Nullable String token;
 

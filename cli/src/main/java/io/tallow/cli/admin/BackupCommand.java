@@ -24,14 +24,14 @@ public final class BackupCommand implements Callable<Integer> {
       description = "The database to copy.")
   String database = "";
 
-  @Parameters(paramLabel = "FOLDER", description = FOLDER)
+  @Parameters(paramLabel = "FOLDER", description = FOLDER, converter = FolderConverter.class)
   Path folder = Path.of("");
 
   @Mixin AdminApi api = new AdminApi();
 
   @Override
   public Integer call() throws IOException {
-    api.run("backup", "db", database, "folder", folder.toAbsolutePath());
+    api.run("backup", "db", database, "folder", folder);
     return 0;
   }
 }

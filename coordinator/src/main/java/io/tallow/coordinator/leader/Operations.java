@@ -24,7 +24,7 @@ final class Operations {
       case Operation.Undrain o -> Drain.undo(o.nodeOrHost());
       case Operation.RemoveNode o -> RemoveNode.of(o.node());
       case Operation.Backup o -> Backup.of(o.database(), o.folder());
-      case Operation.Restore o -> Restore.of(o.database(), o.folder());
+      case Operation.Restore o -> Restore.of(o.database(), o.folder(), o.ttl());
     };
   }
 }

@@ -42,8 +42,11 @@ public sealed interface Backup extends Task {
         new Plan(database, folder));
   }
 
-  /** One backup. It covers the tables with ids below {@code idBound} that were visible in time. */
-  record Job(long databaseId, String folder, String id, long idBound) {
+  /**
+   * One backup. It covers the tables with ids below {@code idBound} that were visible in time, and
+   * the rows that had not expired at {@code expiryTime}.
+   */
+  record Job(long databaseId, String folder, String id, long idBound, long expiryTime) {
     Database database(Context context) {
       Database database = context.catalog().findDatabase(databaseId);
       if (database == null) {
@@ -74,7 +77,9 @@ public sealed interface Backup extends Task {
     public Outcome<Task, Change> run(Context context) {
       long databaseId = context.catalog().database(database).id();
       String id = Long.toHexString(context.random().nextLong());
-      return context.next(new Claim(new Job(databaseId, folder, id, context.state().nextId())));
+      return context.next(
+          new Claim(
+              new Job(databaseId, folder, id, context.state().nextId(), context.expiryTime())));
     }
   }
 
@@ -145,7 +150,12 @@ public sealed interface Backup extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Database database = job.database(context);
-      List<TableSchema> schemas = job.tables(context).stream().map(Table::schema).toList();
+      List<TableSchema> schemas =
+          job.tables(context).stream()
+              .map(Table::schema)
+              .map(table ->
+                  table.withExpiry(table.ttlNanos(), table.oldestLiveTime(job.expiryTime())))
+              .toList();
       return context.call(
           "folder " + job.folder(),
           io -> new BackupIndex(io, job.folder()).complete(database, schemas),

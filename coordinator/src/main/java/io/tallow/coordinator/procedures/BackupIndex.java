@@ -4,12 +4,14 @@ import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +33,19 @@ record BackupIndex(BackupFolder folder) {
 
   record Parts(List<Part> parts) {}
 
-  record TableCopy(TableSchema schema, List<Part> parts) {}
+  record TableCopy(TableSchema schema, List<Part> parts) {
+    /** The regions that hold rows. */
+    List<RegionRequest.Source> sources() {
+      List<RegionRequest.Source> sources = new ArrayList<>();
+      for (Part part : parts) {
+        ObjectName manifest = part.contents().manifest();
+        if (manifest != null) {
+          sources.add(new RegionRequest.Source(part.regionId(), manifest));
+        }
+      }
+      return sources;
+    }
+  }
 
   BackupIndex(Environment environment, String path) {
     this(new BackupFolder(environment.loop(), path));

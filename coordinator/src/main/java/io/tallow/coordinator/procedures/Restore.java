@@ -5,16 +5,21 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Address;
 import io.tallow.wire.Done;
+import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +34,13 @@ public sealed interface Restore extends Task {
   int REGIONS_AT_ONCE = 16;
   Duration IMPORT_TIMEOUT = Duration.ofSeconds(30);
 
-  static Submission<Task> of(String database, String folder) {
+  static Submission<Task> of(String database, String folder, @Nullable Ttl ttl) {
     String subject = database + " from " + folder;
-    Task first = new Plan(database, folder);
+    Task first = new Plan(database, folder, ttl);
     return new Submission<>("restore", subject, database, null, Locks.database(database), first);
   }
 
-  record Job(long databaseId, String folder, String edition, int tables) {
+  record Job(long databaseId, String folder, String edition, int tables, boolean liftsTtl) {
     String progress(int number) {
       return "table " + (number + 1) + " of " + tables;
     }
@@ -51,7 +56,7 @@ public sealed interface Restore extends Task {
     }
   }
 
-  record Plan(String database, String folder) implements Restore, First {
+  record Plan(String database, String folder, @Nullable Ttl ttl) implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return context.call(
@@ -59,9 +64,62 @@ public sealed interface Restore extends Task {
           io -> new BackupIndex(io, folder).readHeader(),
           header -> {
             Database made = CreateDatabase.define(context, database, header.database().options());
-            Job job = new Job(made.id(), folder, header.edition(), header.tables());
-            return context.next(new PrepareTable(job, 0), new Change.DatabaseSet(made));
+            Job job =
+                new Job(made.id(), folder, header.edition(), header.tables(), ttl == Ttl.NONE);
+            Task next = ttl == null ? new CheckTtl(job, 0) : new PrepareTable(job, 0);
+            return context.next(next, new Change.DatabaseSet(made));
           });
+    }
+  }
+
+  /** Stops, before anything is copied, if a TTL would take rows that the backup holds. */
+  record CheckTtl(Job job, int number) implements Filling {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      if (number == job.tables()) {
+        return context.next(new PrepareTable(job, 0));
+      }
+      return context.call(
+          job.progress(number),
+          io -> new BackupIndex(io, job.folder()).readTable(job.edition(), number),
+          copy -> copy.schema().ttlNanos() == 0 ? next(context) : findOldest(context, copy));
+    }
+
+    private Outcome<Task, Change> findOldest(Context context, BackupIndex.TableCopy copy) {
+      OwnerChooser workers = context.owners(1);
+      if (workers == null) {
+        return context.waitForNodes("a storage node");
+      }
+      Address worker =
+          context
+              .state()
+              .leases()
+              .get(workers.choose(new Region.Group(job.databaseId(), 0)))
+              .node()
+              .address();
+      var request = new RegionRequest.FindOldest(job.folder(), copy.sources());
+      return context.call(
+          job.progress(number),
+          io -> io.network().call(worker, request, IMPORT_TIMEOUT),
+          oldest -> judge(context, copy.schema(), oldest.time()));
+    }
+
+    private Outcome<Task, Change> judge(Context context, TableSchema table, long oldestStored) {
+      long oldestLive = table.oldestLiveTime(context.wallNanos());
+      if (Math.max(oldestStored, table.expiredBefore()) < oldestLive) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            ("the rows of table \"%s\" from before %s have passed its TTL since the backup. Restore with"
+                    + " --ttl none to get every row back and lift the tables' TTLs, or with --ttl keep to leave such rows out")
+                .formatted(
+                    table.name(),
+                    Instant.EPOCH.plusNanos(oldestLive).truncatedTo(ChronoUnit.SECONDS)));
+      }
+      return next(context);
+    }
+
+    private Outcome<Task, Change> next(Context context) {
+      return context.next(new CheckTtl(job, number + 1));
     }
   }
 
@@ -79,7 +137,12 @@ public sealed interface Restore extends Task {
 
     private Outcome<Task, Change> prepare(Context context, BackupIndex.TableCopy copy) {
       long tableId = context.state().nextId();
-      TableSchema schema = SchemaEditor.transplant(copy.schema(), tableId, job.databaseId());
+      TableSchema source = copy.schema();
+      TableSchema schema =
+          SchemaEditor.transplant(
+              job.liftsTtl() ? source.withExpiry(0, source.expiredBefore()) : source,
+              tableId,
+              job.databaseId());
       return NewRegions.prepareUnowned(
           context,
           schema,

@@ -5,10 +5,15 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The stored list of a region's runs, oldest first. Later runs win over earlier ones. */
 public final class Manifest {
+  private record ListedRun(
+      Map<ObjectName, ObjectSummary> objects, long firstFlush, long lastFlush) {}
+
   private Manifest() {}
 
   public static byte[] encode(List<Run> runs) {
@@ -29,17 +34,38 @@ public final class Manifest {
 
   public static List<Run> decode(
       ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
-    ByteSource source = new ByteSource(Frames.checked(bytes, name), Frames.CONTENTS);
     List<Run> runs = new ArrayList<>();
+    for (ListedRun run : read(name, bytes)) {
+      List<StoredObject> objects = new ArrayList<>();
+      run.objects()
+          .forEach(
+              (object, summary) -> objects.add(new StoredObject(object, summary, folder, cache)));
+      runs.add(new Run(objects, run.firstFlush(), run.lastFlush()));
+    }
+    return runs;
+  }
+
+  /** Returns the earliest time in the listed objects, or {@code Long.MAX_VALUE}. */
+  public static long oldestTime(ObjectName name, byte[] bytes) {
+    return read(name, bytes).stream()
+        .flatMap(run -> run.objects().values().stream())
+        .mapToLong(summary -> summary.extent().minTime())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static List<ListedRun> read(ObjectName name, byte[] bytes) {
+    ByteSource source = new ByteSource(Frames.checked(bytes, name), Frames.CONTENTS);
+    List<ListedRun> runs = new ArrayList<>();
     for (int runsLeft = source.getCount(); runsLeft > 0; runsLeft--) {
       long firstFlush = source.getLong();
       long lastFlush = source.getLong();
-      List<StoredObject> objects = new ArrayList<>();
+      Map<ObjectName, ObjectSummary> objects = new LinkedHashMap<>();
       for (int objectsLeft = source.getCount(); objectsLeft > 0; objectsLeft--) {
         ObjectName object = new ObjectName(source.getUnsigned(), source.getUnsigned());
-        objects.add(new StoredObject(object, ObjectSummary.readFrom(source), folder, cache));
+        objects.put(object, ObjectSummary.readFrom(source));
       }
-      runs.add(new Run(objects, firstFlush, lastFlush));
+      runs.add(new ListedRun(objects, firstFlush, lastFlush));
     }
     return runs;
   }

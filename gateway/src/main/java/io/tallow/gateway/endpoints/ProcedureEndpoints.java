@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Starts operators' procedures, and shows, cancels and suspends any procedure. */
 public final class ProcedureEndpoints {
@@ -50,7 +51,7 @@ public final class ProcedureEndpoints {
                 "/admin/backup", c -> new Operation.Backup(c.required("db"), c.required("folder"))),
             operation(
                 "/admin/restore",
-                c -> new Operation.Restore(c.required("db"), c.required("folder"))),
+                c -> new Operation.Restore(c.required("db"), c.required("folder"), ttlOf(c))),
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",
@@ -95,6 +96,15 @@ public final class ProcedureEndpoints {
               .thenCompose(started -> follow(started, deadline))
               .thenApply(procedure -> Response.json(statusOf(procedure), procedure));
         });
+  }
+
+  private static Operation.Restore.@Nullable Ttl ttlOf(HttpCall call) {
+    return switch (call.parameter("ttl")) {
+      case null -> null;
+      case "none" -> Operation.Restore.Ttl.NONE;
+      case "keep" -> Operation.Restore.Ttl.KEEP;
+      default -> throw new TallowException(ErrorCode.INVALID_VALUE, "ttl must be none or keep");
+    };
   }
 
   private static int statusOf(Procedure procedure) {

@@ -4,13 +4,10 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import java.util.regex.Pattern;
+import io.tallow.wire.netty.LoopbackHost;
 
 /** Keeps web pages from other origins away, above all from a loopback server without tokens. */
 public final class BrowserGuard {
-  private static final Pattern LOOPBACK_HOST =
-      Pattern.compile("(?i)(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1\\])(:\\d+)?");
-
   private final boolean localOnly;
 
   /** If {@code localOnly}, being on this machine is the only credential that clients have. */
@@ -20,8 +17,7 @@ public final class BrowserGuard {
 
   void check(HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST);
-    // A page whose name was pointed at 127.0.0.1 counts as our origin, but still sends that name.
-    if (localOnly && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
+    if (localOnly && LoopbackHost.isForeign(host)) {
       throw forbid("without tokens, this server answers only as localhost or 127.0.0.1");
     }
     // A proxy may change Host, but the browser's own word on the origin still holds.

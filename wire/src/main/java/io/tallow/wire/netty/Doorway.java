@@ -39,7 +39,7 @@ final class Doorway extends ByteToMessageDecoder {
     if (bytes.getByte(bytes.readerIndex()) == 0) {
       Frames.install(context.pipeline(), new Inbound(transport, network));
     } else {
-      StatusPages.install(context.pipeline(), transport.pages(), network.loop());
+      StatusPages.install(context.pipeline(), transport, network.loop());
     }
     context.pipeline().remove(this);
   }

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tallow.wire.runtime.Loop;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeSet;
@@ -28,15 +29,20 @@ final class StatusPages extends SimpleChannelInboundHandler<HttpRequest> {
 
   private final Map<String, Callable<StatusPage>> pages;
   private final Loop loop;
+  private final boolean localOnly;
 
-  private StatusPages(Map<String, Callable<StatusPage>> pages, Loop loop) {
+  private StatusPages(Map<String, Callable<StatusPage>> pages, Loop loop, boolean localOnly) {
+    this.localOnly = localOnly;
     this.pages = pages;
     this.loop = loop;
   }
 
-  static void install(
-      ChannelPipeline pipeline, Map<String, Callable<StatusPage>> pages, Loop loop) {
-    pipeline.addLast(new HttpServerCodec(), new StatusPages(pages, loop));
+  static void install(ChannelPipeline pipeline, Transport transport, Loop loop) {
+    boolean localOnly =
+        transport.credentials().isEmpty()
+            && pipeline.channel().parent().localAddress() instanceof InetSocketAddress listener
+            && listener.getAddress().isLoopbackAddress();
+    pipeline.addLast(new HttpServerCodec(), new StatusPages(transport.pages(), loop, localOnly));
     Loop.Timer limit = loop.schedule(CONNECTION_LIMIT, pipeline::close);
     pipeline.channel().closeFuture().addListener(_ -> limit.cancel());
   }
@@ -44,6 +50,10 @@ final class StatusPages extends SimpleChannelInboundHandler<HttpRequest> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
     context.channel().config().setAutoRead(false);
+    if (localOnly && LoopbackHost.isForeign(request.headers().get(HttpHeaderNames.HOST))) {
+      send(context, new StatusPage(403, "this port answers only as localhost or 127.0.0.1\n"));
+      return;
+    }
     render(new QueryStringDecoder(request.uri()).rawPath())
         .exceptionally(failure -> new StatusPage(500, failure + "\n"))
         .thenAccept(page -> send(context, page));

@@ -14,6 +14,7 @@ import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.CallFailure.Kind;
 import io.tallow.wire.runtime.Network.Handler;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -157,6 +158,25 @@ class NettyNetworkTest {
 
     try (var page = URI.create("http://" + server.address + "/ready").toURL().openStream()) {
       assertThat(page).asString(StandardCharsets.UTF_8).isEqualTo("ready\n");
+    }
+  }
+
+  @Test
+  void aLoopbackPortWithoutCredentialsRefusesAForeignHost() throws IOException {
+    Transport transport = transport("one");
+    transport.publish("/metrics", () -> new StatusPage(200, "figures\n"));
+    Node server = new Node(transport).serving(ECHO);
+
+    try (var socket = new Socket(server.address.host(), server.address.port())) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /metrics HTTP/1.1\r\nHost: other.example\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream())
+          .asString(StandardCharsets.UTF_8)
+          .startsWith("HTTP/1.1 403")
+          .doesNotContain("figures");
     }
   }
 

@@ -16,7 +16,6 @@ import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * INSERTs that are all checked before any is stored, so that a bad one stops them all. Neighbours
@@ -27,6 +26,10 @@ public final class Inserts {
 
   /** Neighbours with one table, of which the first has this position among all. */
   private record Run(TableName table, int start, List<Added> inserts) {}
+
+  private interface Step {
+    CompletableFuture<?> apply(TableSchema table, List<InsertValues> values);
+  }
 
   private final Session session;
   private final List<Run> runs = new ArrayList<>();
@@ -54,8 +57,11 @@ public final class Inserts {
   }
 
   public CompletableFuture<?> store() {
-    CompletableFuture<?> checked = runs.size() > 1 ? inTurn(this::check) : completedFuture(this);
-    return checked.thenCompose(_ -> inTurn(this::write));
+    CompletableFuture<?> checked =
+        runs.size() > 1 ? inTurn((_, values) -> completedFuture(values)) : completedFuture(this);
+    return checked.thenCompose(_ ->
+        inTurn(
+            (table, values) -> confirmNames(table, values).thenCompose(_ -> write(table, values))));
   }
 
   /** After a failure, the position of the statement to blame. */
@@ -68,37 +74,23 @@ public final class Inserts {
     return size - perhapsStored;
   }
 
-  private CompletableFuture<?> inTurn(Function<Run, CompletableFuture<?>> step) {
+  private CompletableFuture<?> inTurn(Step step) {
     CompletableFuture<?> done = completedFuture(this);
     for (Run run : runs) {
-      done =
-          done.thenCompose(_ -> {
-            position = run.start();
-            return step.apply(run);
-          });
+      done = done.thenCompose(_ -> apply(step, run));
     }
     return done;
   }
 
-  private CompletableFuture<?> check(Run run) {
+  private CompletableFuture<?> apply(Step step, Run run) {
+    position = run.start();
     return Replanning.run(
         session,
         run.table(),
         Backend.Access.WRITE,
         table -> {
           List<InsertValues> values = bind(run, table);
-          return () -> completedFuture(values);
-        });
-  }
-
-  private CompletableFuture<?> write(Run run) {
-    return Replanning.run(
-        session,
-        run.table(),
-        Backend.Access.WRITE,
-        table -> {
-          List<InsertValues> values = bind(run, table);
-          return () -> confirmNames(table, values).thenCompose(_ -> write(table, values));
+          return () -> step.apply(table, values);
         });
   }
 

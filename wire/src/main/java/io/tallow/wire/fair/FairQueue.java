@@ -1,0 +1,228 @@
+package io.tallow.wire.fair;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who gets a resource next. It is thread-safe.
+ *
+ * <ul>
+ *   <li>The tenant that has lately used least goes first, and none holds more than is left free.
+ *   <li>A tenant's requests are ranked by what each has used, and the ranks share its turns evenly.
+ *       So a small request never waits for a large one to end, and large ones are not starved.
+ *   <li>Within a rank the oldest request goes first, so that some finish when not all can.
+ *   <li>A request that has waited too long is stopped.
+ * </ul>
+ */
+final class FairQueue {
+  /** Requests that have used less are all small. Each rank above spans a factor of four. */
+  private static final long SMALL_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A large request may wait for about five of its like to pass through its rank. */
+  private static final int WAIT_PER_USE = 16;
+
+  private static final Duration SWEEP_PERIOD = Duration.ofMillis(50);
+
+  private static final Comparator<Turn> OLDEST_FIRST =
+      Comparator.<Turn>comparingLong(turn -> turn.job.arrival()).thenComparingLong(t -> t.number);
+
+  /** One use of the resource. */
+  final class Turn {
+    final Job job;
+    final Consumer<Turn> use;
+    private final Tenant tenant;
+    private final Rank rank;
+    private final long number = turns++;
+    private final long since = loop.nanoTime();
+    private long amount;
+
+    private Turn(Job job, long amount, Consumer<Turn> use) {
+      this.job = job;
+      this.amount = amount;
+      this.use = use;
+      this.tenant = tenants.computeIfAbsent(job.tenant(), _ -> new Tenant(floor));
+      this.rank = tenant.ranks.computeIfAbsent(rankOf(job), _ -> new Rank(tenant.floor));
+    }
+
+    /** Gives the resource back, with what the turn has cost. Call it once. */
+    void end(long cost) {
+      synchronized (FairQueue.this) {
+        free += amount;
+        tenant.held -= amount;
+        tenant.used += Math.max(1, cost);
+        rank.used += Math.max(1, cost);
+        if (--tenant.turns == 0) {
+          tenants.remove(job.tenant());
+        }
+      }
+    }
+
+    private boolean hasWaited(double shareOfLimit) {
+      long limit = LONGEST_WAIT_NANOS + WAIT_PER_USE * job.usedNanos();
+      return job.canBeShed() && (double) (loop.nanoTime() - since) > shareOfLimit * (double) limit;
+    }
+  }
+
+  /** One that was idle starts level with whoever was served last, and so saves nothing up. */
+  private static final class Tenant {
+    final TreeMap<Integer, Rank> ranks = new TreeMap<>();
+    long used;
+    long floor;
+    long held;
+    int turns;
+
+    Tenant(long used) {
+      this.used = used;
+    }
+
+    @Nullable Turn next() {
+      Rank least = null;
+      for (Rank rank : ranks.values()) {
+        if (!rank.waiting.isEmpty() && (least == null || rank.used < least.used)) {
+          least = rank;
+        }
+      }
+      return least == null ? null : least.waiting.peek();
+    }
+  }
+
+  private static final class Rank {
+    final Queue<Turn> waiting = new PriorityQueue<>(2, OLDEST_FIRST);
+    long used;
+
+    Rank(long used) {
+      this.used = used;
+    }
+  }
+
+  private final Loop loop;
+  private final TallowException overloaded;
+  private final Runnable dispatch;
+  private final Map<String, Tenant> tenants = new HashMap<>();
+  private final Set<Tenant> contenders = new LinkedHashSet<>();
+  private final Queue<Turn> unwinding = new ArrayDeque<>();
+  private long free;
+  private long floor;
+  private long turns;
+  private boolean sweeping;
+
+  /**
+   * Makes a queue.
+   *
+   * @param shortage tells a request that is shed what it waited for
+   * @param dispatch polls this queue. It is run on the loop now and then, while turns wait.
+   */
+  FairQueue(Loop loop, long capacity, String shortage, Runnable dispatch) {
+    this.loop = loop;
+    this.free = capacity;
+    this.overloaded = new TallowException(ErrorCode.OVERLOADED, shortage);
+    this.dispatch = dispatch;
+  }
+
+  /** Throws OVERLOADED if the request would most likely only wait to be shed. */
+  synchronized void admit(Job job) {
+    Tenant tenant = tenants.get(job.tenant());
+    Rank rank = tenant == null ? null : tenant.ranks.get(rankOf(job));
+    Turn oldest = rank == null ? null : rank.waiting.peek();
+    if (oldest != null && oldest.hasWaited(0.25)) {
+      throw overloaded;
+    }
+  }
+
+  synchronized void add(Job job, long amount, Consumer<Turn> use) {
+    Turn turn = new Turn(job, amount, use);
+    turn.tenant.turns++;
+    turn.tenant.used = Math.max(turn.tenant.used, floor);
+    turn.rank.used = Math.max(turn.rank.used, turn.tenant.floor);
+    turn.rank.waiting.add(turn);
+    contenders.add(turn.tenant);
+  }
+
+  /**
+   * Gives the next turn that there is room for. Those of stopped requests come first and need no
+   * room, since they only let go of what they hold.
+   */
+  synchronized @Nullable Turn poll() {
+    if (!unwinding.isEmpty()) {
+      return unwinding.remove();
+    }
+    Turn best = null;
+    for (Tenant tenant : contenders) {
+      Turn next = best == null || tenant.used < best.tenant.used ? tenant.next() : null;
+      best = next != null && fits(next) ? next : best;
+    }
+    if (best == null) {
+      sweepLater();
+    } else {
+      begin(best);
+    }
+    return best;
+  }
+
+  private boolean fits(Turn turn) {
+    long left = free - turn.amount;
+    return left >= 0 && (turn.tenant.held == 0 || turn.tenant.held + turn.amount <= left);
+  }
+
+  private void begin(Turn turn) {
+    Tenant tenant = turn.tenant;
+    turn.rank.waiting.remove();
+    free -= turn.amount;
+    tenant.held += turn.amount;
+    floor = Math.max(floor, tenant.used);
+    tenant.floor = Math.max(tenant.floor, turn.rank.used);
+    if (tenant.next() == null) {
+      contenders.remove(tenant);
+    }
+  }
+
+  private static int rankOf(Job job) {
+    return (Long.SIZE + 1 - Long.numberOfLeadingZeros(job.usedNanos() / SMALL_NANOS)) / 2;
+  }
+
+  /** Sees to it that waiting turns are looked at again, also if nobody polls. */
+  synchronized void sweepLater() {
+    if (!sweeping && !contenders.isEmpty()) {
+      sweeping = true;
+      loop.execute(() -> loop.schedule(SWEEP_PERIOD, this::sweep));
+    }
+  }
+
+  private void sweep() {
+    synchronized (this) {
+      for (Tenant tenant : contenders) {
+        tenant.ranks.values().forEach(rank -> rank.waiting.removeIf(this::shed));
+      }
+      contenders.removeIf(tenant -> tenant.next() == null);
+      sweeping = false;
+      sweepLater();
+    }
+    dispatch.run();
+  }
+
+  private boolean shed(Turn turn) {
+    if (turn.hasWaited(1)) {
+      turn.job.stop(overloaded);
+    }
+    if (!turn.job.isStopped()) {
+      return false;
+    }
+    turn.amount = 0;
+    return unwinding.add(turn);
+  }
+}

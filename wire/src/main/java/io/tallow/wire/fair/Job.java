@@ -1,0 +1,102 @@
+package io.tallow.wire.fair;
+
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** One request on one node: whose it is, what it has used, and whether anyone still wants it. */
+public final class Job {
+  /** About what it takes to parse a byte and to store it. */
+  private static final long NANOS_PER_BYTE = 8;
+
+  /** No database has this name. */
+  private static final String UPKEEP = "\0upkeep";
+
+  private final Loop loop;
+  private final String tenant;
+  private final long id;
+  private final long arrival;
+  private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicReference<@Nullable TallowException> reason = new AtomicReference<>();
+  private final List<CompletableFuture<?>> pending = new ArrayList<>(0);
+
+  /** {@code id} is the same on every node that works for the request. */
+  public Job(Loop loop, String tenant, long id) {
+    this.loop = loop;
+    this.tenant = tenant;
+    this.id = id;
+    this.arrival = loop.nanoTime();
+  }
+
+  /** A node's own work, such as flushes. It takes turns like a tenant, and is never shed. */
+  public static Job upkeep(Loop loop) {
+    return new Job(loop, UPKEEP, 0);
+  }
+
+  public String tenant() {
+    return tenant;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** When the request came, on its loop's clock. */
+  public long arrival() {
+    return arrival;
+  }
+
+  public long usedNanos() {
+    return usedNanos.get();
+  }
+
+  /** Counts the bytes that the request has brought as work, since all of them must be handled. */
+  public void received(long bytes) {
+    use(bytes * NANOS_PER_BYTE);
+  }
+
+  void use(long nanos) {
+    usedNanos.addAndGet(nanos);
+  }
+
+  boolean canBeShed() {
+    return !tenant.equals(UPKEEP);
+  }
+
+  /** Ends the request's work. The first reason counts. Any thread may call it. */
+  public void stop(TallowException why) {
+    if (reason.compareAndSet(null, why)) {
+      loop.execute(() -> List.copyOf(pending).forEach(step -> step.completeExceptionally(why)));
+    }
+  }
+
+  public boolean isStopped() {
+    return reason.get() != null;
+  }
+
+  /** Throws the reason, if the request has been stopped. Any thread may call it. */
+  public void check() {
+    TallowException why = reason.get();
+    if (why != null) {
+      throw why;
+    }
+  }
+
+  /** Makes this very future fail if the request is stopped first. Call it on the loop. */
+  @SuppressWarnings("CollectionUndefinedEquality") // A step is known by its identity.
+  public <T> CompletableFuture<T> failOnStop(CompletableFuture<T> step) {
+    TallowException why = reason.get();
+    if (why != null) {
+      step.completeExceptionally(why);
+    } else if (!step.isDone()) {
+      pending.add(step);
+      step.whenComplete((_, _) -> pending.remove(step));
+    }
+    return step;
+  }
+}

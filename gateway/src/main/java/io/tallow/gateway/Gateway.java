@@ -5,9 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
-import io.tallow.gateway.admission.BulkLane;
-import io.tallow.gateway.admission.FairWorkers;
-import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
@@ -29,6 +26,9 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.Address;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.fair.SharedLoop;
+import io.tallow.wire.fair.SharedWindow;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Sockets;
 import io.tallow.wire.runtime.Network;
@@ -47,10 +47,15 @@ public final class Gateway {
   private static final int HEAP_PER_BODY_BYTE = 4;
 
   private static final int HEAP_PER_QUERY_BYTE = 3;
+
+  /** A tenant gets half: for each core, one large write being parsed and one being stored. */
+  private static final int WRITES_PER_CORE = 4;
+
   private static final int WARM_UP_BODY_BYTES = 1 << 20;
 
   private final NettyLoop loop;
   private final GatewayConfig config;
+  private final SharedLoop turns;
   private final Router router;
   private final Writer writer;
   private final Backends backends;
@@ -69,13 +74,20 @@ public final class Gateway {
     this.config = config;
     router = new Router(loop, network, self, coordinators);
     writer = new Writer(router);
-    var workers = new FairWorkers(loop.workers());
+    int cores = Runtime.getRuntime().availableProcessors();
+    var workers = new SharedWorkers(loop, cores);
+    turns = new SharedLoop(loop);
     var authenticator = new Authenticator(router.mirror(), config.rootToken());
     backends =
         new Backends(
-            router, writer, authenticator, workers, config.memoryBytes() / HEAP_PER_QUERY_BYTE);
+            router,
+            writer,
+            authenticator,
+            turns,
+            workers,
+            config.memoryBytes() / HEAP_PER_QUERY_BYTE);
 
-    new WriteEndpoints(writer, workers, new WriteBacklog(loop), new BulkLane(loop))
+    new WriteEndpoints(writer, workers, new SharedWindow(loop, WRITES_PER_CORE * cores))
         .addTo(endpoints);
     new HandshakeEndpoints(router, this::wantsClients).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
@@ -89,6 +101,7 @@ public final class Gateway {
     http =
         new HttpServer(
             loop,
+            turns,
             endpoints,
             new BrowserGuard(localOnly),
             authenticator,
@@ -140,7 +153,14 @@ public final class Gateway {
     new SqlEndpoint(engine, backends).addTo(onlySql);
     var anyone = new Authenticator(router.mirror(), null);
     WarmUp.run(
-        new HttpServer(loop, onlySql, new BrowserGuard(true), anyone, WARM_UP_BODY_BYTES, null));
+        new HttpServer(
+            loop,
+            new SharedLoop(loop),
+            onlySql,
+            new BrowserGuard(true),
+            anyone,
+            WARM_UP_BODY_BYTES,
+            null));
   }
 
   private void listen(InetSocketAddress address, ChannelHandler initializer) throws IOException {

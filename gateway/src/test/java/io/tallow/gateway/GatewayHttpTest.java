@@ -240,7 +240,7 @@ class GatewayHttpTest {
       assertThat(unfinished.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
 
       var refused = post("/write?db=north", text(lines));
-      assertError(refused, 503, "no room");
+      assertError(refused, 503, "memory for request bodies");
       assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");
       assertThat(post("/write?db=south", text(lines.replace("m", "s"))).statusCode())
           .isEqualTo(204);

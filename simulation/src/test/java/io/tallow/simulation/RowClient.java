@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Errand;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Column;
@@ -130,7 +131,11 @@ final class RowClient {
             null,
             new ScanPlan.RawRows(columns, List.of(), ScanPlan.RawRows.NO_LIMIT, 100_000));
     return router
-        .scan(schema, table.routesOf(plan.keyRanges(KeyRange.ALL)), plan, Router.PATIENCE)
+        .scan(
+            schema,
+            table.routesOf(plan.keyRanges(KeyRange.ALL)),
+            plan,
+            Errand.of(router.loop(), "", Router.PATIENCE))
         .thenApply(
             results -> results.map(found -> cellsOf(ScanResults.finish(plan, found), fields)));
   }

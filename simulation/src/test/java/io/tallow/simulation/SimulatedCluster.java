@@ -21,6 +21,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.RegionStatus;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -200,7 +201,8 @@ final class SimulatedCluster {
                   client,
                   new QuorumLog(loop, network, client),
                   new ReplicatedObjects(loop, network),
-                  new ColumnarEngine(loop.workers(), 2, 1 << 20, loop::nanoTime))
+                  new ColumnarEngine(loop.workers(), 2, 1 << 20, loop::nanoTime),
+                  new SharedWorkers(loop, 2))
               .start();
       case GATEWAY -> {
         Router router = new Router(loop, network, identity, coordinators);

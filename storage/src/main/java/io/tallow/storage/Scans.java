@@ -1,122 +1,188 @@
 package io.tallow.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.tallow.disk.LogWriter;
 import io.tallow.engine.RegionStore;
-import io.tallow.wire.ScanGate;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.wire.Caller;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Runs a scan while it confirms that its answer is not stale, and answers only if both succeed. */
 final class Scans {
-  private static final int MAX_RUNNING = 1024;
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
-  private static final int TABLE_SCANS_AT_ONCE = 4;
-  private static final int FILTERED_SCANS_AT_ONCE = 32;
+  /** A scan's plan and snapshots. Charging them also bounds how many scans can wait. */
+  private static final long BYTES_PER_SCAN = 16 << 10;
+
+  private static final TallowException UNWANTED =
+      new TallowException(ErrorCode.UNAVAILABLE, "nobody waits for the scan any more");
 
   private final Services services;
   private final LogWriter log;
   private final Regions regions;
   private final VersionCheck versions;
-  private final Lane tableScans;
-  private final Lane filteredScans;
+  private final SharedLoop loop;
   private int running;
-
-  /** Keeps scans of whole tables from holding up those of a farm. */
-  private record Lane(ScanGate gate, LoopAllowance allowance) {
-    Lane(Loop loop, int places) {
-      this(new ScanGate(loop, places, LONGEST_WAIT), new LoopAllowance(loop));
-    }
-  }
 
   Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
     this.services = services;
     this.log = log;
     this.regions = regions;
     this.versions = versions;
-    this.tableScans = new Lane(services.loop(), TABLE_SCANS_AT_ONCE);
-    this.filteredScans = new Lane(services.loop(), FILTERED_SCANS_AT_ONCE);
+    this.loop = new SharedLoop(services.loop());
   }
 
+  /** Cancelling the future stops the scan. */
   CompletableFuture<Scanned> scan(Scan request) {
-    if (running >= MAX_RUNNING) {
-      return refusal(Outcome.BUSY);
+    return new Run(request).start();
+  }
+
+  /** Counts the scans that still hold anything, also those that are already answered. */
+  int running() {
+    return running;
+  }
+
+  private final class Run {
+    final Scan request;
+    final Job job;
+    final CompletableFuture<Scanned> reply = new CompletableFuture<>();
+    Loop.Timer timer = () -> {};
+
+    /** What to answer if the caller's patience ends now. It is DONE once nothing is waited for. */
+    Outcome checked = Outcome.NOT_SERVING;
+
+    boolean confirmed;
+
+    Run(Scan request) {
+      this.request = request;
+      Caller caller = request.caller();
+      job = new Job(services.loop(), caller.tenant(), caller.id(), services.engine().scanMemory());
     }
-    running++;
-    return regions
-        .opened(request.targets())
-        .thenCompose(_ -> start(request))
-        .whenComplete((_, _) -> running--);
-  }
 
-  private Lane laneOf(Scan request) {
-    return request.plan().tagFilters().isEmpty() ? tableScans : filteredScans;
-  }
+    CompletableFuture<Scanned> start() {
+      job.memory().charge(BYTES_PER_SCAN);
+      running++;
+      timer = after(request.caller().waitMillis(), this::endPatience);
+      reply.whenComplete((_, _) -> {
+        timer.cancel();
+        job.stop(UNWANTED);
+      });
+      regions
+          .opened(request.targets())
+          .thenCompose(_ -> pinAndRead())
+          .whenComplete((scanned, failure) -> {
+            running--;
+            var _ =
+                failure == null ? reply.complete(scanned) : reply.completeExceptionally(failure);
+            job.close();
+          });
+      return reply;
+    }
 
-  private CompletableFuture<Scanned> start(Scan request) {
-    List<Region> targets = new ArrayList<>(request.targets().size());
-    for (Target target : request.targets()) {
-      Region region = regions.serving(target);
-      if (region == null) {
-        return refusal(Outcome.NOT_SERVING);
+    Loop.Timer after(int millis, Runnable task) {
+      return services.loop().schedule(Duration.ofMillis(millis), task);
+    }
+
+    void endPatience() {
+      if (checked != Outcome.DONE || !confirmed) {
+        reply.complete(new Scanned(checked == Outcome.BUSY ? checked : Outcome.NOT_SERVING, null));
+      } else {
+        // The caller cancels sooner, unless it is cut off.
+        int left = request.caller().millisLeft() - request.caller().waitMillis();
+        timer = after(Math.max(0, left), () -> job.stop(UNWANTED));
       }
-      region.scanned();
-      targets.add(region);
     }
-    // Pinned before the version check, so that no row of a later version is seen (S5).
-    List<RegionStore.Snapshot> snapshots =
-        targets.stream().map(region -> region.store().pin()).toList();
-    CompletableFuture<Outcome> stillOwner =
-        log.confirmOpen()
-            .handle((_, failure) -> failure == null ? Outcome.DONE : Outcome.NOT_SERVING); // S13
-    long version = request.targets().getFirst().version();
-    // The check may wait for a coordinator, and must hold no place at the gate meanwhile.
-    ScanGate gate = laneOf(request).gate();
-    return checkVersion(targets, version)
-        .thenCompose(outcome ->
-            outcome == Outcome.DONE
-                ? gate.run(() -> read(request, targets, snapshots), new Scanned(Outcome.BUSY, null))
-                : refusal(outcome))
-        .whenComplete((_, _) -> snapshots.forEach(RegionStore.Snapshot::close))
-        .thenCombine(
-            stillOwner,
-            (scanned, owner) -> owner == Outcome.DONE ? scanned : new Scanned(owner, null));
-  }
 
-  private CompletableFuture<Outcome> checkVersion(List<Region> targets, long version) {
-    CompletableFuture<Outcome> all = CompletableFuture.completedFuture(Outcome.DONE);
-    for (Region region : targets) {
-      all =
-          all.thenCombine(
-              versions.forScan(region, version), (one, other) -> one == Outcome.DONE ? other : one);
+    CompletableFuture<Scanned> pinAndRead() {
+      job.check();
+      List<Region> targets = new ArrayList<>(request.targets().size());
+      for (Target target : request.targets()) {
+        Region region = regions.serving(target);
+        if (region == null) {
+          return refusal(Outcome.NOT_SERVING);
+        }
+        region.scanned();
+        targets.add(region);
+      }
+      // Pinned before the version check, so that no row of a later version is seen (S5).
+      List<RegionStore.Snapshot> snapshots =
+          targets.stream().map(region -> region.store().pin()).toList();
+      long now = services.clock().wallNanosOrOwn();
+      CompletableFuture<Boolean> stillOwner =
+          log.confirmOpen().handle((_, failure) -> confirmed = failure == null); // S13
+      checked = Outcome.BUSY;
+      return checkVersion(targets)
+          .thenCompose(outcome -> {
+            checked = outcome;
+            return outcome == Outcome.DONE
+                ? read(targets.getFirst(), snapshots, now)
+                : refusal(outcome);
+          })
+          .whenComplete((_, _) -> snapshots.forEach(RegionStore.Snapshot::close))
+          .thenCompose(scanned ->
+              job.failOnStop(stillOwner)
+                  .thenApply(owner -> owner ? scanned : new Scanned(Outcome.NOT_SERVING, null)));
     }
-    return all;
-  }
 
-  private CompletableFuture<Scanned> read(
-      Scan request, List<Region> targets, List<RegionStore.Snapshot> snapshots) {
-    long oldest = targets.getFirst().schema().oldestLiveTime(services.clock().wallNanosOrOwn());
-    return services
-        .loop()
-        .adopt(
-            laneOf(request)
-                .allowance()
-                .start(() -> services.engine().scan(request.plan().notBefore(oldest), snapshots)))
-        .thenApply(result -> new Scanned(Outcome.DONE, result))
-        .exceptionallyCompose(failure ->
-            // The next owner may have deleted objects that these snapshots list.
-            request.targets().stream().anyMatch(target -> regions.serving(target) == null)
-                ? refusal(Outcome.NOT_SERVING)
-                : CompletableFuture.failedFuture(failure));
+    CompletableFuture<Outcome> checkVersion(List<Region> targets) {
+      CompletableFuture<Outcome> all = completedFuture(Outcome.DONE);
+      for (Region region : targets) {
+        all =
+            all.thenCombine(
+                versions.forScan(region, version()),
+                (one, other) -> one == Outcome.DONE ? other : one);
+      }
+      return all;
+    }
+
+    long version() {
+      return request.targets().getFirst().version();
+    }
+
+    CompletableFuture<Scanned> read(
+        Region first, List<RegionStore.Snapshot> snapshots, long pinnedAt) {
+      // Rows expire by the version that was checked, at the time when they were pinned.
+      if (first.schema().version() > version()) {
+        return refusal(Outcome.STALE_SCHEMA);
+      }
+      ScanPlan plan = request.plan().notBefore(first.schema().oldestLiveTime(pinnedAt));
+      Executor workers = services.workers().of(job);
+      // A small scan is quickest on the loop, as long as the loop has time for it.
+      CompletableFuture<ScanResult> result =
+          completedFuture(plan)
+              .thenComposeAsync(
+                  _ -> {
+                    job.check();
+                    return services.engine().scan(plan, snapshots, workers, job.memory());
+                  },
+                  loop.isFree() ? loop.of(job) : workers);
+      return services
+          .loop()
+          .adopt(result)
+          .thenApply(found -> new Scanned(Outcome.DONE, found))
+          .exceptionallyCompose(failure ->
+              // The next owner may have deleted objects that these snapshots list.
+              request.targets().stream().anyMatch(target -> regions.serving(target) == null)
+                  ? refusal(Outcome.NOT_SERVING)
+                  : failedFuture(failure));
+    }
   }
 
   private static CompletableFuture<Scanned> refusal(Outcome outcome) {
-    return CompletableFuture.completedFuture(new Scanned(outcome, null));
+    return completedFuture(new Scanned(outcome, null));
   }
 }

@@ -5,6 +5,7 @@ import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.WitnessedClock;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 
 /** What a storage node is given. */
@@ -15,4 +16,5 @@ record Services(
     SharedLog log,
     ObjectStore objects,
     Engine engine,
+    SharedWorkers workers,
     WitnessedClock clock) {}

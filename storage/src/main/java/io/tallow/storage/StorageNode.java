@@ -15,6 +15,7 @@ import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.WitnessedClock;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -44,7 +45,8 @@ public final class StorageNode {
       CoordinatorClient coordinator,
       SharedLog log,
       ObjectStore objects,
-      Engine engine) {
+      Engine engine,
+      SharedWorkers workers) {
     this.network = environment.network();
     this.services =
         new Services(
@@ -54,6 +56,7 @@ public final class StorageNode {
             log,
             objects,
             engine,
+            workers,
             new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
   }

@@ -59,6 +59,7 @@ final class Tenure {
     double unflushed = regions.all().stream().mapToDouble(Region::unflushedBytes).sum();
     return List.of(
         Metric.of("tallow_storage_regions", "Regions on this node", regions.all().size()),
+        Metric.of("tallow_storage_scans", "Scans that run or wait", scans.running()),
         Metric.of("tallow_storage_unflushed_bytes", "Memory held by unflushed rows", unflushed),
         Metric.of(
             "tallow_storage_log_pending_bytes",

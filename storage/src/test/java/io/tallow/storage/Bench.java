@@ -18,6 +18,7 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.Address;
+import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
@@ -32,6 +33,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.RegionStatus;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -79,7 +81,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
                 loop, environment.network(), List.of(world.machine("coordinator").address())),
             this,
             this,
-            new ColumnarEngine(loop.workers(), 1, 1 << 20, loop::nanoTime))
+            new ColumnarEngine(loop.workers(), 1, 1 << 20, loop::nanoTime),
+            new SharedWorkers(loop, 1))
         .start();
     world.runFor(Duration.ofMillis(100));
   }
@@ -166,7 +169,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
             List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
     ScanPlan plan =
         ScanPlan.of(schema(version), 0, Long.MAX_VALUE - 1, List.of(), null, null, count);
-    return send(new StorageRequest.Scan(targets(version), plan))
+    return send(new StorageRequest.Scan(targets(version), plan, Caller.NONE))
         .thenApply(StorageRequest.Scanned::outcome);
   }
 

@@ -18,4 +18,9 @@ public sealed interface Request<R>
   default boolean brief() {
     return false;
   }
+
+  /** Says whether its work should stop when its caller cancels it, times out or is gone. */
+  default boolean cancellable() {
+    return false;
+  }
 }

@@ -67,7 +67,13 @@ public sealed interface StorageRequest<R> extends Request<R> {
   record Written(List<Outcome> outcomes) {}
 
   /** Scans regions of one table and merges their results. */
-  record Scan(List<Target> targets, ScanPlan plan) implements StorageRequest<Scanned> {
+  record Scan(List<Target> targets, ScanPlan plan, Caller caller)
+      implements StorageRequest<Scanned> {
+    @Override
+    public boolean cancellable() {
+      return true;
+    }
+
     /** A whole table's answer can be large, and must not hold up writes. */
     @Override
     public boolean bulk() {

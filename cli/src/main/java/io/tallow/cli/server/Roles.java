@@ -19,6 +19,8 @@ import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.NettyLoop;
@@ -129,12 +131,10 @@ final class Roles {
               config.flushBytes(),
               config.parallelRewrites());
     }
+    int cores = Runtime.getRuntime().availableProcessors();
+    var workers = new SharedWorkers(loop, cores);
     var engine =
-        new ColumnarEngine(
-            loop.workers(),
-            Runtime.getRuntime().availableProcessors(),
-            heap() / 4,
-            System::nanoTime);
+        new ColumnarEngine(workers.of(Job.upkeep(loop)), cores, heap() / 4, System::nanoTime);
     var node =
         new StorageNode(
             environment,
@@ -142,7 +142,8 @@ final class Roles {
             leader,
             new QuorumLog(loop, network, leader),
             new ReplicatedObjects(loop, network),
-            engine);
+            engine,
+            workers);
     begin(loop, node::start);
     return new RunningNode(loop, node::isReady, node::metrics);
   }

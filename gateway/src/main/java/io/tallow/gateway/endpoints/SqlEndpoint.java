@@ -15,6 +15,7 @@ import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,11 +47,13 @@ public final class SqlEndpoint {
     }
     String statement = call.text();
     String key = call.idempotencyKey(statement);
-    Backend backend = backends.of(call.principal(), call.database());
+    Backend backend = backends.of(call.principal());
+    backend.begin(call.database(), statement, Duration.ZERO);
     call.atEnd(backend::close);
-    return engine
-        .execute(Session.ofOneRequest(backend, call.database()), statement, key)
-        .thenCompose(result -> new Reply(result).begin(result.first()));
+    Session session = Session.ofOneRequest(backend, call.database());
+    return backend
+        .step(() -> engine.execute(session, statement, key))
+        .thenCompose(result -> new Reply(backend, result).begin(result.first()));
   }
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */
@@ -58,8 +61,8 @@ public final class SqlEndpoint {
     private final Pages pages;
     private final JsonResult json;
 
-    Reply(Result result) {
-      pages = result.rest();
+    Reply(Backend backend, Result result) {
+      pages = () -> backend.step(result.rest()::next);
       json = new JsonResult(result.command(), result.columns());
     }
 

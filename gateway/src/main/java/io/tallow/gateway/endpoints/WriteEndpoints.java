@@ -1,8 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.gateway.admission.BulkLane;
-import io.tallow.gateway.admission.FairWorkers;
-import io.tallow.gateway.admission.WriteBacklog;
 import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
@@ -20,6 +17,10 @@ import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.Done;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWindow;
+import io.tallow.wire.fair.SharedWorkers;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -38,13 +39,11 @@ public final class WriteEndpoints {
   private static final int PARSED_IN_PLACE_BYTES = 8 << 10;
 
   private final Writer writer;
-  private final FairWorkers workers;
-  private final WriteBacklog backlog;
-  private final BulkLane lane;
+  private final SharedWorkers workers;
+  private final SharedWindow window;
 
-  public WriteEndpoints(Writer writer, FairWorkers workers, WriteBacklog backlog, BulkLane lane) {
-    this.lane = lane;
-    this.backlog = backlog;
+  public WriteEndpoints(Writer writer, SharedWorkers workers, SharedWindow window) {
+    this.window = window;
     this.writer = writer;
     this.workers = workers;
   }
@@ -66,7 +65,10 @@ public final class WriteEndpoints {
       throw new TallowException(
           ErrorCode.INVALID_VALUE, "a write needs Content-Length or Transfer-Encoding: chunked");
     }
-    backlog.admit(databaseOf(call));
+    if (call.header("Content-Encoding") != null) {
+      call.job().received((USUAL_COMPRESSION - 1L) * call.declaredLength());
+    }
+    window.admit(call.job());
   }
 
   private static String databaseOf(HttpCall call) {
@@ -145,20 +147,31 @@ public final class WriteEndpoints {
 
   private CompletableFuture<Response> write(HttpCall call, RowSource rows, boolean inPlace) {
     String database = databaseOf(call);
-    Executor encoder = inPlace ? Runnable::run : workers.of(database);
+    Job job = call.job();
+    Executor encoder = inPlace ? Runnable::run : workers.of(job);
     long bytes =
         (long) call.body().length()
             * (call.header("Content-Encoding") == null ? 1 : USUAL_COMPRESSION);
     // Asked again at each plan, since the name may by then be another tenant's.
     RowSource permitted =
         plan -> {
+          job.check();
           call.principal().require(database, Access.WRITE);
           rows.encode(plan);
         };
+    // The writer starts at once, since the wait for a turn counts toward its deadline.
+    CompletableFuture<Done> turn = new CompletableFuture<>();
     CompletableFuture<WriteOutcome> write =
-        lane.run(database, bytes, encoder, paced -> writer.write(database, permitted, paced));
-    backlog.track(database, bytes, write);
-    return write.thenApply(outcome -> reply(call, outcome));
+        writer.write(database, permitted, task -> turn.thenRun(() -> encoder.execute(task)));
+    return window
+        .run(
+            job,
+            bytes,
+            () -> {
+              turn.complete(Done.DONE);
+              return write;
+            })
+        .thenApply(outcome -> reply(call, outcome));
   }
 
   private static Response reply(HttpCall call, WriteOutcome outcome) {

@@ -1,10 +1,10 @@
 package io.tallow.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.tallow.gateway.admission.FairBudget.Reservation;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class BodyBuffer {
 
     if (needed > capacity) {
       int grown = Math.clamp(2L * capacity, (int) needed, limit);
-      reservation.add(grown - capacity);
+      reservation.charge(grown - capacity);
       byte[] larger = spare.take(grown + Body.PADDING);
       System.arraycopy(bytes, 0, larger, 0, capacity + Body.PADDING);
       spare.giveBack(bytes);
@@ -94,9 +94,5 @@ public final class BodyBuffer {
     if (decompressed != null) {
       decompressed.recycle();
     }
-  }
-
-  void release() {
-    reservation.release();
   }
 }

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.fair.Job;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
@@ -22,11 +24,15 @@ public final class HttpCall {
   private final HttpHeaders headers;
   private final Map<String, List<String>> parameters;
   private final Principal principal;
+  private final long declaredLength;
+  private @Nullable Job job;
   private @Nullable BodyBuffer body;
+  private boolean ended;
   private Runnable atEnd = () -> {};
 
   HttpCall(HttpRequest request, Map<String, List<String>> parameters, Principal principal) {
     this.headers = request.headers();
+    this.declaredLength = HttpUtil.getContentLength(request, 0L);
     this.parameters = parameters;
     this.principal = principal;
   }
@@ -85,6 +91,16 @@ public final class HttpCall {
         : UUID.nameUUIDFromBytes((key + "\n" + request.strip()).getBytes(UTF_8)).toString();
   }
 
+  /** It is closed, with the body's memory, once the endpoint has its answer. */
+  public Job job() {
+    return requireNonNull(job);
+  }
+
+  /** The length of the body as its head gives it, or 0. */
+  public long declaredLength() {
+    return declaredLength;
+  }
+
   public BodyBuffer body() {
     return requireNonNull(body);
   }
@@ -103,13 +119,18 @@ public final class HttpCall {
   /** Runs once the reply is sent, or the client has gone. */
   public void atEnd(Runnable action) {
     atEnd = action;
+    if (ended) {
+      action.run();
+    }
   }
 
   void end() {
+    ended = true;
     atEnd.run();
   }
 
-  void receiveInto(BodyBuffer buffer) {
+  void receiveInto(Job owner, BodyBuffer buffer) {
+    job = owner;
     body = buffer;
   }
 }

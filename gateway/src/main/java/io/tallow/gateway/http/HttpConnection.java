@@ -1,7 +1,5 @@
 package io.tallow.gateway.http;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -159,8 +157,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       state = State.BUSY;
       watchdog.pause();
       answering = request.call();
-      completedFuture(request.call())
-          .thenCompose(request.endpoint().handler())
+      server
+          .answer(request)
           .exceptionally(failure -> Response.of(failure, influxV2))
           .thenAccept(response -> {
             releaseBody();
@@ -196,7 +194,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void releaseBody() {
     if (admitted != null) {
-      admitted.call().body().release();
+      admitted.call().job().close();
       admitted = null;
     }
   }

@@ -8,16 +8,18 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
-import io.tallow.gateway.admission.FairBudget;
-import io.tallow.gateway.admission.LoopPressure;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.Done;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -40,31 +42,34 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   record Admitted(Endpoint endpoint, HttpCall call) {}
 
   private final Loop loop;
-  private final LoopPressure pressure;
+  private final SharedLoop turns;
   private final Endpoints endpoints;
   private final BrowserGuard guard;
   private final Authenticator authenticator;
-  private final FairBudget bodies;
+  private final MemoryBudget bodies;
   private final SpareArrays spare;
   private final @Nullable SslContext tls;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
+  private long requests;
   private boolean stopping;
   private boolean draining;
 
   public HttpServer(
       Loop loop,
+      SharedLoop turns,
       Endpoints endpoints,
       BrowserGuard guard,
       Authenticator authenticator,
       long bodyBytes,
       @Nullable SslContext tls) {
     this.loop = loop;
-    this.pressure = new LoopPressure(loop);
+    this.turns = turns;
     this.endpoints = endpoints;
     this.guard = guard;
     this.authenticator = authenticator;
-    this.bodies = new FairBudget("request bodies", bodyBytes, ErrorCode.TOO_LARGE);
+    this.bodies =
+        new MemoryBudget("a gateway's memory for request bodies", bodyBytes, ErrorCode.TOO_LARGE);
     this.spare = new SpareArrays(Math.min(bodyBytes / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
@@ -124,30 +129,47 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   CompletableFuture<Admitted> admit(HttpRequest request) {
     try {
-      pressure.admit();
+
       guard.check(request.headers());
       var uri = new QueryStringDecoder(request.uri());
       Endpoint endpoint = endpoints.find(request.method().name(), uri.rawPath());
       Map<String, List<String>> parameters = parametersOf(uri);
       CompletableFuture<Principal> principal =
           endpoint.needsCredentials()
-              ? authenticator.authenticate(PresentedToken.in(request.headers(), parameters))
+              ? Deadline.after(loop, Router.PATIENCE)
+                  .bound(
+                      authenticator.authenticate(PresentedToken.in(request.headers(), parameters)),
+                      "no coordinator answered in time")
               : completedFuture(Principal.ANONYMOUS);
-      long length = HttpUtil.getContentLength(request, 0L);
-      return principal.thenApply(
-          who -> admit(endpoint, new HttpCall(request, parameters, who), length));
+
+      return principal.thenApply(who -> admit(endpoint, new HttpCall(request, parameters, who)));
     } catch (RuntimeException refusal) {
       return failedFuture(refusal);
     }
   }
 
-  private Admitted admit(Endpoint endpoint, HttpCall call, long declaredLength) {
-    endpoint.permission().accept(call);
+  private Admitted admit(Endpoint endpoint, HttpCall call) {
     String tenant = endpoint.needsCredentials() ? call.principal().tenant(call.database()) : "";
-    var body = new BodyBuffer(bodies.open(tenant), spare, endpoint.maxBodyBytes());
-    body.reserve(declaredLength);
-    call.receiveInto(body);
+    Job job = new Job(loop, tenant, ++requests, bodies);
+    job.received(call.declaredLength());
+    var body = new BodyBuffer(job.memory(), spare, endpoint.maxBodyBytes());
+    call.receiveInto(job, body);
+    endpoint.permission().accept(call);
+    turns.admit(job);
+    body.reserve(call.declaredLength());
     return new Admitted(endpoint, call);
+  }
+
+  /** Runs the endpoint in the request's turn. */
+  CompletableFuture<Response> answer(Admitted request) {
+    Job job = request.call().job();
+    return completedFuture(request.call())
+        .thenComposeAsync(
+            call -> {
+              job.check();
+              return request.endpoint().handler().apply(call);
+            },
+            turns.of(job));
   }
 
   /** Decodes a query or a form, and names the fault in a malformed one. */

@@ -1,34 +1,43 @@
 package io.tallow.gateway.query;
 
-import io.tallow.gateway.admission.FairBudget;
-import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.api.Backend;
+import io.tallow.wire.fair.SharedLoop;
+import io.tallow.wire.fair.SharedWorkers;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the cluster to SQL sessions, whatever protocol they speak. Use it on the router's loop. */
 public final class Backends {
-  private static final int MAX_SCANS = 8192;
-
   final Router router;
   final Writer writer;
-  final FairWorkers workers;
-  final FairBudget scans = new FairBudget("queries", MAX_SCANS, ErrorCode.OVERLOADED);
-  final FairBudget memory;
+  final SharedLoop loop;
+  final SharedWorkers workers;
+  final MemoryBudget memory;
+
+  /** By database: the scans that wait for storage nodes. */
+  final Map<Long, Integer> scans = new HashMap<>();
+
   private final Authenticator authenticator;
+  private long statements;
 
   public Backends(
       Router router,
       Writer writer,
       Authenticator authenticator,
-      FairWorkers workers,
+      SharedLoop loop,
+      SharedWorkers workers,
       long memoryBytes) {
-    this.memory = new FairBudget("queries", memoryBytes, ErrorCode.LIMIT_EXCEEDED);
+    this.memory =
+        new MemoryBudget("a gateway's memory for queries", memoryBytes, ErrorCode.LIMIT_EXCEEDED);
+    this.loop = loop;
     this.router = router;
     this.writer = writer;
     this.authenticator = authenticator;
@@ -41,11 +50,14 @@ public final class Backends {
 
   /** Fails with UNAUTHENTICATED if a token is needed and this one is not valid. */
   public CompletableFuture<Backend> open(@Nullable String token) {
-    return authenticator.authenticate(token).thenApply(principal -> of(principal, null));
+    return authenticator.authenticate(token).thenApply(this::of);
   }
 
-  /** {@code database} says whose share of the gateway the session uses, if its token does not. */
-  public Backend of(Principal principal, @Nullable String database) {
-    return new ClusterBackend(this, principal, principal.tenant(database));
+  public Backend of(Principal principal) {
+    return new ClusterBackend(this, principal);
+  }
+
+  long nextId() {
+    return ++statements;
   }
 }

@@ -1,45 +1,35 @@
 package io.tallow.gateway.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tallow.gateway.admission.FairBudget.Reservation;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.InsertEncoder;
-import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.Database;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
-import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
-import io.tallow.wire.Route;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's statements from the catalog mirror and the router. */
 final class ClusterBackend implements Backend {
-  private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
 
   /** A value, its copy while it is sorted, and its encoded form. */
   private static final int BYTES_PER_VALUE = 32;
@@ -47,17 +37,35 @@ final class ClusterBackend implements Backend {
   private final Backends shared;
   private final Router router;
   private final Principal principal;
-  private final String tenant;
-  private final Executor workers;
-  private final Reservation memory;
+  private @Nullable RunningStatement statement;
+  private boolean lasting;
 
-  ClusterBackend(Backends shared, Principal principal, String tenant) {
+  ClusterBackend(Backends shared, Principal principal) {
     this.shared = shared;
     this.router = shared.router;
     this.principal = principal;
-    this.tenant = tenant;
-    this.workers = shared.workers.of(tenant);
-    this.memory = shared.memory.open(tenant);
+  }
+
+  @Override
+  public void begin(@Nullable String database, String text, Duration timeout) {
+    statement = new RunningStatement(shared, principal.tenant(database), text, timeout);
+    lasting = true;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
+    return statement().step(work);
+  }
+
+  /** What a connection does between its statements must not stay stopped once it was shed. */
+  private RunningStatement statement() {
+    if (statement == null || (!lasting && statement.job().isStopped())) {
+      if (statement != null) {
+        statement.close();
+      }
+      statement = new RunningStatement(shared, principal.tenant(null), "", Duration.ZERO);
+    }
+    return statement;
   }
 
   @Override
@@ -107,40 +115,12 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> refreshCatalog() {
-    return router.mirror().confirmed();
+    return statement().await(router.mirror().confirmed());
   }
 
   @Override
   public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
-    return scan(table, plan, null);
-  }
-
-  /** {@code retrying} bounds the tries that follow a first refusal. */
-  private CompletableFuture<List<ScanResult>> scan(
-      TableSchema table, ScanPlan plan, @Nullable Deadline retrying) {
-    TableView view = router.mirror().table(table.id());
-    if (view == null || view.schema().version() != table.version()) {
-      return failedFuture(new StaleSchemaException());
-    }
-    List<Route> touched = view.routesOf(plan.keyRanges(KeyRange.ALL));
-    // Even an answer without rows needs one region's word for its version (S5).
-    List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
-    Reservation slot;
-    try {
-      slot = admitScan(databaseOf(table));
-    } catch (TallowException full) {
-      return failedFuture(full);
-    }
-    return router
-        .scan(table, regions, plan, SqlLimits.DEFAULT.time())
-        .whenComplete((_, _) -> slot.release())
-        .thenCompose(results ->
-            results.isPresent()
-                ? completedFuture(held(results.get()))
-                : rescan(
-                    table,
-                    plan,
-                    retrying != null ? retrying : Deadline.after(router.loop(), Router.PATIENCE)));
+    return new StatementScan(shared, statement(), table, plan).start().thenApply(this::held);
   }
 
   private List<ScanResult> held(List<ScanResult> results) {
@@ -159,41 +139,20 @@ final class ClusterBackend implements Backend {
 
   @Override
   public void hold(long values) {
-    memory.growTo(values * BYTES_PER_VALUE);
+    statement().hold(values * BYTES_PER_VALUE);
   }
 
   @Override
   public Backend fork() {
-    return new ClusterBackend(shared, principal, tenant);
+    return new ClusterBackend(shared, principal);
   }
 
   @Override
   public void close() {
-    memory.release();
-  }
-
-  /** After a split the version still stands, and the same plan goes to the new regions. */
-  private CompletableFuture<List<ScanResult>> rescan(
-      TableSchema table, ScanPlan plan, Deadline deadline) {
-    if (deadline.hasPassed()) {
-      throw new TallowException(ErrorCode.UNAVAILABLE, "the table's regions keep changing");
+    lasting = true;
+    if (statement != null) {
+      statement.close();
     }
-    return router
-        .loop()
-        .sleep(PAUSE_WHEN_STALE)
-        .thenCompose(_ -> router.mirror().confirmed())
-        .thenCompose(_ -> scan(table, plan, deadline));
-  }
-
-  private Reservation admitScan(Database database) {
-    int quota = database.options().maxConcurrentQueries();
-    if (quota > 0 && shared.scans.heldBy(database.name()) >= quota) {
-      throw new TallowException(
-          ErrorCode.OVERLOADED, "the database is at its quota of " + quota + " concurrent queries");
-    }
-    Reservation slot = shared.scans.open(database.name());
-    slot.add(1);
-    return slot;
   }
 
   @Override
@@ -219,7 +178,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<SystemTable> systemTable(String name) {
-    return new SystemTables(router, principal).read(name);
+    return statement().await(new SystemTables(router, principal).read(name));
   }
 
   @Override
@@ -234,7 +193,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public <T> CompletableFuture<T> compute(Supplier<T> work) {
-    return router.loop().adopt(CompletableFuture.supplyAsync(work, workers));
+    return statement().compute(work);
   }
 
   private Catalog catalog() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Delivery<T> {
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 64;
-  private static final long OVERLOAD_PAUSE_MILLIS = 1000;
+  static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(1);
 
   /** One region's share of the request. */
   static final class Part {
@@ -46,6 +46,7 @@ abstract class Delivery<T> {
   static final class Call {
     final NodeIdentity node;
     final List<Part> parts = new ArrayList<>();
+    @Nullable CompletableFuture<?> reply;
 
     Call(NodeIdentity node) {
       this.node = node;
@@ -149,7 +150,7 @@ abstract class Delivery<T> {
 
   /** Makes the next pause a long one, since asking an overloaded node again adds to its load. */
   void backOff() {
-    pauseMillis = OVERLOAD_PAUSE_MILLIS;
+    pauseMillis = OVERLOAD_PAUSE.toMillis();
     resting = true;
   }
 

@@ -1,29 +1,34 @@
 package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a request that is safe to repeat, such as a scan. A node answers for all of its regions
- * or for none. The result is empty if the table or its regions have changed.
+ * or for none. The result is empty if the table or its regions have changed. However it ends, the
+ * nodes that still work on it are told to stop.
  */
 final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
 
   private final StorageNodes nodes;
+  private final Errand errand;
   private final Function<List<Target>, StorageRequest<R>> request;
   private final Function<R, Outcome> outcomeOf;
   private final List<R> replies = new ArrayList<>();
-  private boolean outOfPatience;
+  private Loop.Timer nextCheck = () -> {};
 
   ReadDelivery(
       CatalogMirror mirror,
@@ -31,29 +36,38 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       List<Part> parts,
       Function<List<Target>, StorageRequest<R>> request,
       Function<R, Outcome> outcomeOf,
-      Deadline deadline) {
-    super(mirror, parts, deadline);
+      Errand errand) {
+    super(mirror, parts, errand.deadline());
     this.nodes = nodes;
+    this.errand = errand;
     this.request = request;
     this.outcomeOf = outcomeOf;
   }
 
-  /** Gives up before the deadline if, after this long, some region is not being worked on. */
-  void giveUpIfBlockedAfter(Duration patience) {
-    var check =
-        deadline
-            .loop()
-            .schedule(
-                patience,
-                () -> {
-                  outOfPatience = true;
-                  if (parts.stream().anyMatch(this::isBlocked)) {
-                    giveUp();
-                  } else {
-                    giveUpIfBlockedAfter(CHECK_PERIOD);
-                  }
-                });
-    result.whenComplete((_, _) -> check.cancel());
+  @Override
+  void start() {
+    nextCheck = deadline.loop().schedule(errand.patience().remaining(), this::giveUpIfBlocked);
+    errand
+        .job()
+        .failOnStop(result)
+        .whenComplete((_, _) -> {
+          nextCheck.cancel();
+          for (Part part : parts) {
+            if (!part.settled && part.call != null) {
+              abandon(part.call, part);
+            }
+          }
+        });
+    super.start();
+  }
+
+  /** Once patience has run out, every region must be being worked on. */
+  private void giveUpIfBlocked() {
+    if (parts.stream().anyMatch(this::isBlocked)) {
+      giveUp();
+    } else {
+      nextCheck = deadline.loop().schedule(CHECK_PERIOD, this::giveUpIfBlocked);
+    }
   }
 
   private boolean isBlocked(Part part) {
@@ -62,24 +76,39 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
 
   @Override
   void send(Call call) {
-    nodes
-        .call(call.node, request.apply(call.targets()), deadline.remaining())
-        .whenComplete((reply, failure) -> answered(call, reply, failure));
+    CompletableFuture<R> reply =
+        nodes.call(call.node, request.apply(call.targets()), deadline.remaining());
+    call.reply = reply;
+    reply.whenComplete((value, failure) -> answered(call, value, failure));
+    errand.observer().sent(call.node, reply);
   }
 
   private void answered(Call call, @Nullable R reply, @Nullable Throwable failure) {
     if (!call.equals(call.parts.getFirst().call)) {
       return;
     }
-    if (failure != null
-        && TallowException.unwrap(failure) instanceof TallowException error
-        && !error.code().isTemporary()) {
-      result.completeExceptionally(error);
-    } else if (reply == null) {
-      call.parts.forEach(part -> retry(part, "its owner cannot be reached, or is overloaded"));
-    } else {
+    if (reply != null) {
       take(call, reply);
+    } else if (failure != null
+        && TallowException.unwrap(failure) instanceof TallowException error) {
+      failed(call, error);
+    } else {
+      refused(call, "its owner cannot be reached");
     }
+  }
+
+  private void failed(Call call, TallowException error) {
+    boolean overloaded = error.code() == ErrorCode.OVERLOADED;
+    // A node that is overloaded is asked again only while it would have time to answer.
+    boolean late = errand.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
+    if (!error.code().isTemporary() || (overloaded && late)) {
+      result.completeExceptionally(error);
+      return;
+    }
+    if (overloaded) {
+      backOff();
+    }
+    refused(call, error.getMessage());
   }
 
   private void take(Call call, R reply) {
@@ -90,22 +119,27 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
         finishIfSettled();
       }
       case STALE_SCHEMA -> result.complete(Optional.empty());
-      case NOT_SERVING, UNKNOWN ->
-          call.parts.forEach(part -> retry(part, "its owner is not serving it"));
+      case NOT_SERVING, UNKNOWN -> refused(call, "its owner is not serving it");
       case BUSY -> {
         backOff();
-        call.parts.forEach(
-            part -> retry(part, "its owner is overloaded, or waits for a coordinator"));
-        if (outOfPatience) {
-          giveUp();
-        }
+        refused(call, "its owner is overloaded, or waits for a coordinator");
       }
+    }
+  }
+
+  private void refused(Call call, String reason) {
+    call.parts.forEach(part -> retry(part, reason));
+    if (errand.patience().hasPassed()) {
+      giveUp();
     }
   }
 
   @Override
   void abandon(Call call, Part moved) {
     call.parts.forEach(part -> part.call = null);
+    if (call.reply != null) {
+      call.reply.cancel(false);
+    }
   }
 
   @Override

@@ -34,7 +34,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A gateway's link to the rest of the cluster. Use it on its loop. */
 public final class Router {
@@ -51,7 +50,7 @@ public final class Router {
   private final CoordinatorClient coordinator;
   private final CatalogMirror mirror;
   private final StorageNodes nodes;
-  private final TableScans tableScans;
+
   private final Presence presence;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
@@ -64,7 +63,7 @@ public final class Router {
     mirror = new CatalogMirror(loop, coordinator);
     clock = new WitnessedClock(loop);
     nodes = new StorageNodes(loop, network);
-    tableScans = new TableScans(loop);
+
     presence =
         new Presence(
             loop,
@@ -110,26 +109,16 @@ public final class Router {
   /**
    * Scans regions of one table, and gives one result for each node that took part. It gives none at
    * all if the table has changed: then refresh the catalog and plan again (S5).
-   *
-   * @param limit for a slow scan; one that cannot reach its regions ends after {@link #PATIENCE}
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
-      TableSchema table, List<Route> regions, ScanPlan plan, Duration limit) {
-    Deadline deadline = Deadline.after(loop, limit);
-    Deadline patience = Deadline.after(loop, PATIENCE);
-    Supplier<CompletableFuture<Optional<List<ScanResult>>>> scan =
-        () ->
-            read(
-                    table,
-                    regions,
-                    targets -> new StorageRequest.Scan(targets, plan),
-                    Scanned::outcome,
-                    deadline,
-                    patience.remaining())
-                .thenApply(found -> found.map(Router::resultsOf));
-    return regions.size() > 1 && plan.tagFilters().isEmpty()
-        ? tableScans.run(table.databaseId(), scan)
-        : scan.get();
+      TableSchema table, List<Route> regions, ScanPlan plan, Errand errand) {
+    return read(
+            table,
+            regions,
+            targets -> new StorageRequest.Scan(targets, plan, errand.caller()),
+            Scanned::outcome,
+            errand)
+        .thenApply(found -> found.map(Router::resultsOf));
   }
 
   private static List<ScanResult> resultsOf(List<Scanned> replies) {
@@ -144,20 +133,13 @@ public final class Router {
             regions,
             targets -> new StorageRequest.Flush(targets, compact),
             o -> o,
-            Deadline.after(loop, limit),
-            PATIENCE)
+            Errand.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
 
   /** Deletes the regions' rows from before {@link TableSchema#expiredBefore}, or gives false. */
   public CompletableFuture<Boolean> purge(TableSchema table, List<Route> regions, Duration limit) {
-    return read(
-            table,
-            regions,
-            StorageRequest.Purge::new,
-            o -> o,
-            Deadline.after(loop, limit),
-            PATIENCE)
+    return read(table, regions, StorageRequest.Purge::new, o -> o, Errand.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
 
@@ -187,15 +169,12 @@ public final class Router {
       List<Route> regions,
       Function<List<Target>, StorageRequest<R>> request,
       Function<R, Outcome> outcomeOf,
-      Deadline deadline,
-      Duration patience) {
+      Errand errand) {
     List<Part> parts = new ArrayList<>(regions.size());
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
     }
-    var delivery = new ReadDelivery<>(mirror, nodes, parts, request, outcomeOf, deadline);
-    delivery.giveUpIfBlockedAfter(patience);
-    return run(delivery);
+    return run(new ReadDelivery<>(mirror, nodes, parts, request, outcomeOf, errand));
   }
 
   private <T> CompletableFuture<T> run(Delivery<T> delivery) {

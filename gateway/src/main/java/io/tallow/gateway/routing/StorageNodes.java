@@ -3,7 +3,6 @@ package io.tallow.gateway.routing;
 import io.tallow.model.TallowException;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -50,12 +49,12 @@ final class StorageNodes {
       contact.silentSince = contact.lastNeeded;
     }
     checkLater();
-    return network
-        .call(node.address(), request, timeout)
-        .whenComplete((_, failure) -> {
-          contact.outstanding--;
-          record(contact, failure);
-        });
+    CompletableFuture<R> reply = network.call(node.address(), request, timeout);
+    reply.whenComplete((_, failure) -> {
+      contact.outstanding--;
+      record(contact, failure);
+    });
+    return reply;
   }
 
   boolean isUnreachable(NodeIdentity node) {
@@ -72,7 +71,8 @@ final class StorageNodes {
   }
 
   private void record(Contact contact, @Nullable Throwable failure) {
-    contact.failing = failure != null && TallowException.unwrap(failure) instanceof CallFailure;
+    contact.failing =
+        failure != null && !(TallowException.unwrap(failure) instanceof TallowException);
     if (!contact.failing) {
       contact.silentSince = loop.nanoTime();
     }

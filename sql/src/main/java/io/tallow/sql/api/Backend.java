@@ -5,6 +5,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,18 @@ public interface Backend {
 
   /** A backend for one statement of the same client, which holds and is closed on its own. */
   Backend fork();
+
+  /**
+   * Names the statement that this backend serves, for operators, and limits the time of its steps.
+   *
+   * @param timeout for all steps together, or zero for none
+   */
+  default void begin(@Nullable String database, String statement, Duration timeout) {}
+
+  /** Runs the work for one page of a result, in the statement's turns, memory and time. */
+  default <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
+    return work.get();
+  }
 
   /** Says that the client has gone. A statement that is still running fails soon after. */
   void close();

@@ -1,6 +1,9 @@
 package io.tallow.wire.fair;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.wire.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,16 +20,23 @@ public final class Job {
   /** No database has this name. */
   private static final String UPKEEP = "\0upkeep";
 
+  private static final MemoryBudget NO_MEMORY = new MemoryBudget("memory", 0, ErrorCode.INTERNAL);
+  private static final TallowException ENDED =
+      new TallowException(ErrorCode.CANCELLED, "the request has ended");
+
   private final Loop loop;
   private final String tenant;
   private final long id;
   private final long arrival;
+  private final Reservation memory;
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicReference<@Nullable TallowException> reason = new AtomicReference<>();
   private final List<CompletableFuture<?>> pending = new ArrayList<>(0);
+  private volatile boolean awaited;
 
   /** {@code id} is the same on every node that works for the request. */
-  public Job(Loop loop, String tenant, long id) {
+  public Job(Loop loop, String tenant, long id, MemoryBudget budget) {
+    this.memory = budget.open(tenant);
     this.loop = loop;
     this.tenant = tenant;
     this.id = id;
@@ -35,7 +45,17 @@ public final class Job {
 
   /** A node's own work, such as flushes. It takes turns like a tenant, and is never shed. */
   public static Job upkeep(Loop loop) {
-    return new Job(loop, UPKEEP, 0);
+    return withoutMemory(loop, UPKEEP);
+  }
+
+  /** A job that no client can name, and that charges nothing. */
+  public static Job withoutMemory(Loop loop, String tenant) {
+    return new Job(loop, tenant, 0, NO_MEMORY);
+  }
+
+  /** Stopping the job makes its charges and checks fail. */
+  public Reservation memory() {
+    return memory;
   }
 
   public String tenant() {
@@ -57,7 +77,7 @@ public final class Job {
 
   /** Counts the bytes that the request has brought as work, since all of them must be handled. */
   public void received(long bytes) {
-    use(bytes * NANOS_PER_BYTE);
+    use(Math.min(bytes, Integer.MAX_VALUE) * NANOS_PER_BYTE);
   }
 
   void use(long nanos) {
@@ -71,8 +91,22 @@ public final class Job {
   /** Ends the request's work. The first reason counts. Any thread may call it. */
   public void stop(TallowException why) {
     if (reason.compareAndSet(null, why)) {
-      loop.execute(() -> List.copyOf(pending).forEach(step -> step.completeExceptionally(why)));
+      memory.stop(why);
+      if (awaited) {
+        loop.execute(() -> List.copyOf(pending).forEach(step -> step.completeExceptionally(why)));
+      }
     }
+  }
+
+  /** Stops whatever is left of the work, and gives its memory back. */
+  public void close() {
+    stop(ENDED);
+    memory.close();
+  }
+
+  /** Why the request was stopped, or null if it was not. */
+  public @Nullable TallowException reason() {
+    return reason.get();
   }
 
   public boolean isStopped() {
@@ -90,12 +124,15 @@ public final class Job {
   /** Makes this very future fail if the request is stopped first. Call it on the loop. */
   @SuppressWarnings("CollectionUndefinedEquality") // A step is known by its identity.
   public <T> CompletableFuture<T> failOnStop(CompletableFuture<T> step) {
+    pending.add(step);
+    awaited = true;
+    step.whenComplete((_, _) -> {
+      pending.remove(step);
+      awaited = !pending.isEmpty();
+    });
     TallowException why = reason.get();
     if (why != null) {
       step.completeExceptionally(why);
-    } else if (!step.isDone()) {
-      pending.add(step);
-      step.whenComplete((_, _) -> pending.remove(step));
     }
     return step;
   }

@@ -45,17 +45,15 @@ public final class SharedWindow {
   public <T> CompletableFuture<T> run(Job job, long bytes, Supplier<CompletableFuture<T>> write) {
     CompletableFuture<Turn> granted = new CompletableFuture<>();
     CompletableFuture<T> result =
-        granted.thenCompose(
-            turn -> {
-              underWay.put(turn, new Use(loop.nanoTime(), bytes));
-              job.check();
-              return write.get();
-            });
-    result.whenComplete(
-        (_, _) -> {
-          end(granted.resultNow());
-          dispatch();
+        granted.thenCompose(turn -> {
+          underWay.put(turn, new Use(loop.nanoTime(), bytes));
+          job.check();
+          return write.get();
         });
+    result.whenComplete((_, _) -> {
+      end(granted.resultNow());
+      dispatch();
+    });
     queue.add(job, Math.min(bytes, PLACE_BYTES), granted::complete);
     dispatch();
     return result;

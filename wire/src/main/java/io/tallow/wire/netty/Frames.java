@@ -17,7 +17,7 @@ import io.tallow.wire.layout.Sink;
 
 /**
  * Calls on a connection: a 4-byte length, an 8-byte call id, one byte that is 1 for a failure, and
- * the message in its {@link Layout}.
+ * the message in its {@link Layout}. A caller cancels a call by sending its id alone.
  */
 final class Frames {
   static final int MAX_BYTES = 256 << 20;
@@ -41,6 +41,10 @@ final class Frames {
 
   static ByteBuf request(ByteBufAllocator allocator, long callId, Request<?> request) {
     return encode(allocator, callId, false, REQUESTS, request);
+  }
+
+  static ByteBuf cancel(ByteBufAllocator allocator, long callId) {
+    return seal(allocator.ioBuffer(HEADER_BYTES).writeInt(0).writeLong(callId));
   }
 
   static ByteBuf reply(

@@ -4,16 +4,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
 import io.tallow.wire.SharedReply;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that arrive on one connection from another node. */
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   private final Transport transport;
   private final NettyNetwork network;
+  private final LongObjectMap<CompletableFuture<?>> cancellable = new LongObjectHashMap<>();
   private State state = State.NEW;
 
   private enum State {
@@ -43,6 +48,11 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    List.copyOf(cancellable.values()).forEach(answer -> answer.cancel(false));
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     transport.connectionFailed(peer(context), failure);
     context.close();
@@ -59,6 +69,13 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(ChannelHandlerContext context, ByteBuf frame) {
     long callId = Frames.readCallId(frame);
+    if (!frame.isReadable()) {
+      CompletableFuture<?> unwanted = cancellable.get(callId);
+      if (unwanted != null) {
+        unwanted.cancel(false);
+      }
+      return;
+    }
     Request<?> request;
     try {
       request = Frames.readRequest(frame);
@@ -67,9 +84,16 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     Class<?> type = request.getClass();
-    network
-        .handle(request)
-        .whenComplete((value, failure) -> reply(context, callId, type, value, failure));
+    CompletableFuture<?> answer = network.handle(request);
+    if (request.cancellable() && !answer.isDone()) {
+      cancellable.put(callId, answer);
+      answer.whenComplete((_, _) -> cancellable.remove(callId));
+    }
+    answer.whenComplete((value, failure) -> {
+      if (!answer.isCancelled()) {
+        reply(context, callId, type, value, failure);
+      }
+    });
   }
 
   private void reply(

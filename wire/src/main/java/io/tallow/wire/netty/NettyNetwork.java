@@ -144,10 +144,18 @@ public final class NettyNetwork implements Network {
             timeout,
             () -> reply.completeExceptionally(new CallFailure(Kind.TIMED_OUT, to.address)));
     Executor receiver = request.brief() ? to.loop::executeHereIfIdle : to.loop;
-    receiver.execute(() ->
-        to.handle(request)
-            .whenComplete(
-                (value, failure) -> loop.execute(() -> finish(reply, timer, value, failure))));
+    receiver.execute(() -> {
+      CompletableFuture<?> answer = to.handle(request);
+      if (request.cancellable() && !answer.isDone()) {
+        reply.whenComplete((_, failure) -> {
+          if (failure != null) {
+            to.loop.execute(() -> answer.cancel(false));
+          }
+        });
+      }
+      answer.whenComplete(
+          (value, failure) -> loop.execute(() -> finish(reply, timer, value, failure)));
+    });
     return reply;
   }
 
@@ -158,6 +166,9 @@ public final class NettyNetwork implements Network {
       @Nullable Object value,
       @Nullable Throwable failure) {
     timer.cancel();
+    if (reply.isDone()) {
+      return;
+    }
     if (value == null) {
       reply.completeExceptionally(forCaller(failure));
     } else {

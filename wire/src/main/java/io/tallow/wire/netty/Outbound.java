@@ -43,7 +43,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable Channel greeted;
   private boolean closed;
 
-  private record Call<R>(Class<?> requestType, CompletableFuture<R> reply, Loop.Timer timeout) {
+  private record Call<R>(
+      Class<?> requestType, boolean cancellable, CompletableFuture<R> reply, Loop.Timer timeout) {
     void answer(ByteBuf frame) {
       timeout.cancel();
       try {
@@ -85,7 +86,20 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
       return failLater(TallowException.of(unencodable));
     }
     CompletableFuture<R> reply = new CompletableFuture<>();
-    calls.put(id, new Call<>(request.getClass(), reply, loop.schedule(timeout, () -> expire(id))));
+    calls.put(
+        id,
+        new Call<>(
+            request.getClass(),
+            request.cancellable(),
+            reply,
+            loop.schedule(timeout, () -> expire(id))));
+    if (request.cancellable()) {
+      reply.whenComplete((_, _) -> {
+        if (reply.isCancelled()) {
+          expire(id);
+        }
+      });
+    }
     if (greeted == null) {
       unsent.put(id, frame);
       unsentBytes += frame.readableBytes();
@@ -176,6 +190,10 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
       frame.release();
     }
     if (call != null) {
+      call.timeout().cancel();
+      if (frame == null && call.cancellable() && greeted != null) {
+        greeted.writeAndFlush(Frames.cancel(greeted.alloc(), id), greeted.voidPromise());
+      }
       Kind kind = frame == null ? Kind.TIMED_OUT : Kind.UNSENT;
       call.reply().completeExceptionally(new CallFailure(kind, peer));
     }

@@ -12,7 +12,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class Pools {
   private static final int IDLE_SECONDS = 60;
 
-  static final Executor WORKERS = queueing("worker", Runtime.getRuntime().availableProcessors());
+  /** One tenant gets a thread a core. The others need not wait for its turns to end. */
+  static final Executor WORKERS =
+      queueing("worker", 2 * Runtime.getRuntime().availableProcessors());
 
   private static final Executor OVERFLOW = queueing("blocking-overflow", 8);
 

@@ -24,7 +24,7 @@ public interface Loop extends Executor {
 
   RandomGenerator random();
 
-  /** Returns threads, about one per core, for heavy work that does not block. */
+  /** Returns threads, about two per core, for heavy work that does not block. */
   Executor workers();
 
   /** Runs blocking work, such as a file sync, on another thread. The result completes here. */

@@ -19,7 +19,9 @@ public interface Network {
 
   /**
    * Sends a request once. The future never completes inside this call. It fails with {@link
-   * CallFailure}, or with the handler's failure as a {@code TallowException}.
+   * CallFailure}, or with the handler's failure as a {@code TallowException}. If the request is
+   * {@link Request#cancellable}, cancelling this very future cancels the one that the handler
+   * returned.
    */
   <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout);
 
@@ -28,4 +30,15 @@ public interface Network {
 
   /** Opens the connection that a later call would need, where that takes time. */
   default void connect(Address to) {}
+
+  /** Makes cancelling a derived future cancel the call that it came from. Returns the first. */
+  static <T> CompletableFuture<T> passCancel(
+      CompletableFuture<T> derived, CompletableFuture<?> call) {
+    derived.whenComplete((_, _) -> {
+      if (derived.isCancelled()) {
+        call.cancel(false);
+      }
+    });
+    return derived;
+  }
 }

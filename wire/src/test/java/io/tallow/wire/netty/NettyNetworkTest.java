@@ -4,12 +4,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.Address;
+import io.tallow.wire.Caller;
+import io.tallow.wire.Done;
 import io.tallow.wire.RaftRequest;
 import io.tallow.wire.RaftRequest.Deliver;
 import io.tallow.wire.RaftRequest.Delivered;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.CallFailure.Kind;
 import io.tallow.wire.runtime.Network.Handler;
@@ -28,6 +36,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NettyNetworkTest {
@@ -148,6 +158,55 @@ class NettyNetworkTest {
                 .thenApply(Hello::clusterId)
                 .join())
         .isEqualTo("two");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancels", "times out", "disconnects"})
+  void aScanStopsWhenItsCaller(String leaves) throws IOException {
+    var arrived = new CompletableFuture<Done>();
+    var work = new CompletableFuture<Done>();
+    Node server =
+        new Node(transport("one"))
+            .serving(request -> {
+              if (request instanceof Deliver) {
+                return ECHO.handle(request);
+              }
+              arrived.complete(Done.DONE);
+              return work;
+            });
+    caller.send(server.address, bytes(), LONG).join();
+    var table =
+        new TableSchema(
+            1,
+            1,
+            "t",
+            1,
+            1,
+            List.of(new Column(0, "time", ColumnType.TIMESTAMP, ColumnRole.TIME)),
+            TableSchema.NO_TAG,
+            1,
+            0,
+            Long.MIN_VALUE);
+    var plan =
+        ScanPlan.of(
+            table, 0, 1, List.of(), null, null, new ScanPlan.Groups(List.of(), List.of(), 1));
+    var scan = new StorageRequest.Scan(List.of(), plan, Caller.NONE);
+    Duration limit = leaves.equals("times out") ? Duration.ofSeconds(1) : LONG;
+    var reply =
+        CompletableFuture.supplyAsync(
+                () -> caller.network.call(server.address, scan, limit), caller.loop)
+            .join();
+    arrived.join();
+
+    if (leaves.equals("cancels")) {
+      caller.loop.execute(() -> reply.cancel(false));
+    } else if (leaves.equals("disconnects")) {
+      caller.loop.close();
+    }
+
+    assertThat(work.handle((_, _) -> work.isCancelled()))
+        .succeedsWithin(LONG.dividedBy(2))
+        .isEqualTo(true);
   }
 
   @Test

@@ -195,9 +195,17 @@ final class SimulatedProcess implements Loop, Network {
       } catch (TallowException refusal) {
         answer = CompletableFuture.failedFuture(refusal);
       }
+      CompletableFuture<?> work = answer;
+      if (request.cancellable()) {
+        reply.whenComplete((_, _) -> {
+          if (!work.isDone()) {
+            world.links().send(machine.address(), to, () -> server.run(() -> work.cancel(false)));
+          }
+        });
+      }
       answer.whenComplete((value, failure) -> {
         server.connectionBreaks.remove(broken);
-        if (!server.ended) {
+        if (!server.ended && !work.isCancelled()) {
           world.links().observe(to, request, value, failure);
           respond(value, failure == null ? null : TallowException.of(failure));
         }

@@ -1,0 +1,181 @@
+package io.tallow.gateway.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Errand;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.Scratch;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement on its gateway: its turns, its memory and its time limits. It works in steps, one
+ * for each page of its result. Use it on the loop.
+ */
+final class RunningStatement {
+  /** The statement's tokens, tree and plan, for each character of its text. */
+  private static final long BYTES_PER_CHARACTER = 24;
+
+  private static final long BYTES_PER_STATEMENT = 16 << 10;
+  private static final long NO_LIMIT = Long.MAX_VALUE;
+  private static final Duration LONGEST_STEP = SqlLimits.DEFAULT.time();
+
+  /** The statement's own timer rings first, since it knows which limit was passed. */
+  private static final Duration SLACK = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final Job job;
+  private final String text;
+  private final Executor turns;
+  private final Executor workers;
+  private long heldBytes;
+  private long limitNanos;
+  private long workedNanos;
+  private long stepStart;
+  private Deadline patience;
+
+  /** It is set while a step runs. */
+  private Loop.@Nullable Timer timer;
+
+  RunningStatement(Backends shared, String tenant, String text, Duration timeout) {
+    this.loop = shared.router.loop();
+    this.job = new Job(loop, tenant, shared.nextId(), shared.memory);
+    this.text = text;
+    this.turns = shared.loop.of(job);
+    this.workers = shared.workers.of(job);
+    this.limitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
+    this.stepStart = loop.nanoTime();
+    this.patience = Deadline.after(loop, Router.PATIENCE);
+  }
+
+  Job job() {
+    return job;
+  }
+
+  /** Works for one page. The time that the client takes between pages is not the statement's. */
+  <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
+    stepStart = loop.nanoTime();
+    renewPatience();
+    setTimer();
+    CompletableFuture<T> done = new CompletableFuture<>();
+    resume(completedFuture(work))
+        .thenCompose(_ -> {
+          hold(0);
+          return work.get();
+        })
+        .whenComplete((value, failure) -> {
+          stopTimer();
+          workedNanos += loop.nanoTime() - stepStart;
+          // In a turn of its own, so that what the client does next is not charged to this one.
+          turns.execute(() -> complete(done, value, failure));
+        });
+    return done;
+  }
+
+  /** Holds the statement to another limit too, if that is lower. Zero is none. */
+  void limitTo(Duration timeout) {
+    if (!timeout.isZero() && timeout.toNanos() < limitNanos) {
+      limitNanos = timeout.toNanos();
+      if (timer != null) {
+        setTimer();
+      }
+    }
+  }
+
+  private void setTimer() {
+    stopTimer();
+    boolean own = limitNanos - workedNanos < LONGEST_STEP.toNanos();
+    long millis = (own ? Duration.ofNanos(limitNanos) : LONGEST_STEP).toMillis();
+    timer =
+        loop.schedule(
+            deadline().remaining(),
+            () ->
+                job.stop(
+                    new TallowException(
+                        ErrorCode.CANCELLED,
+                        "canceling statement due to statement timeout of " + millis + " ms")));
+  }
+
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private Deadline deadline() {
+    return new Deadline(
+        loop, stepStart + Math.min(limitNanos - workedNanos, LONGEST_STEP.toNanos()));
+  }
+
+  Errand errand() {
+    Duration left = timer == null ? LONGEST_STEP : deadline().remaining().plus(SLACK);
+    return new Errand(job, Deadline.after(loop, left), patience(), Errand.Observer.NONE);
+  }
+
+  /** All waits since the statement last got anywhere share one limit. */
+  Deadline patience() {
+    return timer == null ? Deadline.after(loop, Router.PATIENCE) : patience;
+  }
+
+  void renewPatience() {
+    patience = Deadline.after(loop, Router.PATIENCE);
+  }
+
+  /** Waits for another node, but not past the statement's patience or its end. */
+  <T> CompletableFuture<T> await(CompletableFuture<T> answer) {
+    return resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time")));
+  }
+
+  <T> CompletableFuture<T> compute(Supplier<T> work) {
+    CompletableFuture<T> computed =
+        CompletableFuture.supplyAsync(
+            () -> {
+              job.check();
+              return Scratch.during(job.memory(), work);
+            },
+            workers);
+    return resume(
+        job.failOnStop(loop.adopt(computed).copy()).whenComplete((_, _) -> renewPatience()));
+  }
+
+  /** Goes on after a wait, in the statement's next turn on the loop. */
+  <T> CompletableFuture<T> resume(CompletableFuture<T> awaited) {
+    CompletableFuture<T> resumed = new CompletableFuture<>();
+    awaited.whenComplete((value, failure) ->
+        turns.execute(() -> {
+          Supplier<Boolean> goOn =
+              () -> complete(resumed, value, job.isStopped() ? job.reason() : failure);
+          var _ = timer == null ? goOn.get() : Scratch.during(job.memory(), goOn);
+        }));
+    return resumed;
+  }
+
+  private static <T> boolean complete(
+      CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
+    return failure == null ? future.complete(value) : future.completeExceptionally(failure);
+  }
+
+  /** Reserves this much for rows, unless it already has more. Any thread may call it. */
+  synchronized void hold(long bytes) {
+    long total = BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * text.length() + bytes;
+    if (total > heldBytes) {
+      job.memory().charge(total - heldBytes);
+      heldBytes = total;
+    }
+  }
+
+  void close() {
+    stopTimer();
+    job.close();
+  }
+}

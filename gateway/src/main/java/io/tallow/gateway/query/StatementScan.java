@@ -1,0 +1,94 @@
+package io.tallow.gateway.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.wire.Route;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One round of a statement's scan, over the regions that its table has now. */
+final class StatementScan {
+  private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
+
+  private final Backends shared;
+  private final Router router;
+  private final RunningStatement statement;
+  private final TableSchema table;
+  private final ScanPlan plan;
+  private @Nullable Deadline retrying;
+
+  StatementScan(Backends shared, RunningStatement statement, TableSchema table, ScanPlan plan) {
+    this.shared = shared;
+    this.router = shared.router;
+    this.statement = statement;
+    this.table = table;
+    this.plan = plan;
+  }
+
+  CompletableFuture<List<ScanResult>> start() {
+    TableView view = router.mirror().table(table.id());
+    if (view == null || view.schema().version() != table.version()) {
+      return failedFuture(new StaleSchemaException());
+    }
+    Catalog catalog = router.mirror().current();
+    Database database =
+        catalog
+            .database(requireNonNull(catalog.databaseNames().get(table.databaseId())))
+            .database();
+    int quota = database.options().maxConcurrentQueries();
+    if (quota > 0 && shared.scans.getOrDefault(database.id(), 0) >= quota) {
+      return failedFuture(
+          new TallowException(
+              ErrorCode.OVERLOADED,
+              "the database is at its quota of " + quota + " concurrent queries"));
+    }
+    List<Route> touched = view.routesOf(plan.keyRanges(KeyRange.ALL));
+    // Even an answer without rows needs one region's word for its version (S5).
+    List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
+    count(1);
+    var scanned = router.scan(table, regions, plan, statement.errand());
+    return statement
+        .resume(scanned.whenComplete((_, _) -> count(-1)))
+        .thenCompose(results -> {
+          if (results.isEmpty()) {
+            return again();
+          }
+          statement.renewPatience();
+          return completedFuture(results.get());
+        });
+  }
+
+  private void count(int more) {
+    shared.scans.merge(
+        table.databaseId(), more, (known, _) -> known + more == 0 ? null : known + more);
+  }
+
+  /** After a split the version still stands, and the same plan goes to the new regions. */
+  private CompletableFuture<List<ScanResult>> again() {
+    if (retrying == null) {
+      statement.renewPatience();
+      retrying = statement.patience();
+    } else if (retrying.hasPassed()) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "the table's regions keep changing");
+    }
+    return statement
+        .await(router.loop().sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()))
+        .thenCompose(_ -> start());
+  }
+}

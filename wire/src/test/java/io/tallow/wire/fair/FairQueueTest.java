@@ -1,0 +1,186 @@
+package io.tallow.wire.fair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.fair.FairQueue.Turn;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  private static final long MILLI = 1_000_000;
+
+  private final World world = new World(1);
+  private final Loop loop = world.machine("node").boot().loop();
+  private final FairQueue queue = new FairQueue(loop, 1, "busy", () -> {});
+  private long served;
+
+  @Test
+  void tenantsShareByWhatTheirTurnsCost() {
+    keepBusy(job("dear"), 9 * MILLI);
+    Job cheap = job("cheap");
+    keepBusy(cheap, MILLI);
+    long total = serve(1000);
+    assertThat((double) cheap.usedNanos() / total).isBetween(0.48, 0.52);
+  }
+
+  @Test
+  void manyRequestsEarnATenantNoMore() {
+    for (int i = 0; i < 100; i++) {
+      keepBusy(job("many"), MILLI);
+    }
+    Job only = job("one");
+    keepBusy(only, MILLI);
+    long total = serve(1000);
+    assertThat((double) only.usedNanos() / total).isBetween(0.48, 0.52);
+  }
+
+  @Test
+  void aSmallRequestPassesItsOwnTenantsLargeOnes() {
+    for (int i = 0; i < 5; i++) {
+      keepBusy(job("north"), MILLI);
+    }
+    serve(500);
+    Job small = job("north");
+    queue.add(small, 1, turn -> turn.end(1));
+    assertThat(queue.poll().job).isSameAs(small);
+  }
+
+  @Test
+  void aStreamOfSmallRequestsDoesNotStarveALargeOne() {
+    Job large = job("north");
+    large.use(100 * MILLI);
+    keepBusy(large, MILLI);
+    for (int i = 0; i < 100; i++) {
+      queue.add(job("north"), 1, turn -> turn.end(MILLI));
+    }
+    serve(100);
+    assertThat(large.usedNanos()).isBetween(145 * MILLI, 155 * MILLI);
+  }
+
+  @Test
+  void ofLikeRequestsTheOldestGoesOn() {
+    List<Job> jobs = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      jobs.add(job("north"));
+      jobs.getLast().use(64 * MILLI);
+      keepBusy(jobs.getLast(), MILLI);
+      world.runFor(Duration.ofMillis(1));
+    }
+    serve(100);
+    assertThat(jobs).extracting(job -> job.usedNanos() / MILLI).containsExactly(164L, 64L, 64L);
+  }
+
+  @Test
+  void aTenantLeavesRoomForANewcomer() {
+    var wide = new FairQueue(loop, 8, "busy", () -> {});
+    for (int i = 0; i < 20; i++) {
+      wide.add(job("flood"), 1, _ -> {});
+    }
+    assertThat(Stream.generate(wide::poll).takeWhile(Objects::nonNull)).hasSize(4);
+    wide.add(job("newcomer"), 1, _ -> {});
+    assertThat(wide.poll().job.tenant()).isEqualTo("newcomer");
+  }
+
+  @Test
+  void workIsShedByHowLongItHasWaitedButUpkeepNever() {
+    queue.add(job("holder"), 1, _ -> {});
+    var _ = queue.poll();
+    Job waiter = job("north");
+    Job flush = Job.upkeep(loop);
+    queue.add(waiter, 1, _ -> {});
+    queue.add(flush, 1, _ -> {});
+    assertThat(queue.poll()).isNull();
+    queue.admit(job("north"));
+    world.runFor(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> queue.admit(job("north"))).hasMessage("busy");
+    queue.admit(job("south"));
+    assertThat(waiter.isStopped()).isFalse();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(waiter.reason().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(queue.poll().job).as("it gets a turn to let go of what it holds").isSameAs(waiter);
+    assertThat(flush.isStopped()).isFalse();
+  }
+
+  @Test
+  void writesThatHangMakeRoomInTheWindow() {
+    var window = new SharedWindow(loop, 2);
+    window.run(job("north"), 1 << 20, CompletableFuture::new);
+    var next = window.run(job("north"), 1 << 20, () -> completedFuture("stored"));
+    assertThat(window.run(job("south"), 100, () -> completedFuture("stored"))).isCompleted();
+    world.runFor(Duration.ofMillis(400));
+    assertThat(next).isNotDone();
+    world.runFor(Duration.ofMillis(200));
+    assertThat(next).isCompletedWithValue("stored");
+  }
+
+  @Test
+  void aStoppedWriteLeavesTheWindowWithoutStarting() {
+    var window = new SharedWindow(loop, 2);
+    window.run(job("north"), 1 << 20, CompletableFuture::new);
+    Job job = job("north");
+    var write = window.run(job, 1 << 20, () -> completedFuture("stored"));
+    job.close();
+    world.runFor(Duration.ofMillis(100));
+    assertThat(TallowException.of(write.exceptionNow()).code()).isEqualTo(ErrorCode.CANCELLED);
+  }
+
+  @Test
+  void aLoopFullOfRequestsStillRunsItsTimers() {
+    try (var real = new NettyLoop("test")) {
+      var shared = new SharedLoop(real);
+      var doneWhenItRang = new CompletableFuture<Integer>();
+      var done = new AtomicInteger();
+      real.execute(() -> {
+        real.schedule(Duration.ZERO, () -> doneWhenItRang.complete(done.get()));
+        for (int i = 0; i < 200; i++) {
+          shared
+              .of(Job.upkeep(real))
+              .execute(() -> {
+                LockSupport.parkNanos(MILLI);
+                done.incrementAndGet();
+              });
+        }
+      });
+      assertThat(doneWhenItRang.join()).isLessThan(200);
+    }
+  }
+
+  private Job job(String tenant) {
+    return Job.withoutMemory(loop, tenant);
+  }
+
+  /** The job asks for another turn during each, as a scan does. */
+  private void keepBusy(Job job, long cost) {
+    queue.add(
+        job,
+        1,
+        turn -> {
+          job.use(cost);
+          served += cost;
+          keepBusy(job, cost);
+          turn.end(cost);
+        });
+  }
+
+  private long serve(int turns) {
+    for (int i = 0; i < turns; i++) {
+      Turn turn = queue.poll();
+      turn.use.accept(turn);
+    }
+    return served;
+  }
+}

@@ -28,9 +28,6 @@ final class Scans {
   /** A scan's plan and snapshots. Charging them also bounds how many scans can wait. */
   private static final long BYTES_PER_SCAN = 16 << 10;
 
-  private static final TallowException UNWANTED =
-      new TallowException(ErrorCode.UNAVAILABLE, "nobody waits for the scan any more");
-
   private final Services services;
   private final LogWriter log;
   private final Regions regions;
@@ -79,7 +76,7 @@ final class Scans {
       timer = after(request.caller().waitMillis(), this::endPatience);
       reply.whenComplete((_, _) -> {
         timer.cancel();
-        job.stop(UNWANTED);
+        job.stop(unwanted());
       });
       regions
           .opened(request.targets())
@@ -103,7 +100,7 @@ final class Scans {
       } else {
         // The caller cancels sooner, unless it is cut off.
         int left = request.caller().millisLeft() - request.caller().waitMillis();
-        timer = after(Math.max(0, left), () -> job.stop(UNWANTED));
+        timer = after(Math.max(0, left), () -> job.stop(unwanted()));
       }
     }
 
@@ -170,9 +167,9 @@ final class Scans {
                     return services.engine().scan(plan, snapshots, workers, job.memory());
                   },
                   loop.isFree() ? loop.of(job) : workers);
-      return services
-          .loop()
-          .adopt(result)
+      // Encoding a large reply is work for the loop too.
+      Executor replying = task -> services.loop().execute(() -> loop.of(job).execute(task));
+      return (result.isDone() ? result : result.whenCompleteAsync((_, _) -> {}, replying))
           .thenApply(found -> new Scanned(Outcome.DONE, found))
           .exceptionallyCompose(failure ->
               // The next owner may have deleted objects that these snapshots list.
@@ -184,5 +181,9 @@ final class Scans {
 
   private static CompletableFuture<Scanned> refusal(Outcome outcome) {
     return completedFuture(new Scanned(outcome, null));
+  }
+
+  private static TallowException unwanted() {
+    return new TallowException(ErrorCode.UNAVAILABLE, "nobody waits for the scan any more");
   }
 }

@@ -58,11 +58,13 @@ public final class SqlEndpoint {
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */
   private static final class Reply implements Response.Rest {
+    private final Backend backend;
     private final Pages pages;
     private final JsonResult json;
 
     Reply(Backend backend, Result result) {
-      pages = () -> backend.step(result.rest()::next);
+      this.backend = backend;
+      pages = result.rest();
       json = new JsonResult(result.command(), result.columns());
     }
 
@@ -70,7 +72,7 @@ public final class SqlEndpoint {
       json.start(page);
       json.fill(HELD_BACK_BYTES);
       return json.needsPage() && json.size() < HELD_BACK_BYTES
-          ? pages.next().thenCompose(this::begin)
+          ? backend.step(pages::next).thenCompose(this::begin)
           : completedFuture(Response.encodedJson(json.take(), json.isComplete() ? null : this));
     }
 
@@ -80,7 +82,8 @@ public final class SqlEndpoint {
         return completedFuture(Optional.empty());
       }
       CompletableFuture<?> ready =
-          json.needsPage() ? pages.next().thenAccept(json::start) : completedFuture(null);
+          backend.step(() ->
+              json.needsPage() ? pages.next().thenAccept(json::start) : completedFuture(null));
       return ready.thenApply(_ -> {
         json.fill(PIECE_BYTES);
         return Optional.of(json.take());

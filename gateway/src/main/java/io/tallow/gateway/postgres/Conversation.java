@@ -145,9 +145,10 @@ final class Conversation implements Stage {
   private CompletableFuture<?> dispatch(Message message) {
     switch (message.type()) {
       case 'Q' -> {
+        String text = message.text();
         return storeBatch()
-            .thenCompose(_ -> engine.parse(session, message.text()))
-            .thenCompose(this::runAll);
+            .thenCompose(_ -> engine.parse(session, text))
+            .thenCompose(all -> runAll(all, text));
       }
       case 'S', 'H' -> {
         return storeBatch();
@@ -171,23 +172,23 @@ final class Conversation implements Stage {
     return completedFuture(this);
   }
 
-  private CompletableFuture<?> runAll(List<Statement> statements) {
+  private CompletableFuture<?> runAll(List<Statement> statements, String text) {
     registry.closePortal("");
     if (statements.size() > 1) {
       transaction.beginImplicitBlock();
     }
-    return runEach(statements.iterator());
+    return runEach(statements.iterator(), text);
   }
 
-  private CompletableFuture<?> runEach(Iterator<Statement> statements) {
-    Prepared prepared = new Prepared(statements.next(), List.of(), 0);
+  private CompletableFuture<?> runEach(Iterator<Statement> statements, String text) {
+    Prepared prepared = new Prepared(statements.next(), text, List.of(), 0);
     Portal portal = use(new Portal(engine, session, replies, prepared, List.of(), List.of()));
     CompletableFuture<?> done =
         prepared.returnsRows()
             ? portal.describe().thenCompose(_ -> execute(portal, 0))
             : execute(portal, 0);
     return statements.hasNext()
-        ? done.thenCompose(_ -> replies.drained()).thenCompose(_ -> runEach(statements))
+        ? done.thenCompose(_ -> replies.drained()).thenCompose(_ -> runEach(statements, text))
         : done;
   }
 
@@ -203,7 +204,7 @@ final class Conversation implements Stage {
         .thenAccept(statements -> {
           Statement statement = SqlEngine.only(statements);
           transaction.requireUsableFor(statement);
-          registry.add(name, new Prepared(statement, types, message.length()));
+          registry.add(name, new Prepared(statement, sql, types, message.length()));
           if (batch != null) {
             batch.notePrepared(name);
           }
@@ -230,9 +231,10 @@ final class Conversation implements Stage {
   }
 
   private CompletableFuture<?> describe(Prepared prepared) {
-    Session describing = session.forStatement();
-    return engine
-        .describe(describing, prepared.statement(), prepared.declaredArguments())
+    Session describing = session.forStatement(prepared.text());
+    return describing
+        .backend()
+        .step(() -> engine.describe(describing, prepared.statement(), prepared.declaredArguments()))
         .whenComplete((_, _) -> describing.backend().close())
         .thenAccept(description -> {
           replies.parameterDescription(prepared.adopt(description));

@@ -29,7 +29,7 @@ final class InsertBatch {
   private boolean storing;
 
   InsertBatch(Session connection, Replies replies, Registry registry) {
-    this.session = connection.forStatement();
+    this.session = connection.forStatement("INSERT");
     this.inserts = new Inserts(session);
     this.replies = replies;
     this.registry = registry;
@@ -55,8 +55,9 @@ final class InsertBatch {
   /** After a failure, the client is left as if its later messages had been skipped. */
   CompletableFuture<?> store() {
     storing = true;
-    return inserts
-        .store()
+    return session
+        .backend()
+        .step(inserts::store)
         .whenComplete((_, failure) -> {
           if (failure != null) {
             Mark failed = marks.get(inserts.failedAt());

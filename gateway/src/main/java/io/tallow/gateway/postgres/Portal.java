@@ -12,6 +12,7 @@ import io.tallow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement. Rows go out only as fast as the client takes them. */
@@ -124,9 +125,10 @@ final class Portal {
 
   private CompletableFuture<Result> start() {
     if (started == null) {
-      session = connection.forStatement();
+      Session own = connection.forStatement(prepared.text());
+      session = own;
       started =
-          cancellable(engine.execute(session, prepared.statement(), arguments))
+          step(() -> engine.execute(own, prepared.statement(), arguments))
               .thenApply(result -> {
                 if (formats.size() > 1 && formats.size() != result.columns().size()) {
                   throw new Prepared.ResultChanged();
@@ -163,7 +165,8 @@ final class Portal {
     } else {
       replies
           .drained()
-          .thenCompose(_ -> position < rows.size() ? completedFuture(this) : turnPage(result))
+          .thenCompose(
+              _ -> position < rows.size() ? step(() -> completedFuture(this)) : turnPage(result))
           .thenRun(() -> send(result, encoder, sent, mostRows, done))
           .whenComplete((_, failure) -> {
             if (failure != null) {
@@ -174,7 +177,7 @@ final class Portal {
   }
 
   private CompletableFuture<Portal> turnPage(Result result) {
-    return cancellable(result.rest().next())
+    return step(result.rest()::next)
         .thenApply(next -> {
           page = next;
           position = 0;
@@ -189,8 +192,11 @@ final class Portal {
     return completedFuture(this);
   }
 
-  private <T> CompletableFuture<T> cancellable(CompletableFuture<T> work) {
-    CompletableFuture<T> copy = work.copy();
+  private <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
+    if (session == null || cancelled) {
+      throw Session.cancelled();
+    }
+    CompletableFuture<T> copy = session.backend().step(work).copy();
     awaited = copy;
     return copy;
   }

@@ -27,13 +27,15 @@ final class Prepared {
   }
 
   private final Statement statement;
+  private final String text;
   private final List<Integer> declaredTypes;
   private final int length;
   private List<Integer> agreedTypes;
   private @Nullable List<ResultColumn> shownColumns;
 
   /** A declared type of 0 leaves the choice to the server. */
-  Prepared(Statement statement, List<Integer> declaredTypes, int length) {
+  Prepared(Statement statement, String text, List<Integer> declaredTypes, int length) {
+    this.text = text;
     this.statement = statement;
     this.declaredTypes = declaredTypes;
     this.agreedTypes = declaredTypes;
@@ -42,6 +44,11 @@ final class Prepared {
 
   Statement statement() {
     return statement;
+  }
+
+  /** What the client sent, which may hold other statements too. */
+  String text() {
+    return text;
   }
 
   int length() {

@@ -31,8 +31,10 @@ public final class Session {
   }
 
   /** This session as one statement sees it. Closing its backend frees what that statement holds. */
-  public Session forStatement() {
-    return new Session(backend.fork(), database, transaction, lasting);
+  public Session forStatement(String text) {
+    Backend own = backend.fork();
+    own.begin(database, text, settings().statementTimeout());
+    return new Session(own, database, transaction, lasting);
   }
 
   public boolean isLasting() {

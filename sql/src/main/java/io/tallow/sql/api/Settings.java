@@ -109,6 +109,11 @@ public final class Settings {
     return zone;
   }
 
+  /** The session's time limit, or zero if it has none. */
+  public Duration statementTimeout() {
+    return Duration.ofNanos(timeoutNanos);
+  }
+
   /** The session's time limit, which can only be below the server's. */
   public Duration statementTimeout(Duration serverLimit) {
     return timeoutNanos > 0 && timeoutNanos < serverLimit.toNanos()

@@ -21,8 +21,6 @@ public final class Job {
   private static final String UPKEEP = "\0upkeep";
 
   private static final MemoryBudget NO_MEMORY = new MemoryBudget("memory", 0, ErrorCode.INTERNAL);
-  private static final TallowException ENDED =
-      new TallowException(ErrorCode.CANCELLED, "the request has ended");
 
   private final Loop loop;
   private final String tenant;
@@ -100,7 +98,7 @@ public final class Job {
 
   /** Stops whatever is left of the work, and gives its memory back. */
   public void close() {
-    stop(ENDED);
+    stop(new TallowException(ErrorCode.CANCELLED, "the request has ended"));
     memory.close();
   }
 

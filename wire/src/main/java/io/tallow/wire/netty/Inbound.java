@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
 import io.tallow.wire.SharedReply;
@@ -90,7 +91,14 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       answer.whenComplete((_, _) -> cancellable.remove(callId));
     }
     answer.whenComplete((value, failure) -> {
-      if (!answer.isCancelled()) {
+      if (request.cancellable()
+          && context.channel().bytesBeforeWritable() > 2L * Sockets.MAX_QUEUED_BYTES) {
+        fail(
+            context,
+            callId,
+            new TallowException(
+                ErrorCode.OVERLOADED, "earlier answers have yet to reach the gateway"));
+      } else if (!answer.isCancelled()) {
         reply(context, callId, type, value, failure);
       }
     });

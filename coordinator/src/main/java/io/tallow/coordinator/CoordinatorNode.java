@@ -2,7 +2,6 @@ package io.tallow.coordinator;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
-import io.tallow.coordinator.health.Lookout;
 import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.leader.Leader;
@@ -16,6 +15,8 @@ import io.tallow.wire.Metric;
 import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.SyncTimer;
+import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -36,6 +37,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final CoordinatorConfig config;
   private final Consensus consensus;
   private final Presence presence;
+  private final SyncTimer syncTimer;
   private Committed committed = new Committed();
 
   /** A follower's second copy, kept up to date so that a takeover need not copy the state. */
@@ -51,9 +53,20 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     this.config = config;
     this.consensus = consensus;
     Loop loop = environment.loop();
-    Probe.Reply state = new Probe.Reply(config.self().bootId(), 0, true, List.of());
+    syncTimer = new SyncTimer(environment);
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
-    presence = new Presence(loop, client, () -> state);
+    presence = new Presence(loop, client, this::state);
+  }
+
+  private Probe.Reply state() {
+    return new Probe.Reply(
+        config.self().bootId(),
+        0,
+        true,
+        List.of(),
+        null,
+        syncTimer.usualMillis(),
+        WitnessedClock.UNKNOWN);
   }
 
   /** Call it on the loop. */
@@ -62,6 +75,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     consensus.start(this);
     presence.register(config.self());
     keepSpare();
+    syncTimer.setRunning(config.coordinators().size() > 1);
     new OpenConnections(environment, () -> committed.cluster().nodes()).start();
   }
 
@@ -186,9 +200,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       }
       return presence.answer(probe);
     }
-    if (request instanceof CoordinatorRequest.Survey survey) {
-      return Lookout.answer(environment.network(), survey);
-    }
+
     if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
       return leader.handle(forLeader);
     }

@@ -30,6 +30,8 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.SyncTimer;
+import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
@@ -110,6 +112,7 @@ public final class DiskNode {
     final WriterGate gate;
     final Upkeep upkeep;
     final Presence presence;
+    final SyncTimer syncTimer = new SyncTimer(environment);
 
     Service(LogStore logs, ObjectFolders objects) {
       this.logs = logs;
@@ -142,14 +145,26 @@ public final class DiskNode {
               upkeep.missingCopies(),
               objects.regionCount(),
               condition.freeBytes());
-      return new Probe.Reply(self.bootId(), 0, condition.isHealthy(), List.of(), health);
+      return new Probe.Reply(
+          self.bootId(),
+          0,
+          condition.isHealthy(),
+          List.of(),
+          health,
+          syncTimer.usualMillis(),
+          WitnessedClock.UNKNOWN);
     }
 
     CompletableFuture<?> handle(Request<?> request) {
       try {
         return switch (request) {
           case DiskRequest<?> own -> serve(own);
-          case Probe probe -> presence.answer(probe);
+          case Probe probe -> {
+            gate.setStandingAside(probe.advice().standAside());
+            // Its writers leave, and could not tell when it is quick again.
+            syncTimer.setRunning(probe.advice().standAside());
+            yield presence.answer(probe);
+          }
           default ->
               throw new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a disk node");
         };

@@ -72,10 +72,6 @@ public final class SimulatedGateway {
     return TallowException.of(request.exceptionNow());
   }
 
-  public List<String> reportedUnreachable() {
-    return probe().unreachable();
-  }
-
   /** Probes the gateway as the leader does, with the leader's time. */
   public Probe.Reply probe() {
     var probe =

@@ -20,14 +20,27 @@ final class DetectionTest {
   private final Machine owner = stage.owner(region);
 
   @Test
-  void pausesOfASecondCauseNoFailover() {
+  void shortPausesOfAProcessCauseNoFailover() {
     for (int i = 0; i < 40; i++) {
       Machine paused = i % 4 == 0 ? stage.leader() : owner;
       paused.pause();
-      stage.world.runFor(Duration.ofSeconds(1));
+      stage.world.runFor(Duration.ofMillis(900));
       paused.resume();
       stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 700)));
     }
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void shortPausesOfAHostCauseNoFailover() {
+    for (int i = 0; i < 40; i++) {
+      List<Machine> paused = stage.cluster.onHost("host-" + (1 + i % 4));
+      paused.forEach(Machine::pause);
+      stage.world.runFor(Duration.ofMillis(400));
+      paused.forEach(Machine::resume);
+      stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 4000)));
+    }
+
     assertThat(stage.results("failover")).isEmpty();
   }
 
@@ -83,6 +96,7 @@ final class DetectionTest {
     cut(List.of(leader), Role.GATEWAY);
 
     stage.await(stage.change(Stage.addColumn("pitch")));
+    stage.world.runFor(Duration.ofSeconds(7));
 
     assertThat(stage.leader()).isNotSameAs(leader);
     stage.settle();
@@ -137,7 +151,7 @@ final class DetectionTest {
     stage.until("a lease is revoked", () -> stage.running("failover") != null);
 
     assertThat(Duration.ofNanos(stage.world.nanoTime() - start))
-        .isBetween(Duration.ofMillis(1500), Duration.ofMillis(2100));
+        .isBetween(Duration.ofMillis(500), Duration.ofMillis(1300));
   }
 
   @Test
@@ -157,6 +171,7 @@ final class DetectionTest {
   /** Six disk nodes are needed for a node to keep its log and reach none of a region's copies. */
   @Test
   void aRegionThatItsOwnerCannotOpenGoesToAnother() {
+    stage.world.links().allowRelays(false);
     stage.cluster.addDisk("disk-5", "host-5");
     stage.cluster.addDisk("disk-6", "host-6");
     stage.stopLoad();

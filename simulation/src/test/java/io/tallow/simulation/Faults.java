@@ -6,6 +6,7 @@ import io.tallow.wire.simulated.SimulatedVolume;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -29,6 +30,8 @@ final class Faults {
     this.consensus = consensus;
     this.trace = trace;
     this.forgetful = pick(cluster.machines(Role.DISK));
+    // Relays hide most cuts, and the safety rules must also hold against those that they do not.
+    world.links().allowRelays(world.random().nextBoolean());
   }
 
   void inject() {
@@ -36,7 +39,7 @@ final class Faults {
     Machine storage = pick(cluster.machines(Role.STORAGE));
     Machine disk = pick(cluster.machines(Role.DISK));
     Machine leader = consensus.leaderName().map(world::machine).orElse(any);
-    switch (world.random().nextInt(21)) {
+    switch (world.random().nextInt(25)) {
       case 0 -> crash("kill", List.of(any), Machine::kill);
       case 1, 2 -> crash("kill", List.of(storage), Machine::kill);
       case 3 -> crash("kill", List.of(leader), Machine::kill);
@@ -60,6 +63,13 @@ final class Faults {
         disk.slowDisk(Duration.ofMillis(world.random().nextInt(20, 1500)));
         later(() -> disk.slowDisk(Duration.ofMillis(2)));
       }
+      case 21, 22 -> cutHosts();
+      case 23, 24 -> {
+        Impairment impairment = pick(List.of(Impairment.values()));
+        List<Machine> slowed = world.random().nextBoolean() ? List.of(any) : cluster.sameHost(any);
+        trace.accept(impairment + " at " + slowed.stream().map(Machine::address).toList());
+        later(impairment.apply(world, slowed, cluster.machines()));
+      }
       default -> any.shiftWallClock(Duration.ofSeconds(world.random().nextInt(-600, 600)));
     }
   }
@@ -77,8 +87,10 @@ final class Faults {
   void stop() {
     active = false;
     world.links().heal();
+    world.links().repair();
     world.links().disturb(0, 0, 0, Duration.ZERO);
     for (Machine machine : cluster.machines()) {
+      machine.unthrottle();
       machine.resume();
       machine.slowDisk(Duration.ofMillis(2));
       machine.volume().beforeEachSync(() -> {});
@@ -120,6 +132,18 @@ final class Faults {
       }
     }
     later(world.links()::heal);
+  }
+
+  /** Cuts any set of hosts from any other. */
+  private void cutHosts() {
+    List<Machine> few = new ArrayList<>();
+    List<Machine> others = new ArrayList<>();
+    for (String host : cluster.hosts()) {
+      pick(List.of(few, others, new ArrayList<Machine>())).addAll(cluster.onHost(host));
+    }
+    if (!few.isEmpty()) {
+      cut(few, others);
+    }
   }
 
   private void disturb() {

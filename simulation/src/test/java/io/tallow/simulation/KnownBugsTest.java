@@ -279,6 +279,7 @@ final class KnownBugsTest {
   /** YugabyteDB #6634. */
   @Test
   void aChangeOutlastsAnyPartition() {
+    stage.world.links().allowRelays(false);
     for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
       for (Machine node : stage.cluster.machines(Role.STORAGE)) {
         stage.world.links().cutBothWays(coordinator.address(), node.address());

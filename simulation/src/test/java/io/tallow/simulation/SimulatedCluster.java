@@ -22,6 +22,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.peers.PeerNetwork;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -128,6 +129,24 @@ final class SimulatedCluster {
         .toList();
   }
 
+  List<Machine> onHost(String host) {
+    return nodes.keySet().stream()
+        .filter(machine -> nodes.get(machine).host().equals(host))
+        .toList();
+  }
+
+  String hostOf(Machine machine) {
+    return nodes.get(machine).host();
+  }
+
+  List<String> hosts() {
+    return nodes.values().stream().map(Node::host).distinct().toList();
+  }
+
+  Router router(Machine gateway) {
+    return routers.get(gateway);
+  }
+
   /** Returns the one host that is ever drained, so that three always remain. */
   String drainableHost() {
     return "host-" + HOSTS;
@@ -165,7 +184,9 @@ final class SimulatedCluster {
     }
     Node node = nodes.get(machine);
     LoggerFactory.getLogger(SimulatedCluster.class).info("boot {}", node.name());
-    Environment environment = machine.boot();
+    Environment bare = machine.boot();
+    Environment environment =
+        new Environment(bare.loop(), new PeerNetwork(bare.loop(), bare.network()), bare.volume());
     VersionRange build = builds.getOrDefault(machine, VersionRange.OF_THIS_BUILD);
     if (!build.equals(VersionRange.OF_THIS_BUILD)) {
       environment =

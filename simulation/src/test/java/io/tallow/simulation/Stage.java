@@ -266,6 +266,41 @@ final class Stage {
     }
   }
 
+  /** How long it takes until every table has taken a write and given a whole answer there. */
+  Duration timeToServe(List<Machine> gateways) {
+    long start = world.nanoTime();
+    List<CompletableFuture<?>> served = new ArrayList<>();
+    for (Machine gateway : gateways) {
+      catalog.liveTables().stream()
+          .filter(this::isLoaded)
+          .forEach(table -> served.add(serve(cluster.router(gateway), table.name())));
+    }
+    until(
+        "every table serves",
+        CompletableFuture.allOf(served.toArray(CompletableFuture<?>[]::new))::isDone);
+    return Duration.ofNanos(world.nanoTime() - start);
+  }
+
+  private CompletableFuture<Boolean> serve(Router router, String name) {
+    TableView table = router.mirror().current().databases().get(DATABASE).tables().get(name);
+    return CompletableFuture.completedFuture(table)
+        .thenComposeAsync(
+            _ ->
+                client
+                    .write(router, table)
+                    .thenCombine(client.read(router, table, true), Boolean::logicalAnd),
+            router.loop())
+        .thenCompose(done -> done ? CompletableFuture.completedFuture(true) : serve(router, name));
+  }
+
+  /** The leader's report on a node. */
+  Reports.Node report(String node) {
+    return await(ask(new AdminRequest.ListNodes())).nodes().stream()
+        .filter(row -> row.node().equals(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Every cell of a table, unchecked. */
   Map<RowHistory.Cell, Long> cells(String database, String table) {
     world.runFor(Duration.ofMillis(100));

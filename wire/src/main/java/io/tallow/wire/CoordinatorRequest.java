@@ -31,10 +31,8 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
     }
   }
 
-  /** Asks a follower how many of these nodes answer it, when the leader hears few of them. */
-  record Survey(Address leader, List<Address> nodes) implements CoordinatorRequest<Surveyed> {}
-
-  record Surveyed(int answered) {}
+  /** Says that a node runs, although its loop is too busy to answer probes. */
+  record Busy(String node, long bootId) implements CoordinatorRequest<Done> {}
 
   /** A lease, and the Raft index at which it was granted. Its log has no segment yet. */
   record Lease(long id, long index) {}

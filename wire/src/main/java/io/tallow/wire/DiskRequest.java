@@ -35,7 +35,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
   /** A replica's answer to a writer. */
   enum Verdict {
     ACCEPTED,
-    /** Accepted, but the node is being drained, so the writer should roll. */
+    /** Accepted, but the node is being drained or is in doubt, so the writer should roll. */
     ACCEPTED_LEAVING,
     /** An earlier append has not arrived. */
     GAP,

@@ -11,39 +11,63 @@ import org.jspecify.annotations.Nullable;
  * @param index the Raft index that {@code lease} reflects
  * @param wallNanos the time by which rows may expire, or {@link WitnessedClock#UNKNOWN}
  */
-public record Probe(Address leader, int holdMillis, long lease, long index, long wallNanos)
+public record Probe(
+    Address leader, int holdMillis, long lease, long index, long wallNanos, Advice advice)
     implements Request<Probe.Reply> {
+  public Probe(Address leader, int holdMillis, long lease, long index, long wallNanos) {
+    this(leader, holdMillis, lease, index, wallNanos, Advice.NONE);
+  }
+
+  /**
+   * What the leader's view of health means for the node.
+   *
+   * @param standAside a gateway or a disk node should send its clients to others, which do better
+   * @param watch the nodes that it should keep measuring, whether or not it has work for them
+   */
+  public record Advice(boolean standAside, List<Address> watch) {
+    public static final Advice NONE = new Advice(false, List.of());
+  }
+
+  /** A peer that the witness reaches only through another node, or else finds slower than most. */
+  public record Complaint(Address peer, boolean cut) {}
+
   /**
    * A node's state.
    *
    * @param lease the lease that a storage node believes it holds, or 0
    * @param healthy false when a storage node cannot reach its disks, or a disk node cannot write
-   * @param unreachable the names of storage nodes that a gateway has lately failed to reach
    * @param disk what only a disk node reports
+   * @param syncMillis how long a sync usually takes on a coordinator, or on a disk node that stands
+   *     aside
    * @param wallNanos the node's wall clock, which {@link Presence} fills in
    */
   public record Reply(
       long bootId,
       long lease,
       boolean healthy,
-      List<String> unreachable,
+      List<Complaint> complaints,
       @Nullable DiskHealth disk,
+      long syncMillis,
       long wallNanos) {
     public Reply(
         long bootId,
         long lease,
         boolean healthy,
-        List<String> unreachable,
+        List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, unreachable, disk, WitnessedClock.UNKNOWN);
+      this(bootId, lease, healthy, complaints, disk, 0, WitnessedClock.UNKNOWN);
     }
 
-    public Reply(long bootId, long lease, boolean healthy, List<String> unreachable) {
-      this(bootId, lease, healthy, unreachable, null);
+    public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
+      this(bootId, lease, healthy, complaints, null);
+    }
+
+    public Reply with(List<Complaint> found) {
+      return new Reply(bootId, lease, healthy, found, disk, syncMillis, wallNanos);
     }
 
     Reply at(long nowNanos) {
-      return new Reply(bootId, lease, healthy, unreachable, disk, nowNanos);
+      return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, nowNanos);
     }
   }
 }

@@ -21,11 +21,14 @@ import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.Role;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
+import io.tallow.wire.peers.PeerNetwork;
+import io.tallow.wire.peers.Pulse;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -65,8 +68,9 @@ final class Roles {
     this.whole = options.role == NodeKind.ALL;
   }
 
-  RunningNode start(NodeIdentity self, NettyLoop loop, Network network, Path folder)
+  RunningNode start(NodeIdentity self, NettyLoop loop, Network direct, Path folder)
       throws IOException {
+    Network network = whole ? direct : amongPeers(self, loop, direct);
     var environment = new Environment(loop, network, new FileVolume(folder));
     return switch (self.role()) {
       case COORDINATOR -> coordinator(self, environment, folder);
@@ -74,6 +78,15 @@ final class Roles {
       case DISK -> disk(self, environment);
       case GATEWAY -> gateway(self, loop, network);
     };
+  }
+
+  private Network amongPeers(NodeIdentity self, Loop loop, Network direct) {
+    var peers = new PeerNetwork(loop, direct);
+    if (self.role() == Role.STORAGE || self.role() == Role.GATEWAY) {
+var own = new NettyLoop("pulse");
+      new Pulse(loop, own, transport.network(own, self.address()), self, peers::leader).start();
+    }
+    return peers;
   }
 
   private RunningNode coordinator(NodeIdentity self, Environment environment, Path folder)

@@ -66,7 +66,8 @@ public final class SharedOptions {
       names = "--silence",
       paramLabel = "TIME",
       converter = Units.ToDuration.class,
-      description = "How long a node may be silent before its regions fail over. Default: 1600ms.")
+      description =
+          "How long a process may be silent before its regions fail over. A whole host gets half. Default: 1s.")
   @Nullable Duration silence;
 
   @Option(

@@ -47,9 +47,7 @@ abstract class StandIn {
   }
 
   final CompletableFuture<?> handle(Request<?> request) {
-    if (!powered) {
-      return new CompletableFuture<>();
-    }
+
     return request instanceof Probe probe
         ? presence.answer(probe).thenCompose(this::unlessPowerIsLost)
         : CompletableFuture.completedFuture(answer(request));

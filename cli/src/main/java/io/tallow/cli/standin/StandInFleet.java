@@ -10,6 +10,7 @@ import io.tallow.wire.Route;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
+import io.tallow.wire.peers.PeerService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -149,7 +151,10 @@ final class StandInFleet implements AutoCloseable {
 
   private void listen(StandIn node, NettyLoop loop) throws IOException {
     NettyNetwork network = transport.network(loop, node.identity.address());
-    loop.execute(() -> network.serve(node::handle));
+    var service = new PeerService(network, node::handle);
+    loop.execute(() ->
+        network.serve(
+            request -> node.isPowered() ? service.handle(request) : new CompletableFuture<>()));
     network.listen(node.identity.address().host());
   }
 

@@ -2,6 +2,7 @@ package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
@@ -15,7 +16,9 @@ import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -31,6 +34,10 @@ public final class Balancer {
   private static final int FEWEST_MOVES_A_ROUND = 16;
   private static final int MOST_MOVES_A_ROUND = 128;
   private static final int SPLITS_A_ROUND = 4;
+
+  /** A new leader knows no rates until it has asked every node twice. */
+  private static final int ROUNDS_TO_LEARN = 2;
+
   private static final double PRESENCE = 0.25;
   private static final double GROWTH = 1.05;
 
@@ -46,10 +53,11 @@ public final class Balancer {
   private final Ledger<Task> ledger;
   private final Executor<Task, Change> executor;
   private final LoadSurvey survey;
-  private final Probation probation = new Probation();
+
   private final Map<Long, Long> restingUntil = new HashMap<>();
   private final List<Long> started = new ArrayList<>();
   private int regionsLastRound;
+  private int rounds;
 
   public Balancer(
       Term term,
@@ -82,7 +90,7 @@ public final class Balancer {
         state.leases().all().stream()
             .filter(lease -> liveness.canServe(lease) && !state.isDraining(lease))
             .toList();
-    List<Boolean> trusted = leases.stream().map(lease -> probation.isOver(lease, now)).toList();
+
     if (leases.isEmpty()) {
       return;
     }
@@ -91,13 +99,38 @@ public final class Balancer {
     int regions = state.regions().all().size();
     boolean growing = regions > GROWTH * regionsLastRound;
     regionsLastRound = regions;
-    if (growing || !started.isEmpty()) {
+    if (rounds++ < ROUNDS_TO_LEARN || growing || !started.isEmpty()) {
       return;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
+    startTrials(leases);
     split(leases, totalRate);
     if (started.isEmpty()) {
-      move(leases, trusted, totalRate);
+      move(leases, totalRate);
+    }
+  }
+
+  /** Gives each empty node that is due one region, from the fullest node that can spare one. */
+  private void startTrials(List<Lease> leases) {
+    Iterator<Region> spare =
+        leases.stream()
+            .filter(lease -> state.regions().countOwnedBy(lease.id()) > 1)
+            .sorted(Comparator.comparingInt(lease -> -state.regions().countOwnedBy(lease.id())))
+            .flatMap(lease ->
+                state.regions().ownedBy(lease.id()).stream()
+                    .filter(Balancer::isSettled)
+                    .min(
+                        Comparator.comparing((Region region) -> !isMovable(region))
+                            .thenComparingDouble(survey::rate))
+                    .stream())
+            .iterator();
+    for (Lease lease : leases) {
+      if (state.regions().countOwnedBy(lease.id()) == 0
+          && liveness.isDueForTrial(lease.node().name())
+          && spare.hasNext()) {
+        long region = spare.next().id();
+        begin(region, MoveRegion.of(region, lease.node().name()));
+      }
     }
   }
 
@@ -122,7 +155,7 @@ public final class Balancer {
     due.forEach(region -> begin(region.id(), SplitRegion.of(region.id())));
   }
 
-  private void move(List<Lease> leases, List<Boolean> trusted, double totalRate) {
+  private void move(List<Lease> leases, double totalRate) {
     // Part of a region's weight is its mere presence: memory, flushes and work at a failover.
     boolean busy = totalRate > NEGLIGIBLE_RATE * leases.size();
     double presence = busy ? PRESENCE : 1;
@@ -132,13 +165,12 @@ public final class Balancer {
             new MovePlanner.Item(
                 r.id(), r.group(), presence + perRate * survey.rate(r), isMovable(r));
     List<MovePlanner.Carrier> carriers = new ArrayList<>();
-    for (int i = 0; i < leases.size(); i++) {
-      Lease lease = leases.get(i);
+    for (Lease lease : leases) {
       LoadSurvey.Summary load = survey.of(lease);
       carriers.add(
           new MovePlanner.Carrier(
               lease.node().name(),
-              trusted.get(i),
+              liveness.finding(lease.node().name()).verdict() == Verdict.HEALTHY,
               presence * load.regions() + perRate * load.rate(),
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
@@ -152,9 +184,11 @@ public final class Balancer {
   }
 
   private boolean isMovable(Region region) {
-    return !region.hidden()
-        && region.tenure().isConfirmed()
-        && !restingUntil.containsKey(region.id());
+    return isSettled(region) && !restingUntil.containsKey(region.id());
+  }
+
+  private static boolean isSettled(Region region) {
+    return !region.hidden() && region.tenure().isConfirmed();
   }
 
   private void begin(long regionId, Submission<Task> submission) {

@@ -42,7 +42,11 @@ final class DiskStandings {
       if (standing == Standing.USABLE) {
         usable.add(disk);
         DiskHealth health = health(liveness, disk.name());
-        settled &= health != null && health.caughtUp() && !health.slow();
+        settled &=
+            health != null
+                && health.caughtUp()
+                && !health.slow()
+                && liveness.isTrusted(disk.name());
       }
       settled &= standing != Standing.AWAY;
     }

@@ -17,7 +17,10 @@ import java.util.List;
 public final class SegmentDisks {
   private SegmentDisks() {}
 
-  /** A slow disk is offered only when there would otherwise be no quorum. */
+  /**
+   * A disk in doubt is offered only to make up the copies, and one whose syncs take over a second
+   * only to make up a quorum.
+   */
   public static Disks choose(Context context, ChooseDisks request) {
     CoordinatorConfig config = context.config();
     List<Node> candidates =
@@ -25,7 +28,12 @@ public final class SegmentDisks {
             .filter(disk -> !request.avoid().contains(disk.name()))
             .toList();
     List<Node> quick = candidates.stream().filter(disk -> !isSlow(context, disk)).toList();
-    List<NodeIdentity> disks = extend(context, request.keep(), quick);
+    List<Node> trusted =
+        quick.stream().filter(disk -> context.liveness().isTrusted(disk.name())).toList();
+    List<NodeIdentity> disks = extend(context, request.keep(), trusted);
+    if (disks.size() < config.copies()) {
+      disks = extend(context, disks, quick);
+    }
     if (disks.size() < config.fewestCopies()) {
       disks = extend(context, disks, candidates);
     }

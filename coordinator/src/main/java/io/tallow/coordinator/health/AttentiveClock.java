@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class AttentiveClock {
   /** The most that the clock moves between two ticks, however late the second one is. */
-  private static final long LONGEST_STEP_NANOS = Duration.ofMillis(150).toNanos();
+  private static final long LONGEST_STEP_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Term term;
   private long lastTick;

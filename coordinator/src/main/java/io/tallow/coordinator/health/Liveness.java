@@ -1,5 +1,6 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -9,47 +10,58 @@ import io.tallow.wire.Role;
 import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Which nodes seem to be working. */
+/** What failover, placement, balancing and reports ask about health. */
 public final class Liveness {
   /** Signalled when a node may have become usable. */
   public static final Object CAPACITY = "capacity";
 
-  /** A node this late with its heartbeat may be about to fail, and is given no new work. */
-  static final Duration SUSPICION = Duration.ofMillis(750);
-
-  private static final Duration WARINESS = Duration.ofSeconds(15);
+  private static final Finding UNKNOWN = new Finding(Verdict.SUSPECT, "it has not been heard yet");
   private static final Duration COLD_START_QUIET = Duration.ofSeconds(10);
   private static final Duration COLD_START_LIMIT = Duration.ofSeconds(20);
 
-  final Map<String, NodeWatch> watches = new HashMap<>();
+  final Health health;
   final AttentiveClock clock;
   final WitnessedClock wallClock;
   private final Loop loop;
   private final ClusterState state;
+  private final CoordinatorConfig config;
+
+  /** For each role, the best verdict that at least half of its working nodes reach. */
+  private final Map<Role, Verdict> usual = new EnumMap<>(Role.class);
+
   private final long termStart;
   private final long firstIdOfTerm;
   private long lastGrant;
   private boolean inheritedLeaseAnswered;
 
-  public Liveness(Term term, ClusterState state) {
+  public Liveness(Term term, ClusterState state, CoordinatorConfig config) {
+    health = new Health(Timings.of(config.silence()));
     clock = new AttentiveClock(term);
     loop = term.environment().loop();
     wallClock = new WitnessedClock(loop);
     this.state = state;
+    this.config = config;
     termStart = clock.now();
     lastGrant = termStart;
     firstIdOfTerm = state.nextId();
   }
 
+  /** How the node stands, or its host if that is worse. */
+  public Finding finding(String node) {
+    NodeWatch watch = health.find(node);
+    return watch == null ? UNKNOWN : health.findingOf(watch);
+  }
+
   /** Whether the node answers probes on time. */
   public boolean isUp(String node) {
-    NodeWatch watch = watches.get(node);
-    return watch != null && !watch.gone && watch.silence(clock.now()) < SUSPICION.toNanos();
+    NodeWatch watch = health.find(node);
+    return watch != null && health.isUp(watch, clock.now());
   }
 
   /** Whether the node is up and reports no trouble. */
@@ -58,36 +70,48 @@ public final class Liveness {
     return isUp(node) && (reply == null || reply.healthy());
   }
 
+  /** Whether neither the node nor its host is in more doubt than most of its role. */
+  public boolean isTrusted(String node) {
+    NodeWatch watch = health.find(node);
+    return watch != null
+        && !health
+            .findingOf(watch)
+            .verdict()
+            .isWorseThan(usual.getOrDefault(watch.identity.role(), Verdict.HEALTHY));
+  }
+
+  /** Whether the node's work should go to others, which do better. */
+  public boolean shouldStandAside(String node) {
+    return finding(node).verdict().isImpaired() && !isTrusted(node);
+  }
+
+  /** Whether the node is on probation, and has waited long enough for a trial region. */
+  public boolean isDueForTrial(String node) {
+    NodeWatch watch = health.find(node);
+    return watch != null
+        && health.findingOf(watch).verdict() == Verdict.PROBATION
+        && watch.standing.hasWaited(clock.now())
+        && health.hostOf(watch).standing.hasWaited(clock.now());
+  }
+
   public Probe.@Nullable Reply lastReply(String node) {
-    NodeWatch watch = watches.get(node);
+    NodeWatch watch = health.find(node);
     return watch == null ? null : watch.reply;
   }
 
-  /** How long this leader has not heard from the node. */
+  /** For how long the node's answer to this leader has been overdue. */
   public Duration silence(String node) {
-    NodeWatch watch = watches.get(node);
-    return Duration.ofNanos(watch == null ? clock.now() - termStart : watch.silence(clock.now()));
+    NodeWatch watch = health.find(node);
+    return Duration.ofNanos(Math.max(0, clock.now() - (watch == null ? termStart : watch.dueAt)));
   }
 
   /** Whether a lease could serve a region if it were given one now. */
   public boolean canServe(Lease lease) {
     String node = lease.node().name();
-    NodeWatch watch = watches.get(node);
     return lease.isLive()
         && !lease.segments().isEmpty()
-        && watch != null
-        && (watch.reply != null || lease.id() < firstIdOfTerm)
-        && watch.uselessSince == NodeWatch.NEVER
+        && (lastReply(node) != null || lease.id() < firstIdOfTerm)
         && isHealthy(node);
-  }
-
-  /** Whether the process lost a lease a moment ago, for a reason that may well still hold. */
-  public boolean hasJustRejoined(Lease lease) {
-    NodeWatch watch = watches.get(lease.node().name());
-    return lease.id() >= firstIdOfTerm
-        && state.node(lease.node().name()).attempt() > 0
-        && watch != null
-        && clock.now() - watch.startedAt < WARINESS.toNanos();
   }
 
   /** The nodes of a role that are healthy and not being drained. */
@@ -97,6 +121,19 @@ public final class Liveness {
 
   public boolean isUsable(Node node) {
     return !node.draining() && isHealthy(node.name());
+  }
+
+  /** The usable disk nodes that are trusted, or all of them if those are on too few hosts. */
+  public List<Node> bestDisks() {
+    List<Node> usable = usable(Role.DISK);
+    List<Node> trusted = usable.stream().filter(disk -> isTrusted(disk.name())).toList();
+    long hosts =
+        trusted.stream()
+            .map(disk -> disk.identity().host())
+            .distinct()
+            .limit(config.copies())
+            .count();
+    return hosts < config.copies() ? usable : trusted;
   }
 
   /**
@@ -123,11 +160,65 @@ public final class Liveness {
         : witnessed;
   }
 
+  public void leaseLost(String node, String reason) {
+    health.lostLease(node, reason, clock.now());
+  }
+
+  /** Hears from a process whose loop is too busy to answer. */
+  public void busy(String node, long bootId) {
+    NodeWatch watch = health.find(node);
+    if (watch != null && watch.identity.bootId() == bootId) {
+      health.busy(node, clock.now());
+    }
+  }
+
   void leaseGranted() {
     lastGrant = clock.now();
   }
 
   void leaseAnswered(long lease) {
     inheritedLeaseAnswered |= lease < firstIdOfTerm;
+  }
+
+  /** Brings every verdict up to date. */
+  void review() {
+    clock.tick();
+    long now = clock.now();
+    new Review(health, config.self().host(), now).run(this::isDraining, this::isUntried);
+    int[][] counts = new int[Role.values().length][Verdict.values().length];
+    for (NodeWatch node : health.nodes()) {
+      if (health.isUp(node, now)) {
+        counts[node.identity.role().ordinal()][health.findingOf(node).verdict().ordinal()]++;
+      }
+    }
+    for (Role role : Role.values()) {
+      usual.put(role, median(counts[role.ordinal()]));
+    }
+  }
+
+  private static Verdict median(int[] counts) {
+    int left = Math.ceilDiv(Arrays.stream(counts).sum(), 2);
+    for (Verdict verdict : Verdict.values()) {
+      left -= counts[verdict.ordinal()];
+      if (left <= 0) {
+        return verdict;
+      }
+    }
+    return Verdict.DEAD;
+  }
+
+  private boolean isDraining(String name) {
+    Node node = state.findNode(name);
+    return node != null && node.draining();
+  }
+
+  /** Without the balancer, or without a region to spare, time alone ends a probation. */
+  private boolean isUntried(String name) {
+    Node node = state.findNode(name);
+    return node != null
+        && config.autoBalance()
+        && state.leases().findLive(node.lease()) != null
+        && state.regions().countOwnedBy(node.lease()) == 0
+        && state.regions().all().size() > state.leases().all().size();
   }
 }

@@ -1,35 +1,44 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's soft knowledge of one node. */
+/** The evidence on one node, and its standing. */
 final class NodeWatch {
-  static final long NEVER = Long.MIN_VALUE;
+  static final long NEVER = Long.MIN_VALUE / 2;
 
-  /** The last good reply, or else the start of the watch: every node gets a full period. */
-  long heardAt;
-
-  final long startedAt;
+  final Standing standing;
+  NodeIdentity identity;
   Probe.@Nullable Reply reply;
 
-  /** Whether the last probe found that nothing listens at the node's address. */
-  boolean gone;
+  /** When the answer to the outstanding probe is due. */
+  long dueAt;
 
-  /** Whether a new leader has yet to send its first probe, so that silence means nothing. */
-  boolean unasked;
+  /** From when the node counts as silent: the same, unless it has shown life in another way. */
+  long silentFrom;
 
-  int failuresInARow;
+  /** When a witness began a try that got no answer. */
+  long missedAt = NEVER;
 
-  /** Since when a storage node has answered but been of no use, or {@link #NEVER}. */
+  long busyAt = NEVER;
+
+  /** Since when a storage node has said that it cannot reach its disks. */
   long uselessSince = NEVER;
 
-  long silence(long now) {
-    return unasked ? 0 : now - heardAt;
+  /** Whether nothing listens at the node's address. */
+  boolean gone;
+
+  /** What the evidence said at the last review. */
+  Finding evidence = Finding.HEALTHY;
+
+  NodeWatch(NodeIdentity identity, Timings timings) {
+    this.identity = identity;
+    standing = new Standing(timings);
   }
 
-  NodeWatch(long now) {
-    heardAt = now;
-    startedAt = now;
+  /** Whether a witness has tried it in vain since its last sign of life. */
+  boolean isMissed() {
+    return missedAt >= silentFrom;
   }
 }

@@ -12,7 +12,9 @@ import io.tallow.wire.runtime.CallFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one probe outstanding to every node, and notes the answers. */
@@ -28,19 +30,36 @@ public final class Prober {
     void becameUsable();
   }
 
-  private static final int HOLD_MILLIS = 250;
+  /** Storage nodes are probed faster than others, as far as that adds few probes in all. */
+  private static final int SHORTEST_HOLD_MILLIS = 100;
+
+  private static final int LONGEST_HOLD_MILLIS = 250;
+  private static final int NODES_A_MILLISECOND = 5;
   private static final int FIRST_HOLD_MILLIS = 25;
   private static final Duration QUICK_RETRY = Duration.ofMillis(2);
-  private static final Duration SHORTEST_GRACE = Duration.ofMillis(600);
   private static final int CONNECTIONS_AT_ONCE = 128;
   private static final Duration CONNECTION_PAUSE = Duration.ofMillis(10);
   private static final int QUICK_RETRIES = 5;
+  private static final Duration ADVICE_PERIOD = Duration.ofMillis(500);
+
+  /** The probes of one life or lease. An answer on an earlier line says nothing about it. */
+  private static final class Line {
+    final String node;
+    int failuresInARow;
+
+    Line(String node) {
+      this.node = node;
+    }
+  }
 
   private final Term term;
   private final CoordinatorConfig config;
   private final ClusterState committed;
   private final Liveness liveness;
+  private final Health health;
+  private final Advisor advisor;
   private final Listener listener;
+  private final Map<String, Line> lines = new HashMap<>();
 
   /** Probes say only what is committed (S1). */
   public Prober(
@@ -54,29 +73,37 @@ public final class Prober {
     this.committed = committed;
     this.liveness = liveness;
     this.listener = listener;
+    health = liveness.health;
+    advisor = new Advisor(committed, liveness, config.self());
   }
 
   /** Every node gets a full period, except those that may have failed with the last leader. */
   public void start(@Nullable Predecessor predecessor) {
-    List<Node> neighbours = predecessor == null ? List.of() : onHostOf(predecessor.address());
+    String formerHost = predecessor == null ? null : otherHostOf(predecessor.address());
     long now = liveness.clock.now();
-    long earliest = now - config.silence().toNanos() + SHORTEST_GRACE.toNanos();
-    long since =
-        predecessor == null ? now : Math.max(predecessor.heardAt(), Math.min(earliest, now));
-    neighbours.forEach(node -> watch(node.name(), since));
     Deque<Runnable> firstProbes = new ArrayDeque<>();
     for (Node node : committed.nodes()) {
-      NodeWatch watch = new NodeWatch(now);
-      if (liveness.watches.putIfAbsent(node.name(), watch) == null) {
-        watch.unasked = true;
+      Line line = new Line(node.name());
+      lines.put(node.name(), line);
+      if (node.identity().host().equals(formerHost)) {
+        health.expect(node.identity(), now);
+        firstProbes.addFirst(() -> probe(line, 0));
+      } else {
+        // Silence means nothing until the node has been asked.
+        health.expect(node.identity(), now + health.timings.patience());
         firstProbes.add(() -> {
-          watch.unasked = false;
-          watch.heardAt = liveness.clock.now();
-          probe(node.name(), watch, 0);
+          if (isCurrent(line)) {
+            health.expect(node.identity(), liveness.clock.now());
+            probe(line, 0);
+          }
         });
       }
     }
+    if (predecessor != null && formerHost != null) {
+      health.silentSince(formerHost, predecessor.heardAt());
+    }
     connectGradually(firstProbes);
+    term.every(ADVICE_PERIOD, advisor::refresh);
   }
 
   /** Opening thousands of connections at once would keep a new leader from all other work. */
@@ -89,42 +116,46 @@ public final class Prober {
     }
   }
 
-  /**
-   * The nodes on a coordinator's host, unless that is this one's, which has evidently not failed.
-   */
-  private List<Node> onHostOf(Address coordinator) {
+  /** A coordinator's host, unless that is this one's, which has evidently not failed. */
+  private @Nullable String otherHostOf(Address coordinator) {
     return committed.nodes(Role.COORDINATOR).stream()
         .map(Node::identity)
-        .filter(
-            peer -> peer.address().equals(coordinator) && !peer.host().equals(config.self().host()))
-        .flatMap(
-            peer -> committed.nodes().stream().filter(n -> n.identity().host().equals(peer.host())))
-        .toList();
+        .filter(peer -> peer.address().equals(coordinator))
+        .map(NodeIdentity::host)
+        .filter(host -> !host.equals(config.self().host()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Starts afresh with a node whose new life or lease has just been committed. */
   public void watch(String name) {
-    watch(name, liveness.clock.now());
-  }
-
-  private void watch(String name, long silentSince) {
-    NodeWatch watch = new NodeWatch(silentSince);
-    liveness.watches.put(name, watch);
-    probe(name, watch, 0);
+    Node node = committed.findNode(name);
+    if (node != null) {
+      probe(expect(node.identity()), 0);
+    }
   }
 
   /** Gives a node a full period from now, while its new lease commits. */
-  public void leaseGranted(String name) {
-    liveness.watches.put(name, new NodeWatch(liveness.clock.now()));
+  public void leaseGranted(NodeIdentity node) {
+    expect(node);
     liveness.leaseGranted();
   }
 
-  private void probe(String name, NodeWatch watch, int holdMillis) {
-    Node node = committed.findNode(name);
-    if (node == null) {
-      liveness.watches.remove(name, watch);
+  private Line expect(NodeIdentity node) {
+    Line line = new Line(node.name());
+    lines.put(node.name(), line);
+    health.expect(node, liveness.clock.now());
+    return line;
+  }
+
+  private void probe(Line line, int holdMillis) {
+    if (!isCurrent(line)) {
+      return;
     }
-    if (node == null || !isCurrent(name, watch)) {
+    Node node = committed.findNode(line.node);
+    if (node == null) {
+      lines.remove(line.node);
+      health.forget(line.node);
       return;
     }
     long lease = committed.leases().findLive(node.lease()) == null ? 0 : node.lease();
@@ -134,75 +165,87 @@ public final class Prober {
             holdMillis,
             lease,
             committed.index(),
-            liveness.expiryTime(config.self().host()));
-    // Long enough to outlast a pause that is forgiven, short enough for one more try in time.
-    Duration timeout = config.silence().multipliedBy(3).dividedBy(4);
+            liveness.expiryTime(config.self().host()),
+            advisor.adviceFor(node.identity()));
     term.call(
         node.identity().address(),
         probe,
-        timeout,
+        // Long enough to outlast a pause that is forgiven.
+        config.silence().plusMillis(holdMillis + LONGEST_HOLD_MILLIS),
         (reply, failure) -> {
-          if (!isCurrent(name, watch)) {
+          if (!isCurrent(line)) {
             return;
           }
-          if (reply != null) {
-            answered(node, watch, probe, reply);
-            // A new lease is of no use until its node has confirmed it.
-            probe(name, watch, watch.reply == null ? FIRST_HOLD_MILLIS : HOLD_MILLIS);
+          if (reply == null) {
+            failed(node, line, failure);
+          } else if (confirms(node, probe, reply)) {
+            answered(node, line, probe, reply);
           } else {
-            failed(node, watch, failure);
+            // A new lease is of no use until its node has confirmed it.
+            probe(line, liveness.lastReply(line.node) == null ? FIRST_HOLD_MILLIS : holdFor(node));
           }
         });
   }
 
-  /** An answer to a probe from before a restart or a new lease says nothing about either. */
-  private boolean isCurrent(String name, NodeWatch watch) {
-    return watch.equals(liveness.watches.get(name));
+  private boolean isCurrent(Line line) {
+    return line.equals(lines.get(line.node));
   }
 
-  private void answered(Node node, NodeWatch watch, Probe probe, Probe.Reply reply) {
+  private int holdFor(Node node) {
+    return node.role() == Role.STORAGE
+        ? Math.clamp(lines.size() / NODES_A_MILLISECOND, SHORTEST_HOLD_MILLIS, LONGEST_HOLD_MILLIS)
+        : LONGEST_HOLD_MILLIS;
+  }
+
+  /** Whether the reply is from the life and the lease that the state knows. */
+  private boolean confirms(Node node, Probe probe, Probe.Reply reply) {
     NodeIdentity known = node.identity();
-    if (reply.bootId() != known.bootId()) {
-      if (node.role() == Role.STORAGE) {
-        watch.gone = true;
-        listener.processGone(node);
-      } else {
-        listener.restarted(
-            new NodeIdentity(
-                known.name(), known.role(), known.host(), known.address(), reply.bootId()));
-      }
-      return;
+    if (reply.bootId() == known.bootId()) {
+      return probe.lease() == 0 || reply.lease() == probe.lease();
     }
-    if (probe.lease() != 0 && reply.lease() != probe.lease()) {
-      // It has not yet heard of its lease, or has given it up.
-      return;
+    if (node.role() == Role.STORAGE) {
+      gone(node);
+    } else {
+      listener.restarted(
+          new NodeIdentity(
+              known.name(), known.role(), known.host(), known.address(), reply.bootId()));
     }
-    boolean wasHealthy = watch.reply != null && liveness.isHealthy(node.name());
-    watch.heardAt = liveness.clock.now();
-    watch.reply = reply;
-    if (!known.host().equals(config.self().host())) {
+    return false;
+  }
+
+  private void answered(Node node, Line line, Probe probe, Probe.Reply reply) {
+    boolean wasHealthy = liveness.lastReply(line.node) != null && liveness.isHealthy(line.node);
+    int hold = holdFor(node);
+    health.answered(line.node, reply, TimeUnit.MILLISECONDS.toNanos(hold), liveness.clock.now());
+    line.failuresInARow = 0;
+    if (!node.identity().host().equals(config.self().host())) {
       liveness.wallClock.witness(reply.wallNanos());
     }
-    watch.gone = false;
-    watch.failuresInARow = 0;
     if (probe.lease() != 0) {
       liveness.leaseAnswered(probe.lease());
     }
     if (!wasHealthy && reply.healthy()) {
       listener.becameUsable();
     }
+    probe(line, hold);
   }
 
-  private void failed(Node node, NodeWatch watch, @Nullable Throwable failure) {
-    watch.failuresInARow++;
-    if (failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED) {
-      watch.gone = true;
-      listener.processGone(node);
+  private void failed(Node node, Line line, @Nullable Throwable failure) {
+    line.failuresInARow++;
+    boolean gone = failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED;
+    if (gone) {
+      gone(node);
     }
     // A dying process breaks its connections a moment before its port starts to refuse.
-    boolean quick = !watch.gone && watch.failuresInARow <= QUICK_RETRIES;
     Duration pause =
-        quick ? QUICK_RETRY.multipliedBy(watch.failuresInARow - 1) : Duration.ofMillis(HOLD_MILLIS);
-    term.schedule(pause, () -> probe(node.name(), watch, 0));
+        !gone && line.failuresInARow <= QUICK_RETRIES
+            ? QUICK_RETRY.multipliedBy(line.failuresInARow - 1)
+            : Duration.ofMillis(LONGEST_HOLD_MILLIS);
+    term.schedule(pause, () -> probe(line, 0));
+  }
+
+  private void gone(Node node) {
+    health.gone(node.name());
+    listener.processGone(node);
   }
 }

@@ -25,12 +25,20 @@ final class ClusterMetrics {
         metrics.add(new Metric("tallow_regions", "Regions", Map.of("state", state), count)));
 
     Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
+    Map<Map<String, String>, Integer> doubted = new LinkedHashMap<>();
     long missingCopies = 0;
     for (Reports.Node node : reporter.nodes().nodes()) {
       String role = node.role().name().toLowerCase(Locale.ROOT);
       nodes.merge(Map.of("role", role, "state", node.state()), 1, Integer::sum);
       missingCopies += node.missingCopies();
+      if (node.doubt() != null) {
+        doubted.merge(
+            Map.of("doubted_host", node.host(), "health", node.health()), 1, Integer::sum);
+      }
     }
+    doubted.forEach((labels, count) ->
+        metrics.add(
+            new Metric("tallow_nodes_in_doubt", "Nodes that are not healthy", labels, count)));
     nodes.forEach(
         (labels, count) -> metrics.add(new Metric("tallow_nodes", "Nodes", labels, count)));
     metrics.add(

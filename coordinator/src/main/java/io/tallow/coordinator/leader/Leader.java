@@ -2,12 +2,13 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
+import io.tallow.coordinator.balance.Evacuation;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.RestoreCopies;
-import io.tallow.coordinator.health.Lookout;
 import io.tallow.coordinator.health.Predecessor;
+import io.tallow.coordinator.health.Succession;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.model.ErrorCode;
@@ -25,7 +26,7 @@ public final class Leader {
   private final Term term;
   private final Workspace workspace;
   private final Membership membership;
-  private final Lookout lookout;
+  private final Succession succession;
   private final Reconciler reconciler;
   private final CatalogFeed feed;
   private final StorageRequests storage;
@@ -51,7 +52,9 @@ public final class Leader {
     term = new Term(environment, restart);
     workspace = new Workspace(term, config, consensus, termNumber, committed, copy);
     membership = new Membership(workspace);
-    lookout = new Lookout(term, config, workspace.state(), workspace.liveness(), consensus);
+    succession =
+        new Succession(
+            term, config.self().name(), workspace.state(), workspace.liveness(), consensus);
     reconciler = new Reconciler(workspace, membership);
     feed = new CatalogFeed(workspace);
     storage = new StorageRequests(workspace);
@@ -75,9 +78,12 @@ public final class Leader {
 
     workspace.version().start();
     membership.start(predecessor);
-    lookout.start();
+    succession.start();
     reconciler.start();
     new SlowOpenings(workspace).start();
+    new Evacuation(
+            term, workspace.state(), workspace.liveness(), workspace.ledger(), workspace.executor())
+        .start();
     new StandbyCaller(workspace).start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
@@ -148,7 +154,7 @@ public final class Leader {
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.FetchDuties r ->
           workspace.answer(() -> Duties.of(workspace.committed().cluster(), r));
-      case CoordinatorRequest.Survey r -> Lookout.answer(term.environment().network(), r);
+      case CoordinatorRequest.Busy r -> membership.busy(r);
       case AdminRequest<?> r -> admin.handle(r);
     };
   }

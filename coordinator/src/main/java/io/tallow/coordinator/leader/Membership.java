@@ -2,10 +2,10 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.FailureDetector;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Prober;
+import io.tallow.coordinator.health.Watchdog;
 import io.tallow.coordinator.procedures.Failover;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -28,7 +28,7 @@ final class Membership implements Prober.Listener {
   private final Workspace workspace;
   private final ClusterState state;
   private final Prober prober;
-  private final FailureDetector detector;
+  private final Watchdog watchdog;
 
   Membership(Workspace workspace) {
     this.workspace = workspace;
@@ -37,12 +37,12 @@ final class Membership implements Prober.Listener {
     CoordinatorConfig config = workspace.config();
     Liveness liveness = workspace.liveness();
     prober = new Prober(term, config, workspace.committed().cluster(), liveness, this);
-    detector = new FailureDetector(term, state, liveness, config, this::revoke);
+    watchdog = new Watchdog(term, state, liveness, config, this::revoke);
   }
 
   void start(@Nullable Predecessor predecessor) {
     prober.start(predecessor);
-    detector.start();
+    watchdog.start();
   }
 
   CompletableFuture<Done> register(NodeIdentity identity) {
@@ -75,8 +75,13 @@ final class Membership implements Prober.Listener {
     }
     long id = state.nextId();
     workspace.change(new Change.LeaseGranted(id, name, request.attempt()));
-    prober.leaseGranted(name);
+    prober.leaseGranted(request.node());
     return granted(id).whenComplete((_, _) -> workspace.term().soon(() -> prober.watch(name)));
+  }
+
+  CompletableFuture<Done> busy(CoordinatorRequest.Busy report) {
+    workspace.liveness().busy(report.node(), report.bootId());
+    return CompletableFuture.completedFuture(Done.DONE);
   }
 
   /** Revokes a lease and starts its failover, in one entry, so that no region is ever orphaned. */
@@ -91,6 +96,7 @@ final class Membership implements Prober.Listener {
         lease.node().name(),
         state.regions().countOwnedBy(lease.id()),
         reason);
+    workspace.liveness().leaseLost(lease.node().name(), reason);
     workspace.change(new Change.LeaseRevoked(lease.id()));
     workspace.executor().submit(Failover.of(lease));
   }

@@ -172,7 +172,7 @@ final class Reconciler {
     send(lease.id(), open, closuresOpen, since);
   }
 
-  /** A node that is not heard at all is the failure detector's business. */
+  /** A node that is not heard at all is the watchdog's business. */
   private boolean isHeard(Lease lease) {
     return workspace.liveness().isUp(lease.node().name());
   }

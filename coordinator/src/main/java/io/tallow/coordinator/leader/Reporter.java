@@ -1,7 +1,9 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -110,6 +112,7 @@ final class Reporter {
         lease != null
             ? state.regions().countOwnedBy(lease.id())
             : state.regions().countPlacedOn(node.name());
+    Finding finding = liveness.finding(node.name());
     return new Reports.Node(
         node.name(),
         node.role(),
@@ -120,7 +123,9 @@ final class Reporter {
         regions,
         lease == null ? 0 : lease.id(),
         liveness.silence(node.name()).toMillis(),
-        node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0);
+        node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0,
+        finding.verdict().label(),
+        finding.verdict() == Verdict.HEALTHY ? null : finding.reason());
   }
 
   private int missingCopies(String disk, int regions) {
@@ -139,7 +144,8 @@ final class Reporter {
     if (node.draining()) {
       return regions == 0 ? "drained" : "draining";
     }
-    if (reply != null && !reply.healthy()) {
+    if ((reply != null && !reply.healthy())
+        || liveness.finding(node.name()).verdict().isImpaired()) {
       return "unhealthy";
     }
     boolean caughtUp =

@@ -24,11 +24,11 @@ import java.util.stream.Stream;
  * This changes no state, so a wrong guess costs only the heirs' time.
  */
 final class StandbyCaller {
-  private static final Duration PERIOD = Duration.ofMillis(100);
-  private static final Duration SUSPECT = Duration.ofMillis(600);
+  private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration SUSPECT = Duration.ofMillis(300);
 
   /** A suspect's neighbours may have answered one probe later. */
-  private static final Duration SUSPECT_BESIDE_ONE = Duration.ofMillis(330);
+  private static final Duration SUSPECT_BESIDE_ONE = Duration.ofMillis(150);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration LONGEST_WATCH = Duration.ofSeconds(5);

@@ -59,7 +59,7 @@ public final class Workspace implements Host<Task, Change> {
     this.committed = committed;
     state = copy.cluster();
     ledger = copy.ledger();
-    liveness = new Liveness(term, state);
+    liveness = new Liveness(term, state, config);
     context = new Context(state, liveness, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =

@@ -33,7 +33,11 @@ public final class Heirs {
     for (Region region : regions) {
       long told = standingBy.getOrDefault(region.id(), 0L);
       Lease ready = state.leases().findLive(told);
-      boolean usable = ready != null && wanted.test(ready) && liveness.canServe(ready);
+      boolean usable =
+          ready != null
+              && wanted.test(ready)
+              && liveness.canServe(ready)
+              && liveness.isTrusted(ready.node().name());
       heirs.put(region.id(), usable ? told : chooser.choose(region.group()));
     }
     return heirs;
@@ -49,9 +53,10 @@ public final class Heirs {
    * the balancer, unless the others would then carry much more than their share.
    */
   private @Nullable OwnerChooser chooser(int count, Predicate<Lease> wanted) {
-    Predicate<Lease> warm = wanted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
+    Predicate<Lease> trusted = wanted.and(lease -> liveness.isTrusted(lease.node().name()));
+    Predicate<Lease> warm = trusted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
     List<Lease> able =
-        state.leases().all().stream().filter(wanted.and(liveness::canServe)).toList();
+        state.leases().all().stream().filter(trusted.and(liveness::canServe)).toList();
     OwnerChooser chooser =
         able.stream().filter(warm).count() >= LEAST_WARM_SHARE * able.size()
             ? OwnerChooser.among(state, liveness, warm, count)

@@ -59,7 +59,7 @@ public final class NearbyDisks {
     List<Node> usable =
         IntStream.range(start, start + STRETCH)
             .mapToObj(position -> disks.get(position % disks.size()))
-            .filter(liveness::isUsable)
+            .filter(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name()))
             .toList();
     long hosts = usable.stream().map(disk -> disk.identity().host()).distinct().count();
     return hosts > 2L * copies ? DiskChooser.forRegions(state, usable, copies, random) : anywhere();
@@ -67,7 +67,7 @@ public final class NearbyDisks {
 
   private DiskChooser anywhere() {
     if (anywhere == null) {
-      anywhere = DiskChooser.forRegions(state, liveness.usable(Role.DISK), copies, random);
+      anywhere = DiskChooser.forRegions(state, liveness.bestDisks(), copies, random);
     }
     return anywhere;
   }

@@ -70,13 +70,13 @@ public final class OwnerChooser {
 
   /**
    * Prepares to place {@code count} regions on leases that can serve and are wanted, or returns
-   * null if there are none. Nodes that are draining, or have just lost a lease, are a last resort.
+   * null if there are none. Nodes that are draining, or in doubt, are a last resort.
    */
   public static @Nullable OwnerChooser among(
       ClusterState state, Liveness liveness, Predicate<Lease> wanted, int count) {
     Predicate<Lease> able = wanted.and(liveness::canServe);
     Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
-    Predicate<Lease> steady = willing.and(lease -> !liveness.hasJustRejoined(lease));
+    Predicate<Lease> steady = willing.and(lease -> liveness.isTrusted(lease.node().name()));
     for (Predicate<Lease> allowed : List.of(steady, willing, able)) {
       OwnerChooser chooser = new OwnerChooser(state, allowed, count);
       if (chooser.seeAnother()) {

@@ -9,7 +9,6 @@ import io.tallow.disk.client.LogSealer;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ public sealed interface Failover extends Task {
       }
       long retainedFrom = context.state().retainedFrom(lease);
       List<NodeIdentity> spares =
-          context.liveness().usable(Role.DISK).stream().map(Node::identity).toList();
+          context.liveness().bestDisks().stream().map(Node::identity).toList();
       return context.call(
           "fence on " + open.replicas().stream().map(NodeIdentity::name).toList(),
           io -> new LogSealer(io.loop(), io.network()).seal(open, retainedFrom, spares),

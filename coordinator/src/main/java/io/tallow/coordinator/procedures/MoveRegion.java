@@ -66,6 +66,13 @@ public sealed interface MoveRegion extends Task {
         TYPE, "region " + region.id() + ", which does not open", List.of(), first);
   }
 
+  /** Moves a region off an owner that is in trouble, and so does not wait for it to flush. */
+  static Submission<Task> evacuating(Region region) {
+    Task first = new Release(new Move(region.id(), null), region.epoch());
+    String subject = "region " + region.id() + ", whose owner is in doubt";
+    return Submission.system(TYPE, subject, Locks.region(region.id()), first);
+  }
+
   /** A flush first leaves the next owner little to replay. */
   record Flush(Move move) implements MoveRegion, First {
     @Override

@@ -5,18 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.balance.MovePlanner.Carrier;
 import io.tallow.coordinator.balance.MovePlanner.Item;
 import io.tallow.coordinator.balance.MovePlanner.Move;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import io.tallow.wire.Address;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,22 +83,5 @@ class BalancingTest {
       assertThat(carriers)
           .allSatisfy(node -> assertThat(node.weight() / average).isBetween(0.75, 1.25));
     }
-  }
-
-  @Test
-  void aNodeWaitsTwiceAsLongAfterEachFailure() {
-    Probation probation = new Probation();
-    NodeIdentity node = new NodeIdentity("n", Role.STORAGE, "h", new Address("h", 1), 1);
-    List<Long> waits = new ArrayList<>();
-    long seconds = 0;
-    for (long id = 1; id <= 4; id++) {
-      Lease lease = new Lease(id, node, Lease.Phase.LIVE, 0, List.of());
-      long start = seconds;
-      while (!probation.isOver(lease, TimeUnit.SECONDS.toNanos(seconds))) {
-        seconds++;
-      }
-      waits.add(seconds - start);
-    }
-    assertThat(waits).containsExactly(10L, 20L, 40L, 80L);
   }
 }

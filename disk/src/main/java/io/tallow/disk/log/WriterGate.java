@@ -31,7 +31,8 @@ public final class WriterGate {
   private final long bootId;
   private final Set<Long> fenced = new HashSet<>();
   private final Map<Long, Progress> writers = new HashMap<>();
-  private Verdict acceptance = Verdict.ACCEPTED;
+  private boolean draining;
+  private boolean standingAside;
 
   public WriterGate(LogStore store, long bootId) {
     this.store = store;
@@ -44,7 +45,7 @@ public final class WriterGate {
 
   public CompletableFuture<Verdict> append(AppendEntries request) {
     Verdict verdict = judge(request.lease(), request.bootId());
-    if (verdict != acceptance) {
+    if (verdict == Verdict.FENCED || verdict == Verdict.RESTARTED) {
       return CompletableFuture.completedFuture(verdict);
     }
     Progress writer = writers.computeIfAbsent(request.lease(), _ -> new Progress());
@@ -85,8 +86,13 @@ public final class WriterGate {
     return new Tail(bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease));
   }
 
-  public void setLeaving(boolean leaving) {
-    acceptance = leaving ? Verdict.ACCEPTED_LEAVING : Verdict.ACCEPTED;
+  public void setDraining(boolean on) {
+    draining = on;
+  }
+
+  /** The leader finds this node slow or cut off, so its writers should look for another. */
+  public void setStandingAside(boolean on) {
+    standingAside = on;
   }
 
   /** Drops a log that nobody needs. Its fence stays, since its writer may yet wake. */
@@ -100,6 +106,7 @@ public final class WriterGate {
     if (fenced.contains(lease)) {
       return Verdict.FENCED;
     }
+    Verdict acceptance = draining || standingAside ? Verdict.ACCEPTED_LEAVING : Verdict.ACCEPTED;
     return expectedBootId == bootId ? acceptance : Verdict.RESTARTED;
   }
 }

@@ -132,7 +132,7 @@ public final class Upkeep {
       logs.trim(log.lease(), log.trimmedBefore());
     }
     gone.forEach(gate::forget);
-    gate.setLeaving(duties.draining());
+    gate.setDraining(duties.draining());
     if (duties.draining() || folders.damagedObjects() > missingObjects) {
       tendObjects();
     }

@@ -40,7 +40,9 @@ final class SystemTables {
           new Field<>("regions", BIGINT, Node::regions),
           new Field<>("lease", BIGINT, Node::lease),
           new Field<>("silent_ms", BIGINT, Node::silentMillis),
-          new Field<>("missing_copies", BIGINT, Node::missingCopies));
+          new Field<>("missing_copies", BIGINT, Node::missingCopies),
+          new Field<>("health", TEXT, Node::health),
+          new Field<>("doubt", TEXT, Node::doubt));
 
   private static final List<Field<Region>> REGIONS =
       List.of(

@@ -65,10 +65,7 @@ public final class Router {
     nodes = new StorageNodes(loop, network);
 
     presence =
-        new Presence(
-            loop,
-            coordinator,
-            () -> new Probe.Reply(self.bootId(), 0, true, nodes.unreachableNames()));
+        new Presence(loop, coordinator, () -> new Probe.Reply(self.bootId(), 0, true, List.of()));
   }
 
   /** Joins the cluster. The future completes with the first catalog. */

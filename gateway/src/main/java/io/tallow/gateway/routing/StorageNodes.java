@@ -62,10 +62,6 @@ final class StorageNodes {
     return contact != null && silence(contact) > UNREACHABLE_AFTER_NANOS;
   }
 
-  List<String> unreachableNames() {
-    return contacts.keySet().stream().filter(this::isUnreachable).map(NodeIdentity::name).toList();
-  }
-
   private long silence(Contact contact) {
     return contact.outstanding > 0 || contact.failing ? loop.nanoTime() - contact.silentSince : 0;
   }

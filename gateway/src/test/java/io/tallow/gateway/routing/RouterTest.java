@@ -108,15 +108,14 @@ class RouterTest {
   }
 
   @Test
-  void reportsANodeOnlyWhileItCannotBeReached() {
+  void givesUpOnANodeOnlyWhileItCannotBeReached() {
     cluster.world.links().cut(cluster.gatewayMachine.address(), cluster.ownerMachine.address());
 
     assertThat(cluster.failureOf(flush()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(cluster.reportedUnreachable()).containsExactly("owner");
 
     cluster.world.links().heal();
     cluster.world.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.reportedUnreachable()).isEmpty();
+    assertThat(cluster.world.await(flush())).isTrue();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tallow.wire.simulated;
 
 import io.tallow.wire.Address;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Request;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,9 +19,16 @@ public final class Links {
 
   private record Link(Address from, Address to) {}
 
+  private record Impairment(long delayNanos, double packetLoss) {}
+
+  private static final long FIRST_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
+
   private final World world;
   private final Set<Link> cut = new HashSet<>();
   private final Map<Link, Long> lastArrival = new HashMap<>();
+  private final Map<Link, Impairment> impairments = new HashMap<>();
+
+  private boolean relaying = true;
   private Observer observer = (_, _, _, _) -> {};
   private double dropRate;
   private double repeatRate;
@@ -49,6 +57,26 @@ public final class Links {
     cut.clear();
   }
 
+  /** Delays a link, and loses packets on it, which are sent again as TCP would. */
+  public void impair(Address from, Address to, Duration delay, double packetLoss) {
+    impairments.put(new Link(from, to), new Impairment(delay.toNanos(), packetLoss));
+  }
+
+  public void repair() {
+    impairments.clear();
+  }
+
+  /** Whether relays carry anything but pings. If not, there is no way around a cut. */
+  public void allowRelays(boolean allowed) {
+    relaying = allowed;
+  }
+
+  boolean carries(Request<?> request) {
+    return relaying
+        || !(request instanceof PeerRequest.Relay relay)
+        || relay.request() instanceof PeerRequest.Ping;
+  }
+
   /** Sets the shares of messages that are lost, repeated, and delayed so that others pass them. */
   public void disturb(double dropRate, double repeatRate, double delayRate, Duration longestDelay) {
     this.dropRate = dropRate;
@@ -75,13 +103,25 @@ public final class Links {
     }
   }
 
+  private long impairment(Address from, Address to) {
+    Impairment link = impairments.isEmpty() ? null : impairments.get(new Link(from, to));
+    if (link == null) {
+      return 0;
+    }
+    long nanos = link.delayNanos();
+    for (int lost = 0; world.random().nextDouble() < link.packetLoss(); lost++) {
+      nanos += FIRST_RETRANSMISSION_NANOS << lost;
+    }
+    return nanos;
+  }
+
   /** Runs {@code arrival} when, and as often as, a message on this link arrives. */
   public void send(Address from, Address to, Runnable arrival) {
     RandomGenerator random = world.random();
     if (isCut(from, to) || random.nextDouble() < dropRate) {
       return;
     }
-    long time = world.nanoTime() + random.nextLong(50_000, 1_000_000);
+    long time = world.nanoTime() + random.nextLong(50_000, 1_000_000) + impairment(from, to);
     if (random.nextDouble() < repeatRate) {
       world.at(time + random.nextLong(longestDelayNanos), arrival);
     }

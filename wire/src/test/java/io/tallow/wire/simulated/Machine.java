@@ -2,6 +2,7 @@ package io.tallow.wire.simulated;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 
 /** An address and a volume, with at most one process. */
@@ -11,6 +12,7 @@ public final class Machine {
   private SimulatedVolume volume;
   private SimulatedProcess process;
   private boolean powered = true;
+  private Loop.Timer throttling;
   long clockOffsetNanos;
   long maxDiskNanos = 2_000_000;
 
@@ -66,6 +68,27 @@ public final class Machine {
   public void resume() {
     if (process != null) {
       process.resume();
+    }
+  }
+
+  /** Lets the process run for only a share of each period, as a quota of processor time does. */
+  public void throttle(double share, Duration period) {
+    unthrottle();
+    Duration running = Duration.ofNanos((long) (share * period.toNanos()));
+    throttling =
+        world.schedule(
+            running,
+            () -> {
+              pause();
+              throttling = world.schedule(period.minus(running), () -> throttle(share, period));
+            });
+  }
+
+  public void unthrottle() {
+    if (throttling != null) {
+      throttling.cancel();
+      throttling = null;
+      resume();
     }
   }
 

@@ -139,7 +139,7 @@ final class SimulatedProcess implements Loop, Network {
             timeout,
             () -> call.reply.completeExceptionally(call.failure(CallFailure.Kind.TIMED_OUT)));
     call.reply.whenComplete((_, _) -> expiry.cancel());
-    if (!ended) {
+    if (!ended && world.links().carries(request)) {
       if (world.links().breaksConnection()) {
         // The caller hears of the break at once, while its request is still on its way.
         call.respond(null, call.failure(CallFailure.Kind.LOST));

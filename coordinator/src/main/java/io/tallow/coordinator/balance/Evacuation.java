@@ -1,0 +1,73 @@
+package io.tallow.coordinator.balance;
+
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.procedures.MoveRegion;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Ledger;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Empties storage nodes that are slow or cut off, by planned moves, which fail no request. */
+public final class Evacuation {
+  private static final Duration PERIOD = Duration.ofMillis(200);
+  private static final int MOVES_AT_ONCE_A_NODE = 64;
+
+  private final Term term;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Ledger<Task> ledger;
+  private final Executor<Task, Change> executor;
+  private final Map<Long, Long> movesByRegion = new HashMap<>();
+
+  public Evacuation(
+      Term term,
+      ClusterState state,
+      Liveness liveness,
+      Ledger<Task> ledger,
+      Executor<Task, Change> executor) {
+    this.term = term;
+    this.state = state;
+    this.liveness = liveness;
+    this.ledger = ledger;
+    this.executor = executor;
+  }
+
+  public void start() {
+    term.every(PERIOD, this::check);
+  }
+
+  private void check() {
+    movesByRegion.values().removeIf(id -> ledger.find(id) == null);
+    List<Lease> impaired =
+        state.leases().all().stream()
+            .filter(lease -> lease.isLive() && liveness.shouldStandAside(lease.node().name()))
+            .toList();
+    if (!impaired.isEmpty() && state.leases().all().stream().anyMatch(this::isRefuge)) {
+      impaired.forEach(this::empty);
+    }
+  }
+
+  private boolean isRefuge(Lease lease) {
+    return liveness.canServe(lease)
+        && liveness.isTrusted(lease.node().name())
+        && !state.isDraining(lease);
+  }
+
+  private void empty(Lease lease) {
+    List<Region> regions = state.regions().ownedBy(lease.id());
+    long moving = regions.stream().filter(r -> movesByRegion.containsKey(r.id())).count();
+    regions.stream()
+        .filter(region -> !region.hidden() && !movesByRegion.containsKey(region.id()))
+        .limit(Math.max(0, MOVES_AT_ONCE_A_NODE - moving))
+        .toList()
+        .forEach(r -> movesByRegion.put(r.id(), executor.submit(MoveRegion.evacuating(r))));
+  }
+}

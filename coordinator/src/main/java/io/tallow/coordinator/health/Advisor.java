@@ -1,0 +1,68 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Tells nodes, with each probe, whether to stand aside and which others to keep an eye on. */
+final class Advisor {
+  private static final int MOST_WATCHED = 8;
+  private static final int YARDSTICKS = 3;
+
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final NodeIdentity self;
+  private List<Address> forGateways = List.of();
+  private List<Address> forFollowers = List.of();
+
+  Advisor(ClusterState state, Liveness liveness, NodeIdentity self) {
+    this.state = state;
+    this.liveness = liveness;
+    this.self = self;
+  }
+
+  Probe.Advice adviceFor(NodeIdentity node) {
+    return switch (node.role()) {
+      case STORAGE -> Probe.Advice.NONE;
+      case DISK -> new Probe.Advice(liveness.shouldStandAside(node.name()), List.of());
+      case GATEWAY -> new Probe.Advice(liveness.shouldStandAside(node.name()), forGateways);
+      case COORDINATOR ->
+          node.name().equals(self.name())
+              ? Probe.Advice.NONE
+              : new Probe.Advice(false, forFollowers);
+    };
+  }
+
+  /**
+   * Every gateway tries the nodes on probation, though no client may lead it there. Followers
+   * measure the leader against a few other hosts, and try the nodes that it is cut from.
+   */
+  void refresh() {
+    forGateways =
+        state.nodes(Role.STORAGE).stream()
+            .filter(node -> liveness.isDueForTrial(node.name()))
+            .limit(MOST_WATCHED)
+            .map(node -> node.identity().address())
+            .toList();
+    Probe.Reply own = liveness.lastReply(self.name());
+    Stream<Address> cut =
+        own == null
+            ? Stream.of()
+            : own.complaints().stream().filter(Probe.Complaint::cut).map(Probe.Complaint::peer);
+    Stream<Address> yardsticks =
+        liveness.health.hosts().stream()
+            .filter(host -> !host.name.equals(self.host()))
+            .filter(host -> host.standing.verdict() != Verdict.DEAD && !host.nodes.isEmpty())
+            .limit(YARDSTICKS)
+            .map(host -> host.nodes.getFirst().identity.address());
+    forFollowers =
+        Stream.of(Stream.of(self.address()), yardsticks, cut.limit(MOST_WATCHED))
+            .flatMap(addresses -> addresses)
+            .distinct()
+            .toList();
+  }
+}

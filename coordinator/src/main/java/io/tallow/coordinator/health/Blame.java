@@ -1,0 +1,107 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Works out, from the witnesses' complaints of one moment, which nodes and hosts are at fault. */
+final class Blame {
+  private static final int HOSTS_NAMED = 4;
+
+  private final Map<NodeWatch, Set<String>> slowTo = new HashMap<>();
+  private final Map<String, Finding> hosts = new HashMap<>();
+  private final String leaderHost;
+  private final int mostImpaired;
+
+  /** Only nodes that answer the leader count, as witnesses or as the accused. */
+  Blame(Map<Address, NodeWatch> nodes, List<NodeWatch> witnesses, String leaderHost, int hosts) {
+    this.leaderHost = leaderHost;
+    mostImpaired = Math.max(1, hosts / 3);
+    Map<String, Set<String>> cuts = new TreeMap<>();
+    for (NodeWatch witness : witnesses) {
+      String from = witness.identity.host();
+      for (Probe.Complaint complaint :
+          witness.reply == null ? List.<Probe.Complaint>of() : witness.reply.complaints()) {
+        NodeWatch accused = nodes.get(complaint.peer());
+        if (accused == null || accused.evidence.verdict() == Verdict.DEAD) {
+          continue;
+        }
+        if (complaint.cut()) {
+          cuts.computeIfAbsent(from, _ -> new TreeSet<>()).add(accused.identity.host());
+          cuts.computeIfAbsent(accused.identity.host(), _ -> new TreeSet<>()).add(from);
+        } else {
+          slowTo.computeIfAbsent(accused, _ -> new TreeSet<>()).add(from);
+        }
+      }
+    }
+    // One witness may be wrong. The leader's word is enough, as nobody else calls an idle node.
+    slowTo.values().removeIf(from -> from.size() < 2 && !from.contains(leaderHost));
+    if (slowTo.keySet().stream().map(node -> node.identity.host()).distinct().count()
+        > mostImpaired) {
+      slowTo.clear();
+    }
+    blameCuts(cuts);
+  }
+
+  Finding of(NodeWatch node) {
+    Set<String> witnesses = slowTo.get(node);
+    return witnesses == null
+        ? Finding.HEALTHY
+        : new Finding(Verdict.SLOW, "it answers " + list(witnesses) + " late");
+  }
+
+  /** A host is slow when most of its nodes are, or nodes that have only the host in common. */
+  Finding of(HostWatch host) {
+    Finding cut = hosts.getOrDefault(host.name, Finding.HEALTHY);
+    if (slowTo.isEmpty()) {
+      return cut;
+    }
+    List<NodeWatch> slow = host.nodes.stream().filter(slowTo::containsKey).toList();
+    List<Role> roles = slow.stream().map(node -> node.identity.role()).distinct().toList();
+    if (roles.size() < 2 && slow.size() * 2 <= host.nodes.size()) {
+      return cut;
+    }
+    Set<String> witnesses = new TreeSet<>();
+    slow.forEach(node -> witnesses.addAll(slowTo.getOrDefault(node, Set.of())));
+    return cut.orWorse(
+        new Finding(Verdict.SLOW, host.name + " answers " + list(witnesses) + " late"));
+  }
+
+  /** Blames the host with the most cuts, and so on until every cut has one end blamed. */
+  private void blameCuts(Map<String, Set<String>> cuts) {
+    Comparator<Map.Entry<String, Set<String>>> byGuilt =
+        Comparator.<Map.Entry<String, Set<String>>>comparingInt(host -> host.getValue().size())
+            .thenComparing(host -> !host.getKey().equals(leaderHost));
+    while (!cuts.isEmpty()) {
+      String host = Collections.max(cuts.entrySet(), byGuilt).getKey();
+      Set<String> others = cuts.getOrDefault(host, Set.of());
+      cuts.remove(host);
+      // With one cut, either end may be at fault.
+      Verdict verdict = others.size() > 1 ? Verdict.CUT_OFF : Verdict.SUSPECT;
+      hosts.put(host, new Finding(verdict, host + " is cut from " + list(others)));
+      others.forEach(other ->
+          cuts.computeIfPresent(
+              other, (_, theirs) -> theirs.remove(host) && theirs.isEmpty() ? null : theirs));
+    }
+    if (hosts.values().stream().filter(each -> each.verdict().isImpaired()).count()
+        > mostImpaired) {
+      hosts.replaceAll((_, finding) -> new Finding(Verdict.SUSPECT, finding.reason()));
+    }
+  }
+
+  private static String list(Set<String> hosts) {
+    String named = hosts.stream().limit(HOSTS_NAMED).collect(Collectors.joining(", "));
+    return hosts.size() > HOSTS_NAMED
+        ? named + " and " + (hosts.size() - HOSTS_NAMED) + " more"
+        : named;
+  }
+}

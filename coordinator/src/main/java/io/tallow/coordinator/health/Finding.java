@@ -1,0 +1,11 @@
+package io.tallow.coordinator.health;
+
+/** A verdict, and its reason in words for an operator. */
+public record Finding(Verdict verdict, String reason) {
+  static final Finding HEALTHY = new Finding(Verdict.HEALTHY, "");
+
+  /** This one, unless the other is worse. */
+  Finding orWorse(Finding other) {
+    return other.verdict.isWorseThan(verdict) ? other : this;
+  }
+}

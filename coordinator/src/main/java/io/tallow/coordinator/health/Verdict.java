@@ -1,0 +1,31 @@
+package io.tallow.coordinator.health;
+
+import java.util.Locale;
+
+/** How a node or a host stands, from best to worst. */
+public enum Verdict {
+  HEALTHY,
+  /** It seems well again, and has yet to prove it. */
+  PROBATION,
+  /** It is given no new work, and keeps what it has. */
+  SUSPECT,
+  /** It is much later than its peers, and is emptied by planned moves. */
+  SLOW,
+  /** Several hosts reach it only through others, and it is emptied too. */
+  CUT_OFF,
+  /** Its regions fail over. */
+  DEAD;
+
+  public boolean isWorseThan(Verdict other) {
+    return compareTo(other) > 0;
+  }
+
+  /** Whether it still serves, but so badly that its work should go elsewhere. */
+  public boolean isImpaired() {
+    return this == SLOW || this == CUT_OFF;
+  }
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,98 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Has other nodes try a node that the leader does not hear. Only their word that it is silent
+ * counts against it, so a leader that is itself deaf or slow gives up on nobody.
+ */
+final class Witnesses {
+  /** Beside the other coordinators, which are idle and connected to every node. */
+  private static final int OTHERS = 1;
+
+  private static final int DRAWS = 8;
+  private static final int MOST_INQUIRIES_AT_ONCE = 256;
+
+  private final Term term;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Health health;
+  private final NodeIdentity self;
+  private final Map<String, Long> askedAt = new HashMap<>();
+
+  Witnesses(Term term, ClusterState state, Liveness liveness, NodeIdentity self) {
+    this.term = term;
+    this.state = state;
+    this.liveness = liveness;
+    this.health = liveness.health;
+    this.self = self;
+  }
+
+  void askAboutTheSilent() {
+    long now = liveness.clock.now();
+    long pause = health.timings.inquiry();
+    askedAt.values().removeIf(time -> now - time >= pause);
+    List<NodeWatch> all = null;
+    for (NodeWatch node : health.nodes()) {
+      long silentFrom = Math.min(node.silentFrom, health.hostOf(node).silentFrom + pause / 2);
+      if (now - silentFrom > pause
+          && node.evidence.verdict() != Verdict.DEAD
+          && askedAt.size() < MOST_INQUIRIES_AT_ONCE
+          && askedAt.putIfAbsent(node.identity.name(), now) == null) {
+        all = all == null ? List.copyOf(health.nodes()) : all;
+        choose(node.identity, all).forEach(witness -> ask(witness, node.identity, now));
+      }
+    }
+  }
+
+  /** A witness on a third host shares no fault with the leader or with the silent node. */
+  private List<NodeIdentity> choose(NodeIdentity silent, List<NodeWatch> all) {
+    List<NodeIdentity> chosen = new ArrayList<>();
+    state.nodes(Role.COORDINATOR).stream()
+        .map(Node::identity)
+        .filter(peer -> isApart(peer, silent))
+        .forEach(chosen::add);
+    int wanted = chosen.size() + OTHERS;
+    NodeIdentity lastResort = self;
+    for (int draw = 0; draw < DRAWS && chosen.size() < wanted; draw++) {
+      NodeIdentity other = all.get(term.random().nextInt(all.size())).identity;
+      if (liveness.isUp(other.name()) && !chosen.contains(other) && !other.equals(silent)) {
+        if (isApart(other, silent)) {
+          chosen.add(other);
+        } else if (!other.host().equals(silent.host()) || other.host().equals(self.host())) {
+          lastResort = other;
+        }
+      }
+    }
+    return chosen.isEmpty() ? List.of(lastResort) : chosen;
+  }
+
+  private boolean isApart(NodeIdentity witness, NodeIdentity silent) {
+    return !witness.host().equals(silent.host()) && !witness.host().equals(self.host());
+  }
+
+  private void ask(NodeIdentity witness, NodeIdentity silent, long now) {
+    long waitMillis = Duration.ofNanos(health.timings.witnessWait()).toMillis();
+    term.call(
+        witness.address(),
+        new PeerRequest.Relay(silent.address(), new PeerRequest.Ping(), waitMillis),
+        Duration.ofNanos(health.timings.patience()),
+        (relayed, _) -> {
+          if (relayed != null && relayed.failure() == null) {
+            health.seen(silent.name(), liveness.clock.now());
+          } else if (relayed != null) {
+            health.missed(silent.name(), now);
+          }
+        });
+  }
+}

@@ -1,0 +1,208 @@
+package io.tallow.coordinator.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Six hosts, h1 to h6, each with a storage node s and a disk node d. The leader is on h1. */
+class HealthTest {
+  private static final int STEP_MILLIS = 50;
+
+  private final Health health = new Health(Timings.of(Duration.ofSeconds(1)));
+  private final Set<String> silent = new HashSet<>();
+  private final Set<String> busy = new HashSet<>();
+  private final Set<String> diskless = new HashSet<>();
+  private final Set<String> untried = new HashSet<>();
+  private final Map<String, List<Probe.Complaint>> complaints = new HashMap<>();
+  private final List<String> names =
+      IntStream.rangeClosed(1, 6).boxed().flatMap(i -> Stream.of("s" + i, "d" + i)).toList();
+  private boolean witnessesAnswer = true;
+  private long now;
+
+  HealthTest() {
+    for (String name : names) {
+      Role role = name.startsWith("s") ? Role.STORAGE : Role.DISK;
+      health.expect(new NodeIdentity(name, role, "h" + name.charAt(1), address(name), 1), now);
+    }
+    run(1000);
+  }
+
+  @Test
+  void aSilentHostIsGivenUpInHalfTheTimeOfASilentProcess() {
+    silent.addAll(List.of("s2", "d2", "s3"));
+
+    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(500, 600);
+    assertThat(verdict("s3")).isEqualTo(Verdict.SUSPECT);
+    assertThat(millisUntil("s3", Verdict.DEAD)).isBetween(450, 550);
+    assertThat(verdict("d3")).isEqualTo(Verdict.HEALTHY);
+  }
+
+  @Test
+  void theLeadersOwnEarsAreNotEnoughForAQuickVerdict() {
+    witnessesAnswer = false;
+    silent.addAll(List.of("s2", "d2"));
+
+    assertThat(millisUntil("s2", Verdict.DEAD)).isGreaterThan(5000);
+  }
+
+  @Test
+  void aBusyNodeIsGivenUpOnlyWhenItsLoopSeemsStuckForGood() {
+    silent.add("s2");
+    busy.add("s2");
+
+    assertThat(millisUntil("s2", Verdict.DEAD)).isGreaterThan(5000);
+  }
+
+  @Test
+  void earlierVerdictsDelayNoLaterOne() {
+    for (int host = 2; host <= 6; host++) {
+      silent.addAll(List.of("s" + host, "d" + host));
+      assertThat(millisUntil("s" + host, Verdict.DEAD)).isBetween(500, 600);
+      run(2000);
+      silent.clear();
+      run(200);
+    }
+  }
+
+  @Test
+  void whenManyHostsHaveJustBeenLateSilenceCountsForLess() {
+    silent.addAll(List.of("s2", "s3", "s4"));
+    run(1500);
+    assertThat(names).noneMatch(name -> verdict(name) == Verdict.DEAD);
+
+    silent.clear();
+    silent.addAll(List.of("s5", "d5"));
+    assertThat(millisUntil("s5", Verdict.DEAD)).isBetween(1500, 3000);
+  }
+
+  @Test
+  void slownessTakesTwoWitnessesOrTheLeader() {
+    complain("s3", false, "d2");
+    assertThat(verdict("d2")).isEqualTo(Verdict.HEALTHY);
+
+    complain("s4", false, "d2");
+    assertThat(verdict("d2")).isEqualTo(Verdict.SLOW);
+    assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
+
+    complain("s1", false, "s5", "d5");
+    assertThat(finding("s5").reason()).isEqualTo("h5 answers h1 late");
+  }
+
+  @Test
+  void aNodeThatIsLateForWorkOfItsOwnIsNotSlow() {
+    busy.add("s2");
+    complain("s1", false, "s2");
+
+    assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
+  }
+
+  @Test
+  void whenHalfAreSlowNobodyIs() {
+    complain("s1", false, "s2", "s3", "s4");
+
+    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+  }
+
+  @Test
+  void theHostThatCutsHaveInCommonIsBlamedWhoeverSawThem() {
+    complain("s4", true, "d2");
+    assertThat(List.of(verdict("s2"), verdict("s4"))).containsOnlyOnce(Verdict.SUSPECT);
+
+    complain("s3", true, "d4");
+    assertThat(finding("s4")).isEqualTo(new Finding(Verdict.CUT_OFF, "h4 is cut from h2, h3"));
+    assertThat(List.of("s2", "s3")).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+  }
+
+  @Test
+  void aNodeThatCannotWriteIsGivenUpUnlessManyCannot() {
+    diskless.addAll(List.of("s2", "s3", "s4"));
+    run(10_000);
+    assertThat(verdict("s2")).isEqualTo(Verdict.SUSPECT);
+
+    diskless.retainAll(List.of("s2"));
+    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(1000, 1100);
+  }
+
+  @Test
+  void probationLastsUntilATrialRegionHasBeenServed() {
+    health.lostLease("s2", "it was gone", now);
+    untried.add("s2");
+    run(60_000);
+    assertThat(finding("s2"))
+        .isEqualTo(new Finding(Verdict.PROBATION, "until lately, it was gone"));
+
+    untried.clear();
+    assertThat(millisUntil("s2", Verdict.HEALTHY)).isEqualTo(5000);
+  }
+
+  @Test
+  void aNodeWaitsTwiceAsLongAfterEachFailureUntilItIsForgiven() {
+    List<Long> waits = new ArrayList<>();
+    for (int failure = 1; failure <= 5; failure++) {
+      run(failure == 5 ? (int) Duration.ofMinutes(31).toMillis() : 0);
+      health.lostLease("s2", "it was gone", now);
+      waits.add(Math.round(millisUntil("s2", Verdict.HEALTHY) / 1000.0));
+    }
+
+    assertThat(waits).containsExactly(10L, 15L, 25L, 45L, 10L);
+  }
+
+  private void complain(String witness, boolean cut, String... peers) {
+    complaints.put(
+        witness, Stream.of(peers).map(peer -> new Probe.Complaint(address(peer), cut)).toList());
+    run(STEP_MILLIS);
+  }
+
+  private int millisUntil(String node, Verdict verdict) {
+    int millis = 0;
+    for (; verdict(node) != verdict && millis < 100_000; millis += STEP_MILLIS) {
+      run(STEP_MILLIS);
+    }
+    return millis;
+  }
+
+  private void run(int millis) {
+    long step = Duration.ofMillis(STEP_MILLIS).toNanos();
+    for (int passed = 0; passed < millis; passed += STEP_MILLIS) {
+      now += step;
+      for (String name : names) {
+        if (busy.contains(name)) {
+          health.busy(name, now);
+        }
+        if (!silent.contains(name)) {
+          var found = complaints.getOrDefault(name, List.of());
+          health.answered(name, new Probe.Reply(1, 0, !diskless.contains(name), found), step, now);
+        } else if (witnessesAnswer) {
+          health.missed(name, now - health.timings.witnessWait());
+        }
+      }
+      new Review(health, "h1", now).run(_ -> false, untried::contains);
+    }
+  }
+
+  private Finding finding(String node) {
+    return health.findingOf(Objects.requireNonNull(health.find(node)));
+  }
+
+  private Verdict verdict(String node) {
+    return finding(node).verdict();
+  }
+
+  private static Address address(String node) {
+    return new Address(node, 1);
+  }
+}

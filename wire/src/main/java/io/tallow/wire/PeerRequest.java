@@ -1,0 +1,29 @@
+package io.tallow.wire;
+
+import io.tallow.wire.runtime.CallFailure;
+import org.jspecify.annotations.Nullable;
+
+/** Requests that a node of any role answers. Each is safe to repeat. */
+public sealed interface PeerRequest<R> extends Request<R> {
+  record Ping() implements PeerRequest<Done> {}
+
+  /** Has the receiver call another node. That node's own error comes back as the relay's. */
+  record Relay(Address to, Request<?> request, long timeoutMillis) implements PeerRequest<Relayed> {
+    @Override
+    public boolean bulk() {
+      return request.bulk();
+    }
+  }
+
+  /** The encoded reply, or else why the relay got none. */
+  record Relayed(byte[] reply, CallFailure.@Nullable Kind failure) {}
+
+  /**
+   * A write that may travel by several paths, and is carried out at most once (S9).
+   *
+   * @param sender random at each start of the sending process
+   * @param settledBefore the sender no longer waits for any write with a lower serial number
+   */
+  record Numbered(long sender, long serial, long settledBefore, StorageRequest.Write write)
+      implements PeerRequest<StorageRequest.Written> {}
+}

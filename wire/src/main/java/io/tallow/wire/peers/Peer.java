@@ -1,0 +1,263 @@
+package io.tallow.wire.peers;
+
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The path to one other node, and the calls that wait on it. A node that owes an answer is pinged,
+ * since a slow request proves nothing. If it stays silent but answers through another node, all
+ * calls go that way until a direct ping is answered again.
+ */
+final class Peer {
+  private static final PeerRequest.Ping PING = new PeerRequest.Ping();
+  private static final Duration PING_LIMIT = Duration.ofSeconds(1);
+  private static final long SILENT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long LATELY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A detour that has lasted this long is a cut, and not a few lost packets. */
+  private static final long CUT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long IDLE_IN_TROUBLE_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** After this many searches in a row, only every so many ticks has one. */
+  private static final int EAGER_SEARCHES = 8;
+
+  final Address address;
+  final Punctuality punctuality = new Punctuality();
+  private final Loop loop;
+  private final Network direct;
+  private final Set<Call<?>> calls = new LinkedHashSet<>();
+  private @Nullable Address relay;
+  private @Nullable Address offeredRelay;
+  private long relayedSince;
+  private long heardAt;
+  private long neededAt;
+  private boolean failing;
+  private boolean sampling;
+  private int silentTicks;
+  private int relayedTicks;
+
+  Peer(Loop loop, Network direct, Address address) {
+    this.loop = loop;
+    this.direct = direct;
+    this.address = address;
+    neededAt = loop.nanoTime();
+    heardAt = neededAt - LATELY_NANOS;
+  }
+
+  <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
+    neededAt = loop.nanoTime();
+    Call<R> call = new Call<>(request, neededAt, timeout);
+    calls.add(call);
+    call.send(timeout);
+    return call.reply;
+  }
+
+  /** The serial number of the oldest write that is still awaited, or else {@code next}. */
+  long firstUnsettledWrite(long next) {
+    for (Call<?> call : calls) {
+      if (call.request instanceof PeerRequest.Numbered write) {
+        return write.serial();
+      }
+    }
+    return next;
+  }
+
+  @Nullable Address relay() {
+    return relay;
+  }
+
+  boolean isCut(long now) {
+    return relay != null && now - relayedSince > CUT_NANOS;
+  }
+
+  boolean couldRelay(long now) {
+    return relay == null && !failing && silentTicks == 0 && now - heardAt < LATELY_NANOS;
+  }
+
+  boolean isForgotten(long now) {
+    boolean inTrouble = relay != null || punctuality.isSlow();
+    return calls.isEmpty() && now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS);
+  }
+
+  /** Keeps the path measured while no request uses it. */
+  void sample(boolean needed) {
+    if (needed) {
+      neededAt = loop.nanoTime();
+    }
+    if (!sampling && !punctuality.wasJustSampled()) {
+      sampling = true;
+      Call<?> call = new Call<>(PING, loop.nanoTime(), PING_LIMIT);
+      calls.add(call);
+      call.reply.whenComplete((_, _) -> sampling = false);
+      call.send(PING_LIMIT);
+    }
+  }
+
+  /** Looks after the path, and says whether that took any messages. */
+  boolean tend(long now, Supplier<List<Address>> relays) {
+    if (!isSilent(now)) {
+      silentTicks = 0;
+      offeredRelay = null;
+      boolean tryDirect = relay != null && ++relayedTicks % EAGER_SEARCHES == 0;
+      if (tryDirect) {
+        ping(null);
+      }
+      return tryDirect;
+    }
+    // The offer has waited for a tick, so a node that has just woken is not taken to be cut off.
+    if (offeredRelay != null) {
+      turnTo(offeredRelay);
+      return true;
+    }
+    if (++silentTicks > EAGER_SEARCHES && silentTicks % EAGER_SEARCHES != 0) {
+      return false;
+    }
+    ping(relay);
+    if (silentTicks > 1) {
+      if (relay != null) {
+        ping(null);
+      }
+      relays.get().stream().filter(other -> !other.equals(address)).forEach(this::ping);
+    }
+    return true;
+  }
+
+  private boolean isSilent(long now) {
+    if (now - heardAt < SILENT_NANOS) {
+      return false;
+    }
+    for (Call<?> call : calls) {
+      if (now - call.dueAt >= SILENT_NANOS) {
+        return true;
+      }
+    }
+    return failing && now - neededAt < LATELY_NANOS;
+  }
+
+  private void ping(@Nullable Address through) {
+    send(through, PING, PING_LIMIT)
+        .thenRun(() -> {
+          if (Objects.equals(through, relay)) {
+            heard();
+          } else if (through == null) {
+            turnTo(null);
+          } else if (offeredRelay == null && silentTicks > 0) {
+            offeredRelay = through;
+          }
+        });
+  }
+
+  private void heard() {
+    heardAt = loop.nanoTime();
+    failing = false;
+    silentTicks = 0;
+    offeredRelay = null;
+  }
+
+  private void turnTo(@Nullable Address through) {
+    long now = loop.nanoTime();
+    if (relay == null) {
+      relayedSince = now;
+    }
+    relay = through;
+    heard();
+    for (Call<?> call : List.copyOf(calls)) {
+      if (call.endsAt - now > 0) {
+        call.send(Duration.ofNanos(call.endsAt - now));
+      }
+    }
+  }
+
+  private <R> CompletableFuture<R> send(
+      @Nullable Address through, Request<R> request, Duration timeout) {
+    return through == null
+        ? direct.call(address, request, timeout)
+        : PeerService.callThrough(direct, through, address, request, timeout);
+  }
+
+  /** How long the receiver may keep the request on purpose. */
+  private static int holdMillis(Request<?> request) {
+    return switch (request) {
+      case Probe probe -> probe.holdMillis();
+      case CoordinatorRequest.FetchCatalog fetch -> fetch.waitMillis();
+      default -> 0;
+    };
+  }
+
+  /** Whether a sound node answers it at once, whatever it is about. */
+  private static boolean isTimed(Request<?> request) {
+    return request instanceof PeerRequest.Numbered
+        || request instanceof DiskRequest.AppendEntries
+        || request instanceof Probe
+        || request instanceof PeerRequest.Ping;
+  }
+
+  /** Any try may answer a call, but only the latest may fail it. */
+  private final class Call<R> {
+    final Request<R> request;
+    final CompletableFuture<R> reply = new CompletableFuture<>();
+    final long dueAt;
+    final long endsAt;
+    int tries;
+
+    Call(Request<R> request, long now, Duration timeout) {
+      this.request = request;
+      dueAt = now + TimeUnit.MILLISECONDS.toNanos(holdMillis(request));
+      endsAt = now + TimeUnit.NANOSECONDS.convert(timeout);
+    }
+
+    void send(Duration timeout) {
+      int attempt = ++tries;
+      Peer.this
+          .send(relay, request, timeout)
+          .whenComplete((value, failure) -> ended(attempt, value, failure));
+    }
+
+    void ended(int attempt, @Nullable R value, @Nullable Throwable failure) {
+      Throwable cause = failure == null ? null : TallowException.unwrap(failure);
+      if (cause instanceof CallFailure unanswered) {
+        if (attempt == tries && calls.remove(this)) {
+          failing = true;
+          // An earlier try may have arrived, whatever became of this one.
+          boolean inDoubt = tries > 1 && !unanswered.mayBeDelivered();
+          reply.completeExceptionally(
+              inDoubt ? new CallFailure(CallFailure.Kind.LOST, address) : unanswered);
+        }
+        return;
+      }
+      if (attempt == tries) {
+        heard();
+      }
+      if (!calls.remove(this)) {
+        return;
+      }
+      if (tries == 1 && isTimed(request)) {
+        punctuality.answeredAfter(heardAt - dueAt);
+      }
+      if (cause == null) {
+        reply.complete(Objects.requireNonNull(value));
+      } else {
+        reply.completeExceptionally(cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.tallow.wire.peers;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a node a witness of the nodes that it calls, and takes its calls around a cut. What it
+ * finds goes to the leader with the answers to probes, so a calm cluster sends nothing extra.
+ */
+public final class PeerNetwork implements Network {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final int MOST_COMPLAINTS = 64;
+  private static final int MOST_TENDED_A_TICK = 64;
+  private static final int RANDOM_RELAYS = 2;
+
+  private final Loop loop;
+  private final Network direct;
+  private final long sender;
+  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+  private List<Probe.Complaint> complaints = List.of();
+  private List<Address> watched = List.of();
+  private volatile @Nullable Address leader;
+  private @Nullable Address provenRelay;
+  private @Nullable List<Address> possibleRelays;
+  private long writes;
+  private long lastTick;
+
+  public PeerNetwork(Loop loop, Network direct) {
+    this.loop = loop;
+    this.direct = direct;
+    sender = loop.random().nextLong();
+  }
+
+  /** The coordinator that last probed this node. Any thread may ask. */
+  public @Nullable Address leader() {
+    return leader;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A numbered write has the same reply as the write.
+  public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+    Peer peer = peer(to);
+    if (request instanceof StorageRequest.Write write) {
+      long serial = writes++;
+      var numbered =
+          new PeerRequest.Numbered(sender, serial, peer.firstUnsettledWrite(serial), write);
+      return (CompletableFuture<R>) peer.call(numbered, timeout);
+    }
+    return peer.call(request, timeout);
+  }
+
+  @Override
+  public void serve(Handler handler) {
+    direct.serve(
+        new PeerService(
+            direct,
+            request ->
+                request instanceof Probe probe
+                    ? testify(probe, handler)
+                    : handler.handle(request)));
+    tick();
+  }
+
+  @Override
+  public void connect(Address to) {
+    direct.connect(to);
+  }
+
+  private CompletableFuture<?> testify(Probe probe, Handler handler) {
+    leader = probe.leader();
+    watched = probe.advice().watch();
+    return handler.handle(probe).thenApply(reply -> ((Probe.Reply) reply).with(complaints));
+  }
+
+  private Peer peer(Address address) {
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      peer = new Peer(loop, direct, address);
+      peers.put(address, peer);
+    }
+    return peer;
+  }
+
+  private void tick() {
+    loop.schedule(TICK, this::tick);
+    long now = loop.nanoTime();
+    // After a pause of this node's own, the others' silence means nothing.
+    boolean attentive = now - lastTick < 2 * TICK.toNanos();
+    lastTick = now;
+    possibleRelays = null;
+    peers.values().removeIf(peer -> peer.isForgotten(now));
+    watched.forEach(address -> peer(address).sample(true));
+    int allowance = attentive ? MOST_TENDED_A_TICK : 0;
+    boolean troubled = false;
+    for (Peer peer : peers.values()) {
+      peer.punctuality.tick();
+      if (allowance > 0 && peer.tend(now, this::chooseRelays)) {
+        allowance--;
+      }
+      if (peer.relay() != null) {
+        provenRelay = peer.relay();
+      }
+      troubled |= peer.relay() != null || peer.punctuality.mayBeSlow();
+    }
+    complaints = troubled ? complain(now) : List.of();
+  }
+
+  private List<Probe.Complaint> complain(long now) {
+    double[] shares =
+        peers.values().stream()
+            .filter(peer -> peer.punctuality.isKnown())
+            .mapToDouble(peer -> peer.punctuality.lateShare())
+            .sorted()
+            .toArray();
+    double usual = shares.length == 0 ? 1 : shares[(shares.length - 1) / 2];
+    List<Probe.Complaint> found = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      peer.punctuality.compareWith(usual);
+      if (found.size() < MOST_COMPLAINTS && (peer.isCut(now) || peer.punctuality.isSlow())) {
+        found.add(new Probe.Complaint(peer.address, peer.isCut(now)));
+        // The complaint must outlast the requests, which stop when the peer is emptied.
+        peer.sample(false);
+      }
+    }
+    return List.copyOf(found);
+  }
+
+  /** A relay that serves already, a few at random, and the leader, which reaches most nodes. */
+  private List<Address> chooseRelays() {
+    if (possibleRelays == null) {
+      possibleRelays =
+          peers.values().stream()
+              .filter(peer -> peer.couldRelay(lastTick))
+              .map(peer -> peer.address)
+              .toList();
+    }
+    Set<Address> chosen = new LinkedHashSet<>();
+    if (provenRelay != null) {
+      chosen.add(provenRelay);
+    }
+    for (int i = 0; i < RANDOM_RELAYS && !possibleRelays.isEmpty(); i++) {
+      chosen.add(possibleRelays.get(loop.random().nextInt(possibleRelays.size())));
+    }
+    // Only half the time, since the leader has better things to do than to carry rows.
+    Address prober = leader;
+    if (prober != null && (chosen.isEmpty() || loop.random().nextBoolean())) {
+      chosen.add(prober);
+    }
+    return List.copyOf(chosen);
+  }
+}

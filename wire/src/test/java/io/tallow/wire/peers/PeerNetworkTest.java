@@ -1,0 +1,177 @@
+package io.tallow.wire.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Network;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PeerNetworkTest {
+  private static final Duration LIMIT = Duration.ofSeconds(3);
+
+  private final World world = new World(1);
+  private final Machine caller = world.machine("caller");
+  private final Machine target = world.machine("target");
+  private final Machine leader = world.machine("leader");
+  private final Machine other = world.machine("other");
+  private final List<Request<?>> handled = new ArrayList<>();
+  private final Network network = start(caller);
+  private final Network fromLeader = start(leader);
+
+  PeerNetworkTest() {
+    start(target);
+    start(other);
+    complaints();
+  }
+
+  @Test
+  void aWriteWhoseReplyIsCutOffIsAnsweredThroughARelayAndCarriedOutOnce() {
+    world.links().cut(target.address(), caller.address());
+
+    assertThat(world.await(write(1)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
+    assertThat(handled).hasSize(1);
+  }
+
+  @Test
+  void aCopyThatArrivesLateCannotUndoALaterWrite() {
+    world.links().impair(caller.address(), target.address(), Duration.ofSeconds(20), 0);
+
+    world.await(write(1));
+    world.await(write(2));
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(handled)
+        .extracting(write -> ((StorageRequest.Write) write).batches().getFirst().rows()[0])
+        .containsExactly((byte) 1, (byte) 2);
+  }
+
+  @Test
+  void aWriteThatMayHaveArrivedIsNeverReportedAsUndelivered() {
+    world.links().cut(target.address(), caller.address());
+    var write = write(1);
+    world.runUntil(() -> world.nanoTime() > Duration.ofMillis(350).toNanos(), LIMIT);
+    target.kill();
+    world.runUntil(write::isDone, LIMIT.multipliedBy(2));
+
+    assertThat(handled).hasSize(1);
+    assertThat(((CallFailure) TallowException.unwrap(write.exceptionNow())).mayBeDelivered())
+        .isTrue();
+  }
+
+  @Test
+  void aCutIsReportedUntilItHealsAlthoughNoRequestCrossesIt() {
+    world.links().cutBothWays(caller.address(), target.address());
+    world.await(write(1));
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(complaints()).containsExactly(new Probe.Complaint(target.address(), true));
+
+    world.links().heal();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(complaints()).isEmpty();
+  }
+
+  @Test
+  void aRelayThatFallsSilentIsReplaced() {
+    world.links().cutBothWays(caller.address(), target.address());
+    other.pause();
+    world.await(write(1));
+    other.resume();
+    world.await(network.call(other.address(), new PeerRequest.Ping(), LIMIT));
+
+    leader.pause();
+
+    assertThat(world.await(write(2)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
+  }
+
+  @Test
+  void aPauseIsNeitherACutNorSlowness() {
+    callAllFor(Duration.ofSeconds(7));
+    target.pause();
+    callAllFor(Duration.ofSeconds(2));
+    target.resume();
+
+    for (int i = 0; i < 70; i++) {
+      callAllFor(Duration.ofMillis(100));
+      assertThat(complaints()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPeerIsSlowOnlyAgainstOthers() {
+    Duration delay = Duration.ofMillis(90);
+    world.links().impair(target.address(), caller.address(), delay, 0);
+    callAllFor(Duration.ofSeconds(5));
+    assertThat(complaints()).containsExactly(new Probe.Complaint(target.address(), false));
+
+    world.links().impair(other.address(), caller.address(), delay, 0);
+    callAllFor(Duration.ofSeconds(7));
+    assertThat(complaints()).isEmpty();
+  }
+
+  @Test
+  void aPulseIsHeardOnlyWhileTheLoopIsStuck() {
+    Environment stuck = target.boot();
+    Environment own = world.machine("second thread").boot();
+    var self = new NodeIdentity("target", Role.STORAGE, "h", target.address(), 7);
+    new Pulse(stuck.loop(), own.loop(), own.network(), self, leader::address).start();
+    world.runFor(LIMIT);
+    assertThat(handled).isEmpty();
+
+    target.pause();
+    world.runFor(Duration.ofMillis(250));
+
+    assertThat(handled).containsOnly(new CoordinatorRequest.Busy("target", 7));
+  }
+
+  private Network start(Machine machine) {
+    Environment environment = machine.boot();
+    Network peers = new PeerNetwork(environment.loop(), environment.network());
+    peers.serve(request -> {
+      if (request instanceof Probe) {
+        return CompletableFuture.completedFuture(new Probe.Reply(0, 0, true, List.of()));
+      }
+      handled.add(request);
+      return CompletableFuture.completedFuture(
+          request instanceof StorageRequest.Write
+              ? new StorageRequest.Written(List.of(StorageRequest.Outcome.DONE))
+              : Done.DONE);
+    });
+    return peers;
+  }
+
+  private CompletableFuture<StorageRequest.Written> write(int value) {
+    var batch =
+        new StorageRequest.Batch(new StorageRequest.Target(1, 1, 1, 1), new byte[] {(byte) value});
+    return network.call(target.address(), new StorageRequest.Write(List.of(batch)), LIMIT);
+  }
+
+  private void callAllFor(Duration time) {
+    for (long passed = 0; passed < time.toMillis(); passed += 20) {
+      for (Machine machine : List.of(target, other, leader)) {
+        network.call(machine.address(), new PeerRequest.Ping(), LIMIT);
+      }
+      world.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  private List<Probe.Complaint> complaints() {
+    var probe = new Probe(leader.address(), 0, 0, 0, 0);
+    return world.await(fromLeader.call(caller.address(), probe, LIMIT)).complaints();
+  }
+}

@@ -107,6 +107,7 @@ public final class Gateway {
             authenticator,
             bodyBytes,
             config.clientTls());
+    http.keepClientsWhile(router::isFit);
   }
 
   /** Warms up, opens the ports and starts to join the cluster. Call it from outside the loop. */
@@ -134,7 +135,7 @@ public final class Gateway {
   }
 
   private boolean wantsClients() {
-    return isReady() && !http.isStopping();
+    return isReady() && http.keepsClients();
   }
 
   /** Whether the catalog is loaded. Any thread may ask. */

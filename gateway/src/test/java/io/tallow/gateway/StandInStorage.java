@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.RowBatchReader;
+import io.tallow.wire.Done;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -30,6 +32,9 @@ public final class StandInStorage {
 
   public StandInStorage(Network network) {
     network.serve(request -> {
+      if (request instanceof PeerRequest.Ping) {
+        return completedFuture(Done.DONE);
+      }
       if (request instanceof StorageRequest.Write write) {
         List<Outcome> outcomes = write.batches().stream().map(this::take).toList();
         return gate.thenApply(_ -> new StorageRequest.Written(outcomes));

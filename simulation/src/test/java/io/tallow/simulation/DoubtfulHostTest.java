@@ -9,6 +9,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +165,33 @@ final class DoubtfulHostTest {
     stage.world.runFor(Duration.ofSeconds(30));
 
     assertThat(stage.owners()).doesNotContain("storage-4", STORAGE, "storage-8");
+  }
+
+  @Test
+  void aGatewaySendsItsClientsAwayOnlyWhenAnotherWouldDoBetter() {
+    start(7);
+    List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
+    Supplier<List<Boolean>> fitness =
+        () -> gateways.stream().map(gateway -> stage.cluster.router(gateway).isFit()).toList();
+
+    Runnable undo = impair(Impairment.DELAY, "host-2");
+    stage.world.runFor(Duration.ofSeconds(8));
+    assertThat(fitness.get()).as("one is slow").containsExactly(true, false);
+
+    undo.run();
+    stage.world.runFor(Duration.ofSeconds(10));
+    stage.cluster.hosts().stream()
+        .filter(host -> !host.equals("host-1"))
+        .forEach(host -> cut("host-1", host));
+    stage.world.runFor(Duration.ofSeconds(4));
+    assertThat(fitness.get()).as("one is cut from everything").containsExactly(false, true);
+
+    stage.world.links().heal();
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::losePower);
+    assertThat(stage.world.runUntil(() -> fitness.get().contains(false), Duration.ofSeconds(5)))
+        .as("the coordinators are away")
+        .isFalse();
   }
 
   private void start(long seed) {

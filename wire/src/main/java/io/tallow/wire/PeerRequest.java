@@ -13,6 +13,11 @@ public sealed interface PeerRequest<R> extends Request<R> {
     public boolean bulk() {
       return request.bulk();
     }
+
+    @Override
+    public boolean cancellable() {
+      return request.cancellable();
+    }
   }
 
   /** The encoded reply, or else why the relay got none. */

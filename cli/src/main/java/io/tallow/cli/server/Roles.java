@@ -19,9 +19,9 @@ import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
-import io.tallow.wire.Role;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.NettyLoop;
@@ -83,7 +83,7 @@ final class Roles {
   private Network amongPeers(NodeIdentity self, Loop loop, Network direct) {
     var peers = new PeerNetwork(loop, direct);
     if (self.role() == Role.STORAGE || self.role() == Role.GATEWAY) {
-var own = new NettyLoop("pulse");
+      var own = new NettyLoop("pulse");
       new Pulse(loop, own, transport.network(own, self.address()), self, peers::leader).start();
     }
     return peers;

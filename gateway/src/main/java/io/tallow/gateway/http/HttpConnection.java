@@ -169,7 +169,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void reply(Response response, State next) {
     state = State.BUSY;
-    keepAlive &= !server.isStopping() && (readsChunks || response.rest() == null);
+    keepAlive &= server.keepsClients() && (readsChunks || response.rest() == null);
     sender.send(response, keepAlive, readsChunks, () -> enter(next));
   }
 

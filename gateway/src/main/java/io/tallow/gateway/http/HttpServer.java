@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up clients' connections, and decides from a request's head whether to read its body. */
@@ -52,6 +53,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
   private long requests;
+  private BooleanSupplier fit = () -> true;
   private boolean stopping;
   private boolean draining;
 
@@ -116,9 +118,14 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     return drained;
   }
 
+  /** Has each reply close its connection while the condition holds, so that clients move. */
+  public void keepClientsWhile(BooleanSupplier condition) {
+    fit = condition;
+  }
+
   /** Ask it on the loop. */
-  public boolean isStopping() {
-    return stopping;
+  public boolean keepsClients() {
+    return !stopping && fit.getAsBoolean();
   }
 
   private void checkDrained() {

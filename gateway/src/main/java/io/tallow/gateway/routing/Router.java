@@ -52,6 +52,7 @@ public final class Router {
   private final StorageNodes nodes;
 
   private final Presence presence;
+  private final Fitness fitness;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
 
@@ -63,6 +64,7 @@ public final class Router {
     mirror = new CatalogMirror(loop, coordinator);
     clock = new WitnessedClock(loop);
     nodes = new StorageNodes(loop, network);
+    fitness = new Fitness(loop, network, self, mirror);
 
     presence =
         new Presence(loop, coordinator, () -> new Probe.Reply(self.bootId(), 0, true, List.of()));
@@ -72,6 +74,7 @@ public final class Router {
   public CompletableFuture<Catalog> start() {
     network.serve(this::handle);
     presence.register(self);
+    fitness.start();
     mirror.onChange(() -> List.copyOf(deliveries).forEach(Delivery::advance));
     return mirror.start();
   }
@@ -79,10 +82,16 @@ public final class Router {
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
       clock.witness(probe.wallNanos());
+      fitness.probed(probe);
       return presence.answer(probe);
     }
     return CompletableFuture.failedFuture(
         new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a gateway"));
+  }
+
+  /** False while clients would be better off with another gateway. */
+  public boolean isFit() {
+    return fitness.isFit();
   }
 
   public Loop loop() {

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -227,13 +228,21 @@ final class Peer {
 
     void send(Duration timeout) {
       int attempt = ++tries;
-      Peer.this
-          .send(relay, request, timeout)
-          .whenComplete((value, failure) -> ended(attempt, value, failure));
+      CompletableFuture<R> sent = Peer.this.send(relay, request, timeout);
+      sent.whenComplete((value, failure) -> ended(attempt, value, failure));
+      if (request.cancellable()) {
+        reply.whenComplete((_, _) -> {
+          calls.remove(this);
+          sent.cancel(false);
+        });
+      }
     }
 
     void ended(int attempt, @Nullable R value, @Nullable Throwable failure) {
       Throwable cause = failure == null ? null : TallowException.unwrap(failure);
+      if (cause instanceof CancellationException) {
+        return;
+      }
       if (cause instanceof CallFailure unanswered) {
         if (attempt == tries && calls.remove(this)) {
           failing = true;

@@ -33,9 +33,10 @@ public final class PeerService implements Network.Handler {
   /** The caller's side of a relay. It ends as a direct call would, as far as that can be known. */
   static <R> CompletableFuture<R> callThrough(
       Network direct, Address relay, Address to, Request<R> request, Duration timeout) {
-    return direct
-        .call(relay, new Relay(to, request, timeout.toMillis()), timeout.plus(RETURN_TRIP))
-        .handle((relayed, failure) -> {
+    CompletableFuture<Relayed> call =
+        direct.call(relay, new Relay(to, request, timeout.toMillis()), timeout.plus(RETURN_TRIP));
+    CompletableFuture<R> reply =
+        call.handle((relayed, failure) -> {
           if (failure != null) {
             throw failureAtRelay(TallowException.unwrap(failure), to);
           }
@@ -44,6 +45,7 @@ public final class PeerService implements Network.Handler {
           }
           return decode(request, relayed.reply());
         });
+    return Network.passCancel(reply, call);
   }
 
   /** That the relay's process is gone says nothing about the target's. */
@@ -58,10 +60,12 @@ public final class PeerService implements Network.Handler {
     return switch (request) {
       case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
       case PeerRequest.Numbered numbered -> writes.once(numbered, node);
-      case Relay relay ->
-          direct
-              .call(relay.to(), relay.request(), Duration.ofMillis(relay.timeoutMillis()))
-              .handle((reply, failure) -> relayed(relay.request(), reply, failure));
+      case Relay relay -> {
+        CompletableFuture<?> call =
+            direct.call(relay.to(), relay.request(), Duration.ofMillis(relay.timeoutMillis()));
+        yield Network.passCancel(
+            call.handle((reply, failure) -> relayed(relay.request(), reply, failure)), call);
+      }
       default -> node.handle(request);
     };
   }

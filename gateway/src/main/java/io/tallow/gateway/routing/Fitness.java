@@ -1,0 +1,121 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Route;
+import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows whether this gateway's clients would be better off with another. The leader says so while
+ * it is heard. Otherwise either the coordinators are away, which is the same for every gateway, or
+ * this one is cut off, and trying some storage hosts tells which.
+ */
+final class Fitness {
+  private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final long UNPROBED_NANOS = Duration.ofMillis(750).toNanos();
+
+  /** Long enough to find a way around a cut. */
+  private static final Duration PING_LIMIT = Duration.ofSeconds(1);
+
+  private static final int MOST_HOSTS_TRIED = 8;
+  private static final int MOST_ROUTES_READ = 2000;
+
+  private final Loop loop;
+  private final Network network;
+  private final NodeIdentity self;
+  private final CatalogMirror mirror;
+  private long probedAt;
+  private @Nullable String trouble;
+
+  Fitness(Loop loop, Network network, NodeIdentity self, CatalogMirror mirror) {
+    this.loop = loop;
+    this.network = network;
+    this.self = self;
+    this.mirror = mirror;
+    probedAt = loop.nanoTime();
+  }
+
+  void start() {
+    loop.sleep(PERIOD).thenCompose(_ -> check()).whenComplete((_, _) -> start());
+  }
+
+  boolean isFit() {
+    return trouble == null;
+  }
+
+  void probed(Probe probe) {
+    probedAt = loop.nanoTime();
+    note(probe.advice().standAside() ? "the leader finds it slow or cut off" : null);
+  }
+
+  private CompletableFuture<?> check() {
+    if (isProbed()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Collection<Address> owners = ownersOnOtherHosts();
+    CompletableFuture<Integer> reached = CompletableFuture.completedFuture(0);
+    for (Address owner : owners) {
+      reached = reached.thenCombine(ping(owner), Integer::sum);
+    }
+    return reached.thenAccept(count -> {
+      if (!isProbed()) {
+        note(2 * count < owners.size() ? "it reaches no leader and few storage hosts" : null);
+      }
+    });
+  }
+
+  private boolean isProbed() {
+    return loop.nanoTime() - probedAt < UNPROBED_NANOS;
+  }
+
+  /** A refusal counts as an answer: that node is gone for every other gateway too. */
+  private CompletableFuture<Integer> ping(Address owner) {
+    return network
+        .call(owner, new PeerRequest.Ping(), PING_LIMIT)
+        .handle((_, failure) ->
+            failure != null
+                    && TallowException.unwrap(failure) instanceof CallFailure call
+                    && call.kind() != CallFailure.Kind.REFUSED
+                ? 0
+                : 1);
+  }
+
+  private Collection<Address> ownersOnOtherHosts() {
+    Map<String, Address> byHost = new LinkedHashMap<>();
+    mirror.current().databases().values().stream()
+        .flatMap(database -> database.tables().values().stream())
+        .flatMap(table -> table.routes().stream())
+        .limit(MOST_ROUTES_READ)
+        .map(Route::owner)
+        .filter(Objects::nonNull)
+        .filter(owner -> !owner.host().equals(self.host()))
+        .takeWhile(_ -> byHost.size() < MOST_HOSTS_TRIED)
+        .forEach(owner -> byHost.putIfAbsent(owner.host(), owner.address()));
+    return byHost.values();
+  }
+
+  private void note(@Nullable String found) {
+    if (found != null && trouble == null) {
+      LOG.warn("sending clients to other gateways: {}", found);
+    } else if (found == null && trouble != null) {
+      LOG.info("taking clients again");
+    }
+    trouble = found;
+  }
+}

@@ -140,7 +140,7 @@ class LayoutTest {
       return;
     }
     Layout.of(type);
-    if (type instanceof ParameterizedType list) {
+    if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
       check(list.getActualTypeArguments()[0], checked);
     } else if (type instanceof Class<?> record && record.isRecord()) {
       Stream.of(record.getRecordComponents())

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.client.Rows;
-import io.tallow.gateway.admission.FairWorkers;
 import io.tallow.gateway.ingest.LineEncoder;
 import io.tallow.gateway.ingest.RowSource;
 import io.tallow.gateway.ingest.Writer;
@@ -21,6 +20,8 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.fair.SharedLoop;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -152,8 +153,11 @@ final class TextClient {
         _ -> {
           var writer = new Writer(router);
           var anyone = new Authenticator(router.mirror(), null);
-          var workers = new FairWorkers(router.loop().workers());
-          return new Front(writer, new Backends(router, writer, anyone, workers, 1 << 30));
+          var workers = new SharedWorkers(router.loop(), 2);
+          return new Front(
+              writer,
+              new Backends(
+                  router, writer, anyone, new SharedLoop(router.loop()), workers, 1 << 30));
         });
   }
 }

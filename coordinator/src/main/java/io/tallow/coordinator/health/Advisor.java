@@ -29,12 +29,20 @@ final class Advisor {
     return switch (node.role()) {
       case STORAGE -> Probe.Advice.NONE;
       case DISK -> new Probe.Advice(liveness.shouldStandAside(node.name()), List.of());
-      case GATEWAY -> new Probe.Advice(liveness.shouldStandAside(node.name()), forGateways);
+      case GATEWAY ->
+          new Probe.Advice(liveness.shouldStandAside(node.name()) || isUnheard(node), forGateways);
       case COORDINATOR ->
           node.name().equals(self.name())
               ? Probe.Advice.NONE
               : new Probe.Advice(false, forFollowers);
     };
+  }
+
+  /** A probe may still reach a node whose answers reach nobody. */
+  private boolean isUnheard(NodeIdentity node) {
+    return !liveness.isUp(node.name())
+        && liveness.finding(node.name()).verdict() == Verdict.DEAD
+        && !liveness.isTrusted(node.name());
   }
 
   /**

@@ -10,7 +10,8 @@ import io.tallow.wire.Role;
 import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -185,26 +186,19 @@ public final class Liveness {
     clock.tick();
     long now = clock.now();
     new Review(health, config.self().host(), now).run(this::isDraining, this::isUntried);
-    int[][] counts = new int[Role.values().length][Verdict.values().length];
+    Map<Role, List<Verdict>> verdicts = new EnumMap<>(Role.class);
     for (NodeWatch node : health.nodes()) {
       if (health.isUp(node, now)) {
-        counts[node.identity.role().ordinal()][health.findingOf(node).verdict().ordinal()]++;
+        verdicts
+            .computeIfAbsent(node.identity.role(), _ -> new ArrayList<>())
+            .add(health.findingOf(node).verdict());
       }
     }
-    for (Role role : Role.values()) {
-      usual.put(role, median(counts[role.ordinal()]));
-    }
-  }
-
-  private static Verdict median(int[] counts) {
-    int left = Math.ceilDiv(Arrays.stream(counts).sum(), 2);
-    for (Verdict verdict : Verdict.values()) {
-      left -= counts[verdict.ordinal()];
-      if (left <= 0) {
-        return verdict;
-      }
-    }
-    return Verdict.DEAD;
+    usual.clear();
+    verdicts.forEach((role, all) -> {
+      Collections.sort(all);
+      usual.put(role, all.get((all.size() - 1) / 2));
+    });
   }
 
   private boolean isDraining(String name) {

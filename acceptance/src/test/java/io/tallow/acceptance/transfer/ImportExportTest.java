@@ -1,5 +1,6 @@
 package io.tallow.acceptance.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -8,11 +9,16 @@ import io.tallow.check.bench.load.SingleServer;
 import io.tallow.check.client.Programs;
 import io.tallow.check.client.Rows;
 import io.tallow.check.client.TallowClient;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,11 +60,14 @@ class ImportExportTest {
           ('2023-01-01T00:00:02Z', '@NA', 5e-324, NULL, NULL, NULL, 'two
         "lines" \\ \u00e9 '),
           ('2023-01-01T00:00:03Z', '007', NULL, NULL, NULL, NULL, NULL),
+          ('2023-01-01T00:00:04Z', '5 kW', NULL, NULL, NULL, NULL, 'x;=1+1;'),
+          ('2023-01-01T00:00:05Z', 'x', NULL, NULL, NULL, NULL, 'log
+        2023-01-02,a'),
           ('2200-01-01T00:00:00Z', 'x', 3, NULL, NULL, NULL, '''-')\
         """);
     Path file = folder.resolve("odd.csv");
     tallow("export", file, "--table=odd");
-    assertThat(Files.readString(file)).contains("'=note", "'=1+1", "'@NA");
+    assertThat(Files.readString(file)).contains("'=note", "'=1+1", "'@NA", "\"x;'=1+1;\"");
     tallow("import", file, "--table=odd_again", "--tags=site");
     assertThat(all("d", "odd_again")).isEqualTo(all("d", "odd"));
   }
@@ -100,6 +109,88 @@ class ImportExportTest {
   }
 
   @Test
+  void wholeNumbersLeaveRoomForFractions() throws IOException {
+    tallow("import", file("calm.csv", "time,x\n2023-01-01,0\n"), "--table=calm");
+    tallow("import", file("breeze.csv", "time,x\n2023-01-02,0.25\n"), "--table=calm");
+    client.store("d", "calm x=2i 1");
+    assertThat(client.execute("d", "SELECT sum(x) FROM calm").real(0, 0)).isEqualTo(2.25);
+  }
+
+  @Test
+  void aNewTableTakesTheTtlOfItsDatabase() throws IOException {
+    client.execute(null, "CREATE DATABASE brief WITH (ttl = '30 days')");
+    Path file = file("brief.csv", "time,x\n" + Instant.now() + ",1\n");
+    Programs.run(
+        Programs.tallow(
+            List.of(
+                "import", file.toString(), "--db=brief", "--table=t", "--url=" + client.url())));
+    assertThat(client.execute("brief", "SHOW CREATE TABLE t").text(0, 0)).contains("30 days");
+  }
+
+  @Test
+  void damageAfterTheFirstGzipMemberIsRefused() throws IOException {
+    var member = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(member)) {
+      gzip.write("members x=1 1\n".getBytes(UTF_8));
+    }
+    byte[] bytes = member.toByteArray();
+    Path file = Files.write(folder.resolve("members.lp.gz"), bytes);
+    Files.write(file, bytes, StandardOpenOption.APPEND);
+    assertThat(tallow("import", file)).contains("imported 2 rows");
+    bytes[0] ^= 1;
+    Files.write(file, bytes, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("is not whole gzip");
+  }
+
+  @Test
+  void anInfluxDumpOfOneDatabaseImports() throws IOException {
+    String dump =
+        """
+        # DDL
+        CREATE DATABASE "old" WITH NAME autogen
+        # DML
+        # CONTEXT-DATABASE:old
+        dumped x=1 1
+        """;
+    assertThat(tallow("import", file("dump.lp", dump))).contains("imported 1 rows");
+    assertThat(all("d", "dumped").size()).isEqualTo(1);
+    Path two = file("two.lp", dump + "# CONTEXT-DATABASE:other\ndumped x=2 1\n");
+    assertThatThrownBy(() -> tallow("import", two)).hasMessageContaining("line 6: the rows of");
+  }
+
+  @Test
+  void secondsAreNotTakenForNanoseconds() throws IOException {
+    Path file = file("seconds.lp", "seconds x=1 1700000000\n");
+    assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("give --precision s,");
+  }
+
+  @Test
+  void anExportRefusesANameThatPromisesSomethingElse() throws IOException {
+    client.store("d", "named x=1 1");
+    for (Path file : List.of(folder.resolve("h.parquet"), folder.resolve("h.json.gz"))) {
+      assertThatThrownBy(() -> tallow("export", file, "--table=named"))
+          .hasMessageContaining("CSV (.csv) or line protocol (.lp)");
+      assertThat(file).doesNotExist();
+    }
+    assertThatThrownBy(() -> tallow("export", Path.of("s3://bucket/h.csv"), "--table=named"))
+        .hasMessageContaining("cannot write to a URL");
+    tallow("export", folder.resolve("h.dat"), "--table=named", "--format=lines");
+    assertThat(folder.resolve("h.dat")).hasContent("named x=1.0 1");
+  }
+
+  @Test
+  void aReplacedFileKeepsItsModeAndItsLinks() throws IOException {
+    client.store("d", "secret x=1 1");
+    var mode = PosixFilePermissions.fromString("rw-r-----");
+    Path file = Files.setPosixFilePermissions(file("secret.csv", "old"), mode);
+    Path link = Files.createSymbolicLink(folder.resolve("latest.csv"), file);
+    tallow("export", link, "--table=secret", "--force");
+    assertThat(link).isSymbolicLink();
+    assertThat(file).content().startsWith("time,x");
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(mode);
+  }
+
+  @Test
   void realFilesImportOrSayWhyNot() throws IOException {
     assumeTrue(Files.exists(DATA), DATA + " is absent; set tallow.shared to run this test");
     assertThatThrownBy(
@@ -110,6 +201,10 @@ class ImportExportTest {
         .hasMessageContaining("tells them apart to --tags ('Code'");
     tallow("import", events, "--table=events", "--time=Timestamp start", "--tags=Code");
     assertThat(client.execute("d", "SELECT count(*) FROM events").integer(0, 0)).isEqualTo(13);
+  }
+
+  private static Path file(String name, String content) throws IOException {
+    return Files.writeString(folder.resolve(name), content);
   }
 
   private static Rows all(String database, String table) throws IOException {

@@ -4,6 +4,8 @@ import static io.tallow.cli.transfer.TransferException.quote;
 
 import java.math.BigInteger;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -11,21 +13,35 @@ import org.jspecify.annotations.Nullable;
 
 /** What the cells of one column of values have turned out to be. */
 final class ColumnSurvey {
+  /** A double holds every whole number of this many bits. */
+  private static final int EXACT_BITS = 53;
+
+  /** More different words than this are free text, and not the status words of a measurement. */
+  private static final int MOST_STATUS_WORDS = 20;
+
   private final String name;
+  private final boolean declaredNumeric;
+  private final Set<String> words = new LinkedHashSet<>();
   private final Set<String> missing;
   private final EnumSet<NumberStyle> styles = EnumSet.allOf(NumberStyle.class);
   private final EnumSet<NumberStyle> stylesWithFractions = EnumSet.noneOf(NumberStyle.class);
   private long numbers;
+  private long quantities;
   private long truthValues;
   private long others;
   private boolean hasNegative;
   private int widestInteger;
-  private boolean mustBeText;
+  private boolean guarded;
+  private boolean leadingZero;
+  private @Nullable String unit;
+  private @Nullable String firstQuantity;
   private @Nullable String firstOther;
   private @Nullable String firstAmbiguous;
 
-  ColumnSurvey(String name, Set<String> missing, @Nullable NumberStyle style) {
+  ColumnSurvey(
+      String name, Set<String> missing, @Nullable NumberStyle style, boolean declaredNumeric) {
     this.name = name;
+    this.declaredNumeric = declaredNumeric;
     this.missing = missing;
     if (style != null) {
       styles.retainAll(Set.of(style));
@@ -38,14 +54,42 @@ final class ColumnSurvey {
       return;
     }
     if (TextCell.isGuarded(cell)) {
-      mustBeText = true;
+      guarded = true;
     } else if (observeNumber(text, line)) {
       numbers++;
-    } else if (TextCell.isTruthValue(text)) {
-      truthValues++;
-    } else if (others++ == 0) {
-      firstOther = "line %d, column %s: %s".formatted(line, quote(name), quote(text));
+    } else if (Quantity.of(text) instanceof Quantity quantity) {
+      observeQuantity(quantity, text, line);
+    } else {
+      observeWord(text, line);
     }
+  }
+
+  private void observeQuantity(Quantity quantity, String text, long line) {
+    if (quantities++ == 0) {
+      firstQuantity = place(line, text);
+      unit = declaredNumeric ? quantity.unit() : null;
+    }
+    if (declaredNumeric && observeNumber(quantity.number(), line)) {
+      numbers++;
+    }
+  }
+
+  private void observeWord(String text, long line) {
+    if (TextCell.isTruthValue(text)) {
+      truthValues++;
+    } else {
+      others++;
+    }
+    if (words.isEmpty()) {
+      firstOther = place(line, text);
+    }
+    if (words.size() <= MOST_STATUS_WORDS) {
+      words.add(text);
+    }
+  }
+
+  private String place(long line, String text) {
+    return "line %d, column %s: %s".formatted(line, quote(name), quote(text));
   }
 
   private boolean observeNumber(String text, long line) {
@@ -57,10 +101,9 @@ final class ColumnSurvey {
     observeReading(NumberStyle.POINT, withPoint);
     observeReading(NumberStyle.COMMA, withComma);
     if (firstAmbiguous == null && styles.size() > 1 && !Objects.equals(withPoint, withComma)) {
-      firstAmbiguous = "line %d, column %s: %s".formatted(line, quote(name), quote(text));
+      firstAmbiguous = place(line, text);
     }
-    // A leading zero marks a code, which would lose it as a number.
-    mustBeText |= text.length() > 1 && text.charAt(0) == '0' && NumberStyle.isWhole(text);
+    leadingZero |= text.length() > 1 && text.charAt(0) == '0' && NumberStyle.isWhole(text);
     return true;
   }
 
@@ -69,7 +112,7 @@ final class ColumnSurvey {
       styles.remove(style);
     } else if (NumberStyle.isWhole(number)) {
       hasNegative |= number.startsWith("-");
-      if (number.length() > 18) {
+      if (number.length() > 15) {
         widestInteger = Math.max(widestInteger, new BigInteger(number).bitLength());
       }
     } else {
@@ -78,7 +121,16 @@ final class ColumnSurvey {
   }
 
   boolean isEmpty() {
-    return numbers + truthValues + others == 0 && !mustBeText;
+    return numbers + quantities + truthValues + others == 0 && !guarded;
+  }
+
+  boolean hasFractions() {
+    return styles.stream().anyMatch(stylesWithFractions::contains);
+  }
+
+  /** The unit in the cells of a column that the user has declared to be numbers. */
+  @Nullable String unit() {
+    return unit;
   }
 
   /** The style that this column's numbers prove, if any. */
@@ -98,21 +150,33 @@ final class ColumnSurvey {
     return ofFile.orElse(NumberStyle.POINT);
   }
 
-  /** A few words among many numbers are more likely faults than a reason to store all as text. */
+  /**
+   * As text, numbers would sort and compare wrongly, so that is never chosen for them in silence.
+   */
   ValueType type(Optional<NumberStyle> ofFile) throws TransferException {
-    if (mustBeText || (others > 0 && others >= numbers) || (truthValues > 0 && numbers > 0)) {
+    long numeric = numbers + quantities;
+    // A leading zero marks a code, which would lose it as a number.
+    boolean codes = leadingZero && !hasFractions();
+    if (guarded || codes || (words.size() > MOST_STATUS_WORDS && others > numeric)) {
       return ValueType.TEXT;
+    }
+    if (numeric == 0) {
+      return others == 0 ? ValueType.BOOLEAN : ValueType.TEXT;
+    }
+    if (firstQuantity != null) {
+      throw new TransferException(
+          ("%s is more than a number; --types %s reads the numbers if all have one unit, and"
+                  + " --types %s keeps the cells")
+              .formatted(firstQuantity, quote(name + "=double"), quote(name + "=text")));
     }
     if (firstOther != null) {
       throw new TransferException(
-          firstOther
-              + " is not a number like the others; correct it, give it with --missing, or keep the"
-              + " column as text with --types COLUMN=text");
+          ("%s is not a number like others in its column; correct it, give the words that mean no"
+                  + " value with --missing (it has %s), or keep all as text with --types %s")
+              .formatted(firstOther, CsvHeader.list(List.copyOf(words)), quote(name + "=text")));
     }
-    if (truthValues > 0) {
-      return ValueType.BOOLEAN;
-    }
-    if (stylesWithFractions.contains(style(ofFile))) {
+    // Whole numbers here say nothing of the next file: a calm day's power is all zeros.
+    if (widestInteger <= EXACT_BITS || stylesWithFractions.contains(style(ofFile))) {
       return ValueType.DOUBLE;
     }
     if (widestInteger < Long.SIZE) {

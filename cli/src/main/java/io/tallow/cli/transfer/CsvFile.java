@@ -5,20 +5,36 @@ import static java.util.Objects.requireNonNull;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tallow.check.client.Parallel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The records of a file under one separator. */
-record CsvFile(SourceFile source, char separator) {
+/** The records of a file under one separator, with quotes around cells or as plain text. */
+record CsvFile(SourceFile source, char separator, boolean quotes) {
+  private static final char NO_CHARACTER = '\uFFFF';
   private static final int BATCH_CHARACTERS = 1 << 16;
 
   /** A record, and the line on which it starts. */
   record Line(long number, List<String> cells) {
     long filledCells() {
       return cells.stream().filter(cell -> !cell.isBlank()).count();
+    }
+
+    /** A cell without the spaces around it. One that the record lacks is empty. */
+    String cell(int position) {
+      return position < cells.size() ? cells.get(position).strip() : "";
+    }
+
+    boolean spansLines() {
+      for (String cell : cells) {
+        if (hasLineBreak(cell)) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -29,6 +45,10 @@ record CsvFile(SourceFile source, char separator) {
 
   interface Digest<T> {
     T of(List<Line> batch) throws IOException;
+  }
+
+  static boolean hasLineBreak(String text) {
+    return text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
   }
 
   /** Digests batches of records on other threads, and takes the results in the file's order. */
@@ -67,8 +87,10 @@ record CsvFile(SourceFile source, char separator) {
     var builder =
         CsvReader.builder()
             .fieldSeparator(separator)
-            .allowExtraFields(true)
-            .allowMissingFields(true)
+            .quoteCharacter(quotes ? '"' : NO_CHARACTER)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .allowUnclosedQuote(false)
             .allowExtraCharsAfterClosingQuote(true);
     try (CsvReader<CsvRecord> records = builder.ofCsvRecord(source.open())) {
       for (CsvRecord each : records) {
@@ -79,7 +101,9 @@ record CsvFile(SourceFile source, char separator) {
     } catch (UncheckedIOException failure) {
       throw requireNonNull(failure.getCause());
     } catch (CsvParseException malformed) {
-      throw new TransferException(malformed.getMessage() + "; is a quote missing?", malformed);
+      throw new TransferException(
+          malformed.getMessage() + "; is a quote missing? --no-quotes reads quotes as plain text",
+          malformed);
     }
   }
 }

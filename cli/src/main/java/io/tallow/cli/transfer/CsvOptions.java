@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,7 +15,10 @@ final class CsvOptions {
   static final List<String> USUAL_MISSING =
       List.of("NaN", "nan", "NAN", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "-", "\\N");
 
-  @Option(names = "--time", paramLabel = "COLUMN", description = "The column of times.")
+  @Option(
+      names = "--time",
+      paramLabel = "COLUMN",
+      description = "The column of times, or several that make one, such as Date,Time.")
   @Nullable String time;
 
   @Option(
@@ -31,7 +35,28 @@ final class CsvOptions {
   @Nullable String timeFormat;
 
   @Option(names = "--zone", description = "The zone of times that name none. Default: UTC.")
-  ZoneId zone = ZoneOffset.UTC;
+  @Nullable ZoneId zone;
+
+  @Option(
+      names = "--repeated-hour",
+      paramLabel = "earlier|later",
+      description = "For times that a clock change repeats, where the rows' order does not tell.")
+  RepeatedHours.@Nullable Choice repeatedHour;
+
+  @Option(
+      names = "--dash",
+      paramLabel = "range|offset",
+      description = "What 00:00-01:00 is. A range is dated by its start.")
+  TimeRanges.@Nullable Dash dash;
+
+  @Option(names = "--header", paramLabel = "LINE", description = "The line of column names.")
+  @Nullable Integer header;
+
+  @Option(names = "--no-quotes", description = "Read quotes as plain text.")
+  boolean noQuotes;
+
+  @Option(names = "--multiline", description = "Accept quoted cells whose lines look like rows.")
+  boolean multiline;
 
   @Option(names = "--separator", paramLabel = "CHARACTER", description = "Between cells.")
   @Nullable Character separator;
@@ -61,7 +86,17 @@ final class CsvOptions {
   @Option(names = "--skip-bad-rows", description = "Leave out rows with no time or a wrong length.")
   boolean skipBadRows;
 
+  ZoneId zoneOrUtc() {
+    return zone == null ? ZoneOffset.UTC : zone;
+  }
+
   List<TimeSpelling> timeSpellings() {
-    return TimeSpelling.candidates(timeFormat, zone);
+    return TimeSpelling.candidates(timeFormat, zoneOrUtc());
+  }
+
+  /** Whether the user has said that a column is a tag or a field. */
+  boolean names(String column) {
+    return Stream.concat(tags.stream(), types.keySet().stream())
+        .anyMatch(each -> each.strip().equalsIgnoreCase(column));
   }
 }

@@ -30,6 +30,7 @@ record CsvRows(
     CsvHeader header,
     TableShape shape,
     TimeSpelling times,
+    RepeatedHours repeatedHours,
     List<Integer> tagPositions,
     List<Source> sources,
     Set<String> missing,
@@ -37,8 +38,24 @@ record CsvRows(
     BitSet skipped,
     long count) {
 
-  /** Where a field's cells are, and how their numbers are written. */
-  record Source(int position, NumberStyle style) {}
+  /**
+   * Where a field's cells are, and how their numbers are written.
+   *
+   * @param unit what is written with each number, if anything
+   * @param fractions whether it has any, and so is a measurement and not a code
+   */
+  record Source(int position, NumberStyle style, @Nullable String unit, boolean fractions) {
+    /** Among numbers with a unit, only a zero may go without. */
+    @Nullable String number(String text) {
+      if (unit == null || text.equals("0")) {
+        return style.read(text);
+      }
+      Quantity quantity = Quantity.of(text);
+      return quantity != null && unit.equals(quantity.unit())
+          ? style.read(quantity.number())
+          : null;
+    }
+  }
 
   /** A row, the line on which it starts, and what was made of it. */
   record Prepared<T>(Row row, long line, T value) {}
@@ -51,35 +68,53 @@ record CsvRows(
 
   private <T> List<Prepared<T>> prepare(List<Line> batch, Function<Row, T> preparation)
       throws TransferException {
-    var knownTimes = new HashMap<String, Instant>();
+    var knownTimes = new HashMap<String, Moment>();
     var prepared = new ArrayList<Prepared<T>>(batch.size());
     for (Line line : batch) {
-      if (!header.isDecoration(line)
-          && !skipped.get((int) Math.min(line.number(), Integer.MAX_VALUE))) {
-        Row row = row(line, time(line, knownTimes));
+      if (isRow(line)) {
+        Row row = row(line, moment(line, knownTimes));
         prepared.add(new Prepared<>(row, line.number(), preparation.apply(row)));
       }
     }
     return prepared;
   }
 
-  /** Neighbouring rows mostly share their time, so a batch keeps those that it has read. */
-  private Instant time(Line line, Map<String, Instant> known) throws TransferException {
-    String text = line.cells().get(header.timeColumn()).strip();
-    Instant time = known.get(text);
-    if (time == null) {
-      time = times.read(text);
-      if (time == null) {
-        throw new TransferException("the file changed while it was being imported");
-      }
-      known.put(text, time);
-    }
-    return time;
+  boolean isRow(Line line) {
+    return !header.isDecoration(line)
+        && !skipped.get((int) Math.min(line.number(), Integer.MAX_VALUE));
   }
 
-  private Row row(Line line, Instant time) throws TransferException {
+  Moment moment(String text) throws TransferException {
+    Moment moment = times.read(text);
+    if (moment == null) {
+      throw new TransferException("the file changed while it was being imported");
+    }
+    return moment;
+  }
+
+  /** Neighbouring rows mostly share their time, so a batch keeps those that it has read. */
+  private Moment moment(Line line, Map<String, Moment> known) throws TransferException {
+    String text = header.time().text(line);
+    Moment moment = known.get(text);
+    if (moment == null) {
+      moment = moment(text);
+      known.put(text, moment);
+    }
+    return moment;
+  }
+
+  List<@Nullable String> tags(Line line) {
     var tags = new ArrayList<@Nullable String>(tagPositions.size());
     tagPositions.forEach(position -> tags.add(text(line.cells().get(position))));
+    return tags;
+  }
+
+  private Row row(Line line, Moment moment) throws TransferException {
+    List<@Nullable String> tags = tags(line);
+    Instant time =
+        moment.isRepeated()
+            ? repeatedHours.resolve(moment, tags, line, header.time())
+            : moment.earlier();
     var values = new ArrayList<@Nullable String>(sources.size());
     for (Field field : shape.fields()) {
       Source source = sources.get(values.size());
@@ -89,7 +124,7 @@ record CsvRows(
       } else if (cell.isBlank() || missing.contains(cell.strip())) {
         values.add(null);
       } else {
-        String value = value(cell.strip(), field.type(), source.style());
+        String value = value(cell.strip(), field.type(), source);
         if (value == null) {
           throw new TransferException(
               "line %d: %s does not fit column %s, which is %s"
@@ -106,11 +141,11 @@ record CsvRows(
     return missingText.contains(cell.strip()) ? null : TextCell.read(cell);
   }
 
-  private static @Nullable String value(String text, ValueType type, NumberStyle style) {
+  private static @Nullable String value(String text, ValueType type, Source source) {
     if (type == ValueType.BOOLEAN) {
       return TextCell.isTruthValue(text) ? text.toLowerCase(Locale.ROOT) : null;
     }
-    String number = style.read(text);
+    String number = source.number(text);
     if (number == null || type == ValueType.DOUBLE) {
       return number;
     }

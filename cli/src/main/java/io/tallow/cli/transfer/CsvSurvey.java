@@ -26,32 +26,42 @@ final class CsvSurvey {
   private final Progress progress;
   private final Set<String> missing = new HashSet<>(CsvOptions.USUAL_MISSING);
   private final TimeSurvey times;
-  private final List<ColumnSurvey> columns;
+  private final HiddenRows hiddenRows;
+  private final Map<Integer, ValueType> declared = new HashMap<>();
+  private final List<ColumnSurvey> columns = new ArrayList<>();
   private final BitSet skipped = new BitSet();
   private long rows;
 
-  CsvSurvey(CsvHeader header, CsvOptions options, Progress progress) {
+  CsvSurvey(CsvHeader header, CsvOptions options, Progress progress) throws TransferException {
     this.header = header;
     this.options = options;
     this.progress = progress;
     missing.addAll(options.missing);
     times = new TimeSurvey(options.timeSpellings());
-    columns =
-        header.names().stream()
-            .map(name -> new ColumnSurvey(name, missing, options.decimal))
-            .toList();
+    hiddenRows = new HiddenRows(header, options);
+    for (var type : options.types.entrySet()) {
+      declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
+    }
+    for (String name : header.names()) {
+      boolean numeric = declared.getOrDefault(columns.size(), ValueType.TEXT).isNumeric();
+      columns.add(new ColumnSurvey(name, missing, options.decimal, numeric));
+    }
   }
 
   /** Returns the file's rows, as they fit the table if it exists. */
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
     List<Integer> tags = tagColumns(existing);
+    StatedZone.check(header, options);
+    for (Line units : header.units()) {
+      progress.note("passed over line %d, which describes the columns".formatted(units.number()));
+    }
     header.file().readBatches(1, this::observeAll, seen -> progress.show("reading", seen, 0));
     if (!skipped.isEmpty()) {
+      if (rows == 0) {
+        throw new TransferException(
+            "every row is bad; check --header, --separator, --time and --time-format");
+      }
       progress.note("left out %,d bad rows".formatted(skipped.cardinality()));
-    }
-    Map<Integer, ValueType> declared = new HashMap<>();
-    for (var type : options.types.entrySet()) {
-      declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
     }
     Optional<NumberStyle> fileStyle = fileStyle();
     var fields = new ArrayList<Field>();
@@ -59,7 +69,7 @@ final class CsvSurvey {
     for (int position = 0; position < columns.size(); position++) {
       String name = header.names().get(position);
       ColumnSurvey column = columns.get(position);
-      if (position == header.timeColumn() || tags.contains(position)) {
+      if (header.time().contains(position) || tags.contains(position)) {
         continue;
       }
       if (name.isEmpty() || (column.isEmpty() && !declared.containsKey(position))) {
@@ -74,9 +84,8 @@ final class CsvSurvey {
           existing.flatMap(shape -> shape.typeOf(name)).orElse(declared.get(position));
       ValueType type = known != null ? known : column.type(fileStyle);
       fields.add(new Field(name, type));
-      sources.add(
-          new Source(
-              position, type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle)));
+      NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
+      sources.add(new Source(position, style, column.unit(), column.hasFractions()));
     }
     var shape =
         new TableShape(
@@ -84,16 +93,23 @@ final class CsvSurvey {
             existing.map(TableShape::time).orElse("time"),
             tags.stream().map(header.names()::get).toList(),
             fields);
-    return new CsvRows(
-        header,
-        shape,
-        times.conclusion(),
-        tags,
-        sources,
-        missing,
-        Set.copyOf(options.missing),
-        skipped,
-        rows);
+    var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
+    var surveyed =
+        new CsvRows(
+            header,
+            shape,
+            times.conclusion(),
+            repeatedHours,
+            tags,
+            sources,
+            missing,
+            Set.copyOf(options.missing),
+            skipped,
+            rows);
+    if (times.hasRepeatedHour()) {
+      repeatedHours.survey(surveyed);
+    }
+    return surveyed;
   }
 
   private List<Integer> tagColumns(Optional<TableShape> existing) throws TransferException {
@@ -105,7 +121,7 @@ final class CsvSurvey {
         .flatMap(shape -> shape.tags().stream())
         .filter(header.names()::contains)
         .forEach(tag -> positions.add(header.names().indexOf(tag)));
-    if (positions.contains(header.timeColumn())) {
+    if (positions.stream().anyMatch(header.time()::contains)) {
       throw new TransferException("--tags: the time column cannot be a tag");
     }
     return List.copyOf(positions);
@@ -114,6 +130,7 @@ final class CsvSurvey {
   /** Returns the number of rows so far. */
   private long observeAll(List<Line> batch) throws TransferException {
     for (Line line : batch) {
+      hiddenRows.check(line);
       if (!header.isDecoration(line)) {
         observe(line);
       }
@@ -125,7 +142,7 @@ final class CsvSurvey {
     String fault = faultOf(line);
     if (fault == null) {
       for (int position = 0; position < Math.min(columns.size(), line.cells().size()); position++) {
-        if (position != header.timeColumn()) {
+        if (!header.time().contains(position)) {
           columns.get(position).observe(line.cells().get(position), line.number());
         }
       }
@@ -137,7 +154,14 @@ final class CsvSurvey {
       skipped.set(Math.toIntExact(line.number()));
     } else {
       throw new TransferException(
-          "line %d: %s. --skip-bad-rows leaves such rows out".formatted(line.number(), fault));
+          "line %d: %s. --skip-bad-rows leaves such rows out%s"
+              .formatted(
+                  line.number(),
+                  fault,
+                  rows > 0
+                      ? ""
+                      : ", and --header gives the line of names if it is not line "
+                          + header.line().number()));
     }
   }
 
@@ -149,22 +173,29 @@ final class CsvSurvey {
             || (cells.size() > named
                 ? cells.subList(named, cells.size()).stream().allMatch(String::isBlank)
                 : header.names().subList(cells.size(), named).stream().allMatch(String::isEmpty));
-    if (!fits || cells.size() <= header.timeColumn()) {
+    if (!fits) {
       return "it has %d cells, and the header in line %d has %d"
           .formatted(cells.size(), header.line().number(), named);
     }
-    String time = cells.get(header.timeColumn()).strip();
+    String time = header.time().text(line);
     try {
-      return times.accepts(time, line.number())
-          ? null
-          : "%s in column %s is not a time%s; --time-format gives another spelling, such as excel"
-              .formatted(
-                  quote(time),
-                  quote(header.names().get(header.timeColumn())),
-                  rows == 0 ? "" : " like those above");
+      return times.accepts(time, line.number()) ? null : notATime(time);
     } catch (TimeSpelling.UnclearTimeException unclear) {
       return unclear.getMessage();
     }
+  }
+
+  private String notATime(String time) {
+    boolean joined = header.time().positions().size() > 1;
+    return "%s in column%s %s is not a time%s; --time-format gives another spelling, such as %s"
+        .formatted(
+            quote(time),
+            joined ? "s" : "",
+            header.timeNames(),
+            rows == 0 ? "" : " like those above",
+            joined
+                ? "'yyyy-MM-dd H', and --types keeps a column that is no part of the time as a field"
+                : "s for Unix seconds or excel for day numbers");
   }
 
   /** The style that all telling columns share. Without any, commas between cells imply points. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallow.check.client.GatewayOptions;
 import io.tallow.check.client.TallowClient;
 import java.io.FileDescriptor;
@@ -11,18 +12,14 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +39,14 @@ import picocli.CommandLine.Spec;
       "  tallow export --db north --table turbines --format lines --where \"farm = 'marge'\""
     })
 public final class ExportCommand implements Callable<Integer> {
+  private static final QuoteStrategy QUOTE_BREAKS =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteValue(int line, int position, String value) {
+          return TextCell.hasBreak(value);
+        }
+      };
+
   @Parameters(
       arity = "0..1",
       paramLabel = "FILE",
@@ -74,6 +79,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Format chosen = Format.ofExport(file, format);
     TallowClient client = gateway.client();
     TableShape shape =
         TableShape.describe(client, database, table)
@@ -84,33 +90,16 @@ public final class ExportCommand implements Callable<Integer> {
     // Not System.out, which hides a full disk and a closed pipe.
     long rows =
         file.toString().equals("-")
-            ? write(new FileOutputStream(FileDescriptor.out), reader, shape)
-            : writeFile(reader, shape);
+            ? write(new FileOutputStream(FileDescriptor.out), chosen, reader, shape)
+            : ExportFile.write(file, force, bytes -> write(bytes, chosen, reader, shape));
     progress.note(String.format(Locale.ROOT, "exported %,d rows", rows));
     return 0;
   }
 
-  /** The file gets its name only when it is whole. */
-  private long writeFile(TableReader reader, TableShape shape) throws IOException {
-    if (Files.exists(file) && !(force && Files.isRegularFile(file))) {
-      throw new TransferException(file + " exists; --force replaces a file");
-    }
-    Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
-    try {
-      OutputStream bytes = Files.newOutputStream(partial);
-      long rows =
-          write(
-              Format.isGzipped(file) ? new GZIPOutputStream(bytes, 1 << 16) : bytes, reader, shape);
-      Files.move(partial, file, StandardCopyOption.REPLACE_EXISTING);
-      return rows;
-    } finally {
-      Files.deleteIfExists(partial);
-    }
-  }
-
-  private long write(OutputStream bytes, TableReader reader, TableShape shape) throws IOException {
+  private static long write(OutputStream bytes, Format format, TableReader reader, TableShape shape)
+      throws IOException {
     try (bytes) {
-      return switch (Objects.requireNonNullElse(format, Format.ofName(file))) {
+      return switch (format) {
         case CSV -> {
           List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
           bytes.write(csv(List.of(names)).getBytes(UTF_8));
@@ -123,7 +112,11 @@ public final class ExportCommand implements Callable<Integer> {
 
   private static String csv(List<List<String>> records) throws IOException {
     var text = new StringWriter();
-    try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
+    try (CsvWriter csv =
+        CsvWriter.builder()
+            .lineDelimiter(LineDelimiter.LF)
+            .quoteStrategy(QUOTE_BREAKS)
+            .build(text)) {
       records.forEach(csv::writeRecord);
     }
     return text.toString();

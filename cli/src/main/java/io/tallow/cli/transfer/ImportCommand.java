@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.check.client.GatewayOptions;
 import io.tallow.check.client.ScratchFolder;
 import io.tallow.check.client.TallowClient;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,8 +56,10 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--encoding", description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
   private Charset encoding = UTF_8;
 
-  @Option(names = "--precision", description = "Of times in line protocol: ns, us, ms or s.")
-  private String precision = "ns";
+  @Option(
+      names = "--precision",
+      description = "Of times in line protocol: ns, us, ms or s. Default: ns.")
+  private @Nullable String precision;
 
   @Mixin private CsvOptions csv = new CsvOptions();
   @Mixin private GatewayOptions gateway = new GatewayOptions();
@@ -84,6 +88,14 @@ public final class ImportCommand implements Callable<Integer> {
           "%s is not %s text; give its encoding, as in --encoding windows-1252 or UTF-16"
               .formatted(file, encoding),
           notText);
+    } catch (ZipException | EOFException damaged) {
+      if (!Format.isGzipped(file)) {
+        throw damaged;
+      }
+      throw new TransferException(
+          "%s is not whole gzip (%s); of line protocol, lines before the damage may have been stored"
+              .formatted(file, Objects.requireNonNullElse(damaged.getMessage(), "it ends early")),
+          damaged);
     }
   }
 
@@ -94,8 +106,9 @@ public final class ImportCommand implements Callable<Integer> {
     if (Objects.requireNonNullElse(format, lines ? Format.LINES : Format.ofName(file))
         == Format.LINES) {
       CsvImport.createDatabaseIfMissing(client, database);
-      return new LineImport(new LineSender(client, database, precision, progress), progress)
-          .run(source);
+      var sender =
+          new LineSender(client, database, Objects.requireNonNullElse(precision, "ns"), progress);
+      return new LineImport(sender, precision != null, progress).run(source);
     }
     if (table == null) {
       throw new ParameterException(command.commandLine(), "A CSV file needs --table");

@@ -2,10 +2,14 @@ package io.tallow.cli.transfer;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Imports a file of line protocol. It only cuts the file between entries; the server parses. */
 final class LineImport {
   private static final int LONGEST_ENTRY = 16 << 20;
+  private static final Pattern COARSE_TIME = Pattern.compile(" (1\\d{9}((?:\\d{3}){0,2}))\\s*$");
 
   /** The parts of an entry. Only inside a string does a newline not end it. */
   private enum Place {
@@ -18,7 +22,9 @@ final class LineImport {
   }
 
   private final LineSender sender;
+  private final boolean precisionGiven;
   private final Progress progress;
+  private final InfluxDump dump = new InfluxDump();
   private final StringBuilder entry = new StringBuilder();
   private Place place = Place.START;
   private boolean escaped;
@@ -26,7 +32,8 @@ final class LineImport {
   private long entryLine = 1;
   private long entries;
 
-  LineImport(LineSender sender, Progress progress) {
+  LineImport(LineSender sender, boolean precisionGiven, Progress progress) {
+    this.precisionGiven = precisionGiven;
     this.sender = sender;
     this.progress = progress;
   }
@@ -56,13 +63,31 @@ final class LineImport {
   }
 
   private void finishEntry(String rest) throws IOException {
-    if (place != Place.START && place != Place.COMMENT) {
-      sender.add(entry.isEmpty() ? rest : entry + rest, entryLine);
-      entries++;
+    String text = entry.isEmpty() ? rest : entry + rest;
+    if (place == Place.COMMENT) {
+      dump.observeComment(text.strip(), entryLine);
+    } else if (place != Place.START && !dump.isStatement(text)) {
+      if (entries++ == 0 && !precisionGiven) {
+        refuseCoarseTime(text);
+      }
+      sender.add(text, entryLine);
     }
     entry.setLength(0);
     entryLine = line;
     place = Place.START;
+  }
+
+  /** As nanoseconds, a time of this century in another unit would land in January 1970. */
+  private void refuseCoarseTime(String text) throws TransferException {
+    Matcher time = COARSE_TIME.matcher(text);
+    if (time.find()) {
+      throw new TransferException(
+          "line %d: as nanoseconds, %s is in 1970; give --precision %s, or ns if that is meant"
+              .formatted(
+                  entryLine,
+                  time.group(1),
+                  List.of("s", "ms", "us").get(time.group(2).length() / 3)));
+    }
   }
 
   private boolean endsEntry(char next) {

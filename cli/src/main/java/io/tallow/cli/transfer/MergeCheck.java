@@ -136,7 +136,7 @@ final class MergeCheck {
                 .forEach(entry -> found.put(entry.line(), entry.row())));
     List<TableShape.Field> fields = rows.shape().fields();
     return IntStream.range(0, fields.size())
-        .filter(index -> fields.get(index).type() != ValueType.DOUBLE)
+        .filter(index -> !rows.sources().get(index).fractions())
         .filter(index -> examples.stream().allMatch(clash -> differ(found, clash, index)))
         .mapToObj(index -> TransferException.quote(fields.get(index).name()))
         .limit(3)

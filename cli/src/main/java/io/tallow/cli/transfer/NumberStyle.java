@@ -55,6 +55,11 @@ enum NumberStyle {
     return Double.isFinite(Double.parseDouble(number)) ? number : null;
   }
 
+  static boolean isNumber(String cell) {
+    String text = cell.strip();
+    return POINT.read(text) != null || COMMA.read(text) != null;
+  }
+
   /** Whether a number that {@link #read} returned has no fraction and no exponent. */
   static boolean isWhole(String number) {
     for (int index = number.startsWith("-") ? 1 : 0; index < number.length(); index++) {

@@ -1,5 +1,6 @@
 package io.tallow.cli.transfer;
 
+import io.tallow.model.bytes.WholeGzipStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +8,6 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
 
 /** A text file that can be read from its start any number of times. */
 record SourceFile(Path path, Charset encoding) {
@@ -18,7 +18,7 @@ record SourceFile(Path path, Charset encoding) {
   BufferedReader open() throws IOException {
     InputStream bytes = Files.newInputStream(path);
     try {
-      bytes = Format.isGzipped(path) ? new GZIPInputStream(bytes, BUFFER) : bytes;
+      bytes = Format.isGzipped(path) ? new WholeGzipStream(bytes, BUFFER) : bytes;
       var text = new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()), BUFFER);
       text.mark(1);
       if (text.read() != BYTE_ORDER_MARK) {

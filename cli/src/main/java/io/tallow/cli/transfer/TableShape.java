@@ -57,7 +57,7 @@ record TableShape(String name, String time, List<String> tags, List<Field> field
     tags.forEach(tag -> parts.add(Sql.name(tag) + " TEXT"));
     fields.forEach(field -> parts.add(Sql.name(field.name()) + " " + field.type().sqlName()));
     String key = tags.stream().map(tag -> Sql.name(tag) + ", ").collect(joining()) + Sql.name(time);
-    return "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
+    return "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (ttl = 'default')"
         .formatted(Sql.name(name), String.join(", ", parts), key);
   }
 }

@@ -1,7 +1,9 @@
 package io.tallow.cli.transfer;
 
 import java.math.BigDecimal;
+import java.text.ParsePosition;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -22,7 +24,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One way to read times. A file's is the one that fits all of its rows. */
-record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
+record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
   private static final String PART = "(\\d{1,4}|\\p{Alpha}{3,9})(?:st|nd|rd|th)?";
   private static final String ZONE =
       "(Z|(?:UTC|GMT)?(?:[-+]\\d\\d?(?::?\\d\\d)?)?)(?:\\[[\\w/]+])?";
@@ -34,11 +36,14 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
               + ("\\h?([AP]M)? ?" + ZONE + ")?"));
   private static final Pattern COMPACT =
       Pattern.compile(
-          "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)(?:[T _]?(\\d\\d)(\\d\\d)(\\d\\d)?(Z?))?");
+          "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)"
+              + "(?:[T _]?(\\d\\d)(?::?(\\d\\d)(?::?(\\d\\d))?)?(Z?))?");
   private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(?:[.,]\\d{1,20})?");
   private static final Map<String, Integer> UNITS = Map.of("s", 9, "ms", 6, "us", 3, "ns", 0);
   private static final LocalDateTime SPREADSHEET_DAY_ZERO =
       LocalDate.of(1899, 12, 30).atStartOfDay();
+
+  private static final Instant LATEST_LIKELY = Instant.now().plus(Duration.ofDays(366));
 
   private enum Order {
     YMD,
@@ -55,12 +60,18 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
     return List.of(named("ymd", zone), named("dmy", zone), named("mdy", zone), unix);
   }
 
+  /** Whether the text is a time, or a range of times, in any of these spellings. */
+  static boolean anyReads(List<TimeSpelling> spellings, String text) {
+    String start = TimeRanges.start(text);
+    return spellings.stream().anyMatch(each -> each.read(text) != null || each.read(start) != null);
+  }
+
   /**
    * Null if the text is not a time in this spelling.
    *
-   * @throws UnclearTimeException for a local time that a clock change skips or repeats
+   * @throws UnclearTimeException for a local time that a clock change skips
    */
-  @Nullable Instant read(String text) {
+  @Nullable Moment read(String text) {
     try {
       return reader.apply(text);
     } catch (DateTimeException | ArithmeticException | NumberFormatException notATime) {
@@ -73,7 +84,7 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
 
     UnclearTimeException(LocalDateTime time, ZoneId zone) {
       super(
-          ("a clock change skips or repeats %s in %s; give times with their offset, or a fixed"
+          ("a clock change skips %s in %s; give times with their offset, or a fixed"
                   + " --zone such as +01:00")
               .formatted(time, zone));
     }
@@ -92,12 +103,12 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
       case "excel" -> new TimeSpelling(format, text -> spreadsheetDays(text, zone));
       default -> {
         DateTimeFormatter pattern = DateTimeFormatter.ofPattern(format, Locale.ENGLISH);
-        yield new TimeSpelling(format, text -> patterned(pattern.parse(text), zone));
+        yield new TimeSpelling(format, text -> patterned(text, pattern, zone));
       }
     };
   }
 
-  private static @Nullable Instant written(String text, Order order, ZoneId zone) {
+  private static @Nullable Moment written(String text, Order order, ZoneId zone) {
     Matcher parts = WRITTEN.matcher(text);
     if (!parts.matches()) {
       Matcher compact = COMPACT.matcher(text);
@@ -114,12 +125,17 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
     }
     String fraction = Objects.requireNonNullElse(parts.group(8), "");
     int nanos = number(fraction + "0".repeat(9 - fraction.length()));
-    var time =
-        LocalTime.of(hour == 24 ? 0 : hour, number(parts.group(6)), number(parts.group(7)), nanos);
-    if (hour == 24 && !time.equals(LocalTime.MIDNIGHT)) {
-      return null;
-    }
-    return at(date.plusDays(hour / 24).atTime(time), parts.group(10), zone);
+    return at(
+        onDay(date, hour, number(parts.group(6)), number(parts.group(7)), nanos),
+        parts.group(10),
+        zone);
+  }
+
+  /** 24:00 is the end of the day. */
+  private static LocalDateTime onDay(LocalDate date, int hour, int minute, int second, int nanos) {
+    return hour == 24 && minute + second + nanos == 0
+        ? date.plusDays(1).atStartOfDay()
+        : date.atTime(hour, minute, second, nanos);
   }
 
   /** The order decides only what the text leaves open. */
@@ -161,16 +177,25 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
     return number(text);
   }
 
-  private static Instant compact(Matcher parts, ZoneId zone) {
+  private static Moment compact(Matcher parts, ZoneId zone) {
+    var date = LocalDate.of(number(parts.group(1)), number(parts.group(2)), number(parts.group(3)));
     LocalDateTime time =
-        LocalDate.of(number(parts.group(1)), number(parts.group(2)), number(parts.group(3)))
-            .atTime(number(parts.group(4)), number(parts.group(5)), number(parts.group(6)));
+        onDay(date, number(parts.group(4)), number(parts.group(5)), number(parts.group(6)), 0);
     return at(time, parts.group(7), zone);
   }
 
-  private static Instant patterned(TemporalAccessor parsed, ZoneId zone) {
+  private static @Nullable Moment patterned(String text, DateTimeFormatter pattern, ZoneId zone) {
+    TemporalAccessor parsed = pattern.parse(text);
+    // The formatter takes 30 February for the month's last day. Its strict style refuses 24:00.
+    TemporalAccessor written = pattern.parseUnresolved(text, new ParsePosition(0));
+    LocalDate day =
+        LocalDate.from(parsed).minus(parsed.query(DateTimeFormatter.parsedExcessDays()));
+    if (written.isSupported(ChronoField.DAY_OF_MONTH)
+        && written.getLong(ChronoField.DAY_OF_MONTH) != day.getDayOfMonth()) {
+      return null;
+    }
     if (parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
-      return Instant.from(parsed);
+      return Moment.of(Instant.from(parsed));
     }
     boolean dateOnly =
         !parsed.isSupported(ChronoField.HOUR_OF_DAY)
@@ -181,34 +206,37 @@ record TimeSpelling(String name, Function<String, @Nullable Instant> reader) {
         zone);
   }
 
-  private static Instant at(LocalDateTime time, @Nullable String offset, ZoneId zone) {
+  private static Moment at(LocalDateTime time, @Nullable String offset, ZoneId zone) {
     if (offset != null && !offset.isEmpty()) {
-      return time.atZone(ZoneId.of(offset.toUpperCase(Locale.ROOT))).toInstant();
+      return Moment.of(time.atZone(ZoneId.of(offset.toUpperCase(Locale.ROOT))).toInstant());
     }
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
-    if (offsets.size() != 1) {
+    if (offsets.isEmpty()) {
       throw new UnclearTimeException(time, zone);
     }
-    return time.toInstant(offsets.getFirst());
+    return new Moment(time.toInstant(offsets.getFirst()), time.toInstant(offsets.getLast()));
   }
 
-  /** Since 2001, the number of digits tells the unit. */
-  private static @Nullable Instant recentUnixTime(String text) {
+  /** Since 2001, the number of digits tells the unit. Far ahead, they more likely spell a date. */
+  private static @Nullable Moment recentUnixTime(String text) {
     int digits = text.split("[.,]", 2)[0].length();
-    return digits >= 10 && digits % 3 == 1 && !text.startsWith("-")
-        ? unixTime(text, 19 - digits)
-        : null;
+    Moment time =
+        digits >= 10 && digits % 3 == 1 && text.charAt(0) > '0'
+            ? unixTime(text, 19 - digits)
+            : null;
+    return time == null || time.earlier().isAfter(LATEST_LIKELY) ? null : time;
   }
 
-  private static @Nullable Instant unixTime(String text, int digitsToNanos) {
+  private static @Nullable Moment unixTime(String text, int digitsToNanos) {
     return NUMBER.matcher(text).matches()
-        ? Instant.EPOCH.plusNanos(
-            decimal(text).movePointRight(digitsToNanos).toBigInteger().longValueExact())
+        ? Moment.of(
+            Instant.EPOCH.plusNanos(
+                decimal(text).movePointRight(digitsToNanos).toBigInteger().longValueExact()))
         : null;
   }
 
   /** Spreadsheets print too few digits for anything finer than a second. */
-  private static @Nullable Instant spreadsheetDays(String text, ZoneId zone) {
+  private static @Nullable Moment spreadsheetDays(String text, ZoneId zone) {
     return NUMBER.matcher(text).matches()
         ? at(
             SPREADSHEET_DAY_ZERO.plusSeconds(Math.round(decimal(text).doubleValue() * 86_400)),

@@ -18,6 +18,7 @@ final class TimeSurvey {
   private List<TimeSpelling> spellings;
   private @Nullable String previous;
   private @Nullable String firstAmbiguous;
+  private boolean hasRepeatedHour;
 
   TimeSurvey(List<TimeSpelling> spellings) {
     this.spellings = spellings;
@@ -28,10 +29,11 @@ final class TimeSurvey {
     if (cell.equals(previous)) {
       return true;
     }
-    var readings = new LinkedHashMap<TimeSpelling, Instant>();
+    var readings = new LinkedHashMap<TimeSpelling, Moment>();
     for (TimeSpelling spelling : spellings) {
-      Instant time = spelling.read(cell);
-      if (time != null && !time.isBefore(EARLIEST) && !time.isAfter(LATEST)) {
+      Moment time = spelling.read(cell);
+      if (time != null && !time.earlier().isBefore(EARLIEST) && !time.later().isAfter(LATEST)) {
+        hasRepeatedHour |= time.isRepeated();
         readings.put(spelling, time);
       }
     }
@@ -44,6 +46,10 @@ final class TimeSurvey {
       firstAmbiguous = "line %d: %s".formatted(line, quote(cell));
     }
     return true;
+  }
+
+  boolean hasRepeatedHour() {
+    return hasRepeatedHour;
   }
 
   TimeSpelling conclusion() throws TransferException {

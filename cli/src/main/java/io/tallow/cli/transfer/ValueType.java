@@ -16,6 +16,10 @@ enum ValueType {
     return upper.contains("UNSIGNED") ? UNSIGNED : valueOf(upper.split(" ", 2)[0]);
   }
 
+  boolean isNumeric() {
+    return this == DOUBLE || this == BIGINT || this == UNSIGNED;
+  }
+
   String sqlName() {
     return this == DOUBLE ? "DOUBLE PRECISION" : name();
   }

@@ -1,34 +1,25 @@
 package io.tallow.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tallow.cli.transfer.CsvText.lines;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
 /** Files as people save them give the same rows, or a message that names the cause. */
 class CsvReadingTest {
   private static final String EXPECTED =
       """
-      t,turbine=a power=1817.5,state=3i 1673568000000000000
-      t,turbine=b state=4i 1673616600000000000
+      t,turbine=a power=1817.5,state=3 1673568000000000000
+      t,turbine=b state=4 1673616600000000000
       """;
-
-  @TempDir Path folder;
 
   @ParameterizedTest
   @ValueSource(
@@ -75,14 +66,14 @@ class CsvReadingTest {
   @Test
   void appliesTheZoneAndRefusesARepeatedHour() throws IOException {
     assertThat(lines("time,x\n2023-07-01 02:00,1", "--zone=Europe/Berlin"))
-        .isEqualTo("t x=1i 1688169600000000000\n");
+        .isEqualTo("t x=1 1688169600000000000\n");
     assertThatThrownBy(() -> lines("time,x\n2023-10-29 02:30,1", "--zone=Europe/Berlin"))
-        .hasMessageContaining("line 2: a clock change skips or repeats");
+        .hasMessageContaining("line 2: a clock change repeats");
   }
 
   @Test
   void readsAccountingNegatives() throws IOException {
-    assertThat(lines("time,x,y\n1970-01-01,(1.5),2-")).isEqualTo("t x=-1.5,y=-2i 0\n");
+    assertThat(lines("time,x,y\n1970-01-01,(1.5),2-")).isEqualTo("t x=-1.5,y=-2 0\n");
   }
 
   @Test
@@ -94,33 +85,22 @@ class CsvReadingTest {
   @Test
   void acceptsExactRepeatsAndSkipsBadRowsOnRequest() throws IOException {
     assertThat(lines("time,x\ns,kW\n1970-01-01,1\n1970-01-01,1\nTotal,2", "--skip-bad-rows"))
-        .isEqualTo("t x=1i 0\nt x=1i 0\n");
+        .isEqualTo("t x=1 0\nt x=1 0\n");
   }
 
   @Test
   void exportedTextComesBackAndIsNeverAFormula() {
     var random = new Random(1);
-    List<String> pieces = List.of("'", "=", "-", "@", "+", " ", "\t", "1", ",", "NA", "true", "x");
+    List<String> pieces =
+        List.of(
+            "'", "=", "-", "@", "+", " ", "\t", "1", ",", "NA", "true", "x", ";", "\n", "\"", "|");
     for (int trial = 0; trial < 20_000; trial++) {
       String text =
-          random.ints(trial % 5, 0, pieces.size()).mapToObj(pieces::get).collect(joining());
-      assertThat(TextCell.guard(text)).doesNotMatch("(?s)[-=+@\\s].*");
+          random.ints(trial % 7, 0, pieces.size()).mapToObj(pieces::get).collect(joining());
+      assertThat(TextCell.guard(text))
+          .doesNotMatch("(?s)[-=+@\\s].*")
+          .doesNotContainPattern("[;|\\t\\n][\" ]*[-=+@]");
       assertThat(TextCell.read(TextCell.guard(text))).isEqualTo(text);
     }
-  }
-
-  private String lines(String text, String... arguments) throws IOException {
-    CsvOptions options = CommandLine.populateCommand(new CsvOptions(), arguments);
-    var file = new SourceFile(Files.writeString(folder.resolve("file.csv"), text), UTF_8);
-    var progress = new Progress(new PrintWriter(new StringWriter()));
-    CsvRows rows =
-        new CsvSurvey(CsvHeader.find(file, options), options, progress).run("t", Optional.empty());
-    new MergeCheck(rows, progress).run();
-    var lines = new StringBuilder();
-    rows.forEach(
-        new LineWriter(rows.shape())::write,
-        batch ->
-            batch.forEach(entry -> lines.append(assertThat(entry.value()).isNotEmpty().actual())));
-    return lines.toString();
   }
 }

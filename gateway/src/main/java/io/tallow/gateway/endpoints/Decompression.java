@@ -4,10 +4,10 @@ import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.bytes.Bytes;
+import io.tallow.model.bytes.WholeGzipStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.xerial.snappy.Snappy;
 
 /** Inflates bodies, within the limit and the share of memory that they were admitted under. */
@@ -20,16 +20,13 @@ final class Decompression {
   static BodyBuffer gunzip(BodyBuffer packed) {
     BodyBuffer plain = packed.sibling();
     var source = new ByteArrayInputStream(packed.bytes(), 0, packed.length());
-    try (var stream = new Members(source)) {
+    try (var stream = new WholeGzipStream(source, GZIP_BUFFER_BYTES)) {
       // The trailer's length saves growing the buffer, but it is only the sender's claim.
       int claimed = Bytes.getInt(packed.bytes(), packed.length() - Integer.BYTES);
       if (claimed > 0 && claimed <= plain.limit() && claimed / GZIP_BEST_RATIO <= packed.length()) {
         plain.reserve(claimed);
       }
       plain.append(stream);
-      if (stream.droppedBytes()) {
-        throw new IOException("other bytes follow its end");
-      }
       return plain;
     } catch (IOException broken) {
       throw invalid("gzip", broken);
@@ -46,28 +43,6 @@ final class Decompression {
       return plain;
     } catch (IOException broken) {
       throw invalid("snappy", broken);
-    }
-  }
-
-  /** The JDK's stream drops whatever follows the last whole member, without a word. */
-  private static final class Members extends GZIPInputStream {
-    private static final int TRAILER_BYTES = 8;
-
-    private int unfetched;
-
-    Members(ByteArrayInputStream source) throws IOException {
-      super(source, GZIP_BUFFER_BYTES);
-    }
-
-    @Override
-    protected void fill() throws IOException {
-      super.fill();
-      unfetched = in.available();
-    }
-
-    /** Ask once the stream has ended. */
-    boolean droppedBytes() {
-      return unfetched + inf.getRemaining() > TRAILER_BYTES;
     }
   }
 

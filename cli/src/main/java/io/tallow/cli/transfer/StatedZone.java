@@ -1,0 +1,60 @@
+package io.tallow.cli.transfer;
+
+import static io.tallow.cli.transfer.TransferException.quote;
+
+import io.tallow.cli.transfer.CsvFile.Line;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Keeps UTC from being assumed for a file whose heading names another zone. */
+final class StatedZone {
+  private static final Pattern NOT_UTC =
+      Pattern.compile(
+          "(?:UTC|GMT)\\h?[-+]\\h?0?[1-9][\\d:]*"
+              + "|(?<!\\p{Alnum})(?:[CE]ES?T|MES?Z|[ECMP][SD]T|[BIJ]ST|AE[SD]T)(?!\\p{Alnum})"
+              + "|(?:Africa|America|Asia|Australia|Europe|Pacific)/\\w+"
+              + "|(?i:local[ _]?time|time[ _(\\[]*local|ortszeit)");
+
+  private StatedZone() {}
+
+  static void check(CsvHeader header, CsvOptions options) throws TransferException {
+    if (options.zone != null || !dependsOnZone(header, options)) {
+      return;
+    }
+    Stream<String> titles =
+        header.top().lines().stream()
+            .filter(line -> line.number() < header.line().number())
+            .flatMap(line -> line.cells().stream());
+    Stream<String> captions =
+        Stream.concat(Stream.of(header.line()), header.units().stream()).map(header.time()::text);
+    for (String text : Stream.concat(captions, titles).toList()) {
+      Matcher zone = NOT_UTC.matcher(text);
+      if (zone.find()) {
+        throw new TransferException(
+            ("the file's heading says %s, and its times have no offset; give their zone with"
+                    + " --zone, such as Europe/Berlin, +01:00 or UTC")
+                .formatted(quote(zone.group())));
+      }
+    }
+  }
+
+  private static boolean dependsOnZone(CsvHeader header, CsvOptions options) {
+    List<Line> rows = header.top().rows(header.line(), header.time());
+    if (rows.isEmpty()) {
+      return false;
+    }
+    String text = header.time().text(rows.getFirst());
+    return !Objects.equals(
+        readings(text, options, ZoneOffset.UTC), readings(text, options, ZoneOffset.MAX));
+  }
+
+  private static List<Moment> readings(String text, CsvOptions options, ZoneOffset zone) {
+    return TimeSpelling.candidates(options.timeFormat, zone).stream()
+        .flatMap(spelling -> Stream.ofNullable(spelling.read(text)))
+        .toList();
+  }
+}

@@ -1,0 +1,122 @@
+package io.tallow.cli.transfer;
+
+import static io.tallow.cli.transfer.TransferException.quote;
+
+import io.tallow.cli.transfer.CsvFile.Line;
+import io.tallow.cli.transfer.HeaderSearch.Candidate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Chooses the columns that make a row's time. */
+record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
+  private static final Pattern USUAL_NAME = Pattern.compile("(?i)_?(time|timestamp)");
+  private static final Pattern TIME_NAME =
+      Pattern.compile("(?i)(# +)?_?(time|timestamp|date|date.?time)");
+  private static final Pattern CLOCK_NAME =
+      Pattern.compile(
+          "(?i)((local|utc)[ _]?)?(time|clock|hour|hr|hh:?mm(:?ss)?|(uhr)?zeit|stunde|heure|h?ora|tij?d)"
+              + "([ _]?(utc|local|of.?day|ending|beginning|[(\\[].*))?");
+
+  static boolean isTimeName(String name) {
+    return TIME_NAME.matcher(name).matches();
+  }
+
+  /** A comma separates names, unless a column has it in its own. */
+  static List<String> chosenNames(String option, List<String> names) {
+    return names.stream().anyMatch(option::equalsIgnoreCase)
+        ? List.of(option)
+        : Stream.of(option.split(",", -1)).map(String::strip).toList();
+  }
+
+  TimeColumns choose() throws TransferException {
+    var positions = new ArrayList<Integer>();
+    if (options.time == null) {
+      positions.add(onlyTimeColumn());
+    } else {
+      for (String name : chosenNames(options.time, names)) {
+        positions.add(CsvHeader.position(names, name, "--time"));
+      }
+    }
+    if (positions.size() == 1) {
+      positions.addAll(clockFor(positions.getFirst()));
+    }
+    return new TimeColumns(List.copyOf(positions), false);
+  }
+
+  private int onlyTimeColumn() throws TransferException {
+    List<Integer> usual =
+        columns().filter(at -> USUAL_NAME.matcher(names.get(at)).matches()).toList();
+    List<Integer> timed = List.copyOf(header.timeColumns());
+    List<Integer> both = usual.stream().filter(timed::contains).toList();
+    // A column called time that holds none is the clock to a date, or has a fault to report.
+    boolean dated =
+        timed.size() == 1
+            && (isTimeName(names.get(timed.getFirst()))
+                || usual.stream().anyMatch(this::hasClocks));
+    List<Integer> choices = both.size() == 1 ? both : usual.size() == 1 && !dated ? usual : timed;
+    if (choices.size() == 1) {
+      return choices.getFirst();
+    }
+    throw new TransferException(
+        choices.isEmpty()
+            ? ("no column holds times (the columns are %s); name one or more with --time, and give"
+                    + " their spelling with --time-format (excel for day numbers)")
+                .formatted(CsvHeader.list(names))
+            : "several columns hold times (%s); choose one with --time".formatted(list(choices)));
+  }
+
+  /** The column that completes a column of dates, if any. A tag or a typed column never does. */
+  private List<Integer> clockFor(int date) throws TransferException {
+    List<String> dates =
+        header.top().rows(header.line(), new TimeColumns(List.of(date), false)).stream()
+            .map(row -> row.cell(date))
+            .toList();
+    if (dates.isEmpty() || !dates.stream().allMatch(this::isMidnight)) {
+      return List.of();
+    }
+    boolean bare = dates.stream().noneMatch(text -> text.contains(":"));
+    List<Integer> free =
+        columns().filter(at -> at != date && !options.names(names.get(at))).toList();
+    List<Integer> named =
+        free.stream()
+            .filter(at -> CLOCK_NAME.matcher(names.get(at)).matches() && (bare || hasClocks(at)))
+            .toList();
+    if (named.size() == 1) {
+      return named;
+    }
+    List<Integer> open = named.isEmpty() ? free.stream().filter(this::hasClocks).toList() : named;
+    if (open.isEmpty() || !bare || (options.time != null && named.isEmpty())) {
+      return List.of();
+    }
+    throw new TransferException(
+        ("column %s holds dates, and %s may hold their clock; give --time %s, or keep it as a field"
+                + " with --types COLUMN=text")
+            .formatted(
+                quote(names.get(date)),
+                list(open),
+                quote(names.get(date) + "," + names.get(open.getFirst()))));
+  }
+
+  private boolean isMidnight(String text) {
+    return header.top().spellings().stream()
+        .flatMap(spelling -> Stream.ofNullable(spelling.read(text)))
+        .anyMatch(moment -> moment.earlier().getEpochSecond() % 86_400 == 0);
+  }
+
+  private boolean hasClocks(int position) {
+    return header.top().below(header.line()).stream()
+        .map((Line line) -> line.cell(position))
+        .anyMatch(TimeColumns.CLOCK.asMatchPredicate());
+  }
+
+  private Stream<Integer> columns() {
+    return IntStream.range(0, names.size()).boxed();
+  }
+
+  private String list(List<Integer> positions) {
+    return CsvHeader.list(positions.stream().map(names::get).toList());
+  }
+}

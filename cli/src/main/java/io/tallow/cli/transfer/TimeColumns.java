@@ -1,0 +1,43 @@
+package io.tallow.cli.transfer;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.cli.transfer.CsvFile.Line;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The cells of a row that make its time, such as one for the date and one for the clock.
+ *
+ * @param ranges whether they hold ranges such as 00:00-01:00, which are dated by their start
+ */
+record TimeColumns(List<Integer> positions, boolean ranges) {
+  static final Pattern CLOCK =
+      Pattern.compile("(?i)\\d\\d?:\\d\\d(?:[-+:.,\\u2013\\d\\h]|[AP]M|Z|UTC|GMT)*");
+
+  /** Spreadsheets write a date alone with this clock. */
+  private static final Pattern MIDNIGHT = Pattern.compile("[T ]0?0:00(?::00(?:\\.0+)?)?$");
+
+  boolean contains(int position) {
+    return positions.contains(position);
+  }
+
+  /** The time as one text. Cells that the line lacks count as empty. */
+  String text(Line line) {
+    String text = joined(line);
+    return ranges ? TimeRanges.start(text) : text;
+  }
+
+  private String joined(Line line) {
+    String first = line.cell(positions.getFirst());
+    if (positions.size() == 1) {
+      return first;
+    }
+    String second = line.cell(positions.get(1));
+    if (positions.size() == 2 && CLOCK.matcher(second).matches()) {
+      String date = MIDNIGHT.matcher(first).replaceFirst("");
+      return date.contains(second) ? date : date + " " + second;
+    }
+    return positions.stream().map(line::cell).collect(joining(" "));
+  }
+}

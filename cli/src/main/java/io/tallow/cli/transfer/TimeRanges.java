@@ -1,0 +1,99 @@
+package io.tallow.cli.transfer;
+
+import static io.tallow.cli.transfer.TransferException.quote;
+
+import io.tallow.cli.transfer.CsvFile.Line;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Tells from a whole column whether the dash in 00:00-01:00 starts a range's end or an offset. */
+final class TimeRanges {
+  /** What follows the dash. */
+  enum Dash {
+    RANGE,
+    OFFSET
+  }
+
+  private static final int DAY = 24 * 60;
+  private static final int LARGEST_OFFSET = 12 * 60;
+  private static final Pattern DASHED =
+      Pattern.compile(
+          "(?<![\\d:])(\\d\\d?):(\\d\\d)(:\\d\\d)?(\\h*[-\\u2013]\\h*)(\\d\\d?):(\\d\\d)(:\\d\\d)?$");
+
+  private final BitSet starts = new BitSet();
+  private final BitSet ends = new BitSet();
+  private final BitSet lengths = new BitSet();
+  private boolean mayBeOffset = true;
+  private boolean mayBeRange = true;
+  private boolean standardForm;
+  private @Nullable String example;
+
+  private TimeRanges() {}
+
+  /** The text without the end of its range, if it has one. */
+  static String start(String text) {
+    Matcher parts = dashed(text);
+    return parts == null ? text : text.substring(0, parts.start(4));
+  }
+
+  /** Reads the whole file, so ask only if a time with a dash has been seen. */
+  static Dash survey(CsvHeader header) throws IOException {
+    var survey = new TimeRanges();
+    header
+        .file()
+        .read(line -> {
+          if (!header.isDecoration(line)) {
+            survey.observe(header.time().text(line), line);
+          }
+          return true;
+        });
+    return survey.conclusion();
+  }
+
+  /** A range has seconds at both ends or at neither. An offset has none. */
+  private static @Nullable Matcher dashed(String text) {
+    Matcher parts = DASHED.matcher(text);
+    return parts.find() && (parts.group(3) == null) == (parts.group(7) == null) ? parts : null;
+  }
+
+  private void observe(String text, Line line) {
+    Matcher parts = dashed(text);
+    if (parts == null) {
+      return;
+    }
+    if (example == null) {
+      example = "line %d: %s".formatted(line.number(), quote(text));
+    }
+    int start = 60 * Integer.parseInt(parts.group(1)) + Integer.parseInt(parts.group(2));
+    int end = 60 * Integer.parseInt(parts.group(5)) + Integer.parseInt(parts.group(6));
+    int length = Math.floorMod(end - start, DAY);
+    starts.set(start);
+    ends.set(end);
+    lengths.set(length);
+    boolean likeOffset =
+        parts.group(4).endsWith("-")
+            && parts.group(7) == null
+            && end <= LARGEST_OFFSET
+            && end % 30 == 0;
+    mayBeOffset &= likeOffset;
+    mayBeRange &= !likeOffset || (length > 0 && length <= DAY / 2);
+    standardForm |= parts.start() > 0 && text.charAt(parts.start() - 1) == 'T';
+  }
+
+  private Dash conclusion() throws TransferException {
+    // An end that keeps step with the start is no offset, and one that stands still is no end.
+    boolean offset = mayBeOffset && !(ends.cardinality() > 1 && lengths.cardinality() == 1);
+    boolean range = mayBeRange && !(ends.cardinality() == 1 && starts.cardinality() > 1);
+    if (offset && (!range || standardForm || example == null)) {
+      return Dash.OFFSET;
+    }
+    if (range && !offset) {
+      return Dash.RANGE;
+    }
+    throw new TransferException(
+        example + " may be a range of times or end in an offset; give --dash range or offset");
+  }
+}

@@ -1,0 +1,117 @@
+package io.tallow.cli.transfer;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every row gets its right time, or the file is refused with the option that settles it. */
+class CsvTimesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id;at;x\\3;2023050623;1\\3;2023050624;2 | | 05-06T23:00 05-07T00:00
+          time,x\\2023-05-06 00:00-01:00,1\\2023-05-06 01:00-02:00,2 | | 05-06T00:00 05-06T01:00
+          time,x\\2023-05-06T03:00-03:30,1\\2023-05-06T03:30-04:00,2 | | 05-06T03:00 05-06T03:30
+          time,x\\2023-05-06 23:00-24:00,1 | | 05-06T23:00
+          time,x\\2023-05-06 23:00-00:00,1\\2023-05-07 00:00-01:00,1 | | 05-06T23:00 05-07T00:00
+          time,x\\06.05.2023 08:00 - 08:15,1 | --zone=Europe/Berlin | 05-06T06:00
+          time,x\\2023-05-06 00:00-05:00,1\\2023-05-06 01:00-05:00,2 | | 05-06T05:00 05-06T06:00
+          time,x\\2023-05-06 00:00:00-05:00,1 | | 05-06T05:00
+          time,x\\2023-05-06 13:00-05:00,1 | | 05-06T18:00
+          time,x\\2023-05-06T00:00-05:00,1 | | 05-06T05:00
+          time,x\\2023-05-06 00:00-05:00,1 | --dash=range | 05-06T00:00
+          time,x\\2023-05-06 00:00-05:00,1 | --dash=offset | 05-06T05:00
+          Date,Time,x\\2023-05-06,08:10:00,1\\2023-05-06,08:20:00,2 | | 05-06T08:10 05-06T08:20
+          Date,Time,x\\2023-05-06,08:10,1\\2023-05-07,24:00,2 | --time=Date | 05-06T08:10 05-08T00:00
+          Uhrzeit;x;Datum\\08:10;1;06.05.2023 | | 05-06T08:10
+          Day,Time,x\\5/16/2023,1:10 PM,1 | | 05-16T13:10
+          date,time,x\\2023-05-06 00:00:00,08:10,1 | | 05-06T08:10
+          date,hhmm,x\\20230506,0810,1 | | 05-06T08:10
+          date,hour,x\\2023-05-06,00:00-01:00,1\\2023-05-06,01:00-02:00,1 | | 05-06T00:00 05-06T01:00
+          date,time,x\\2023-05-06,2023-05-06 08:10,1 | | 05-06T08:10
+          day,from,to,x\\2023-05-06,08:10,09:00,1 | --time=day,to | 05-06T09:00
+          day,lasted,x\\2023-05-06,08:10,1 | --time=day | 05-06T00:00
+          date,time,x\\2023-05-06,08:10,1 | --types=time=text | 05-06T00:00
+          y,m,d,h,x\\2023,5,6,8,1 | --time=y,m,d,h --time-format=yyyy M d H | 05-06T08:00
+          at,x\\6/5/23 24:00,1 | --time-format=d/M/yy HH:mm | 05-07T00:00
+          ,x\\2023-05-06 08:00:00+02:00,1 | | 05-06T06:00
+          Time (CET),x\\2023-05-06 08:00,1 | --zone=+01:00 | 05-06T07:00
+          Time (CET),x\\2023-05-06 08:00+01:00,1 | | 05-06T07:00
+          time,x\\2023-10-29 02:30,1 | --zone=Europe/Berlin --repeated-hour=later | 10-29T01:30
+          """)
+  void datesTheRows(String text, @Nullable String options, String times) throws IOException {
+    assertThat(
+            CsvText.ofCase(text, options).stream()
+                .map(entry -> entry.row().time().toString().replaceAll("^2023-|:00Z$", ""))
+                .collect(joining(" ")))
+        .isEqualTo(times);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          time,x\\2023050623,1\\2023053200,2 | | line 3: '2023053200' in column 'time' is not a time
+          time,x\\9905062310,1 | | --time-format
+          time,x\\2023-05-06 00:00-05:00,1 | | give --dash range or offset
+          time,x\\2023-05-06 00:00-01:00,1\\2023-05-06 01:00-03:00,1 | | give --dash range or offset
+          day,from,to,x\\2023-05-06,08:10,09:00,1 | | give --time 'day,from'
+          day,lasted,x\\2023-05-06,08:10,1 | | give --time 'day,lasted'
+          date,hour,x\\2023-05-06,8,1 | | '2023-05-06 8' in columns 'date', 'hour' is not a time
+          date,time,x\\2023-05-06,08:10,1\\2023-05-07,,1 | | line 3: '2023-05-07 ' in columns
+          time,x\\30/2/23,1 | --time-format=d/M/yy | line 2: '30/2/23' in column 'time' is not a time
+          Time (UTC+1),x\\2023-05-06 08:00,1 | | heading says 'UTC+1'
+          `# Zone: Europe/Oslo\\time,x\\2023-05-06 08:00,1` | | heading says 'Europe/Oslo'
+          time,x\\CET,kW\\2023-05-06 08:00,1 | | heading says 'CET'
+          time,x\\2023-03-26 02:30,1 | --zone=Europe/Berlin | line 2: a clock change skips
+          time,x\\2023-10-29 02:00,1\\2023-10-29 02:00,2 | --zone=Europe/Berlin | --repeated-hour
+          time,x\\2023-10-29 01:30,1\\2023-10-29 02:00,1\\2023-10-29 02:30,1\\2023-10-29 03:00,1 | --zone=Europe/Berlin | line 3: a clock change repeats
+          time,x\\2023-10-29 01:30,1\\2023-10-29 02:00,1\\2023-10-29 02:00,2\\2023-10-29 02:30,3 | --zone=Europe/Berlin | line 3: a clock change repeats
+          time,x\\2023-10-29 03:00,1\\2023-10-29 02:00,1\\2023-10-29 02:00,2\\2023-10-29 04:00,3 | --zone=Europe/Berlin | line 3: a clock change repeats
+          """)
+  void refuses(String text, @Nullable String options, String message) {
+    assertThatThrownBy(() -> CsvText.ofCase(text, options)).hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Berlin, 2023-10-28T21:00:00Z, 10, false",
+    "Europe/Berlin, 2023-10-28T21:00:00Z, 60, false",
+    "Europe/Berlin, 2023-10-28T21:00:00Z, 60, true",
+    "America/Chicago, 2023-11-05T03:00:00Z, 15, true",
+    "Australia/Lord_Howe, 2023-04-01T12:00:00Z, 10, false",
+  })
+  void orderTellsARepeatedHourApart(ZoneId zone, Instant start, int minutes, boolean falling)
+      throws IOException {
+    var times = new ArrayList<Instant>();
+    for (int step = 0; step < 8 * 60; step += minutes) {
+      times.add(start.plus(Duration.ofMinutes(step)));
+    }
+    var text = new StringBuilder("time,site,x\n");
+    var expected = new StringBuilder();
+    for (Instant time : falling ? times.reversed() : times) {
+      for (String site : List.of("a", "b")) {
+        text.append("%s,%s,1\n".formatted(LocalDateTime.ofInstant(time, zone), site));
+        expected.append("t,site=%s x=1 %d000000000\n".formatted(site, time.getEpochSecond()));
+      }
+    }
+    assertThat(CsvText.lines(text.toString(), "--tags=site", "--zone=" + zone))
+        .isEqualTo(expected.toString());
+  }
+}

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
@@ -51,6 +53,7 @@ class ConsoleTest {
     root.execute(null, "CREATE DATABASE north WITH (regions = 24)");
     root.execute(null, "CREATE DATABASE south");
     root.store("north", lastHourOfTurbines());
+    root.store("north", "turbines,farm=marge,turbine=t01 power=1 4102444800000000000");
     root.store("north", "masts,farm=marge wind=7.5\nalarms,farm=marge code=17i");
 
     var options = new ChromeOptions().setBinary(chromium.get());
@@ -129,8 +132,11 @@ class ConsoleTest {
     awaitText("#tables-view", "double precision");
     browser.findElement(By.cssSelector("#tables-view button")).click();
     awaitText("#chart", "power");
+    awaitText("#outcome", "Database north: ");
+    assertThat(textOf("#result")).doesNotContain("2100-");
 
-    run("SELECT time, turbine, power FROM turbines ORDER BY time DESC, turbine");
+    run(
+        "SELECT time, turbine, power FROM turbines WHERE time <= now() ORDER BY time DESC, turbine");
     awaitText("#outcome", "1,440 rows");
     awaitText("#chart", "t04 power");
     assertThat(browser.findElement(By.cssSelector("#chart canvas")).isDisplayed()).isTrue();
@@ -158,7 +164,7 @@ class ConsoleTest {
     awaitText("#recent", MARKUP);
     browser.findElement(By.linkText("Tables")).click();
     awaitText("#tables-view", MARKUP);
-    browser.findElement(By.linkText("SQL")).click();
+    openEditor("south");
 
     run("SELECT * FROM " + name);
     awaitText("#result", MARKUP + " 9007199254740993");
@@ -174,6 +180,87 @@ class ConsoleTest {
 
     awaitText("#problem", "not valid");
     assertThat(textOf("main")).doesNotContain("storage", "north").contains("Sign in");
+  }
+
+  @Test
+  void staysWithTheChosenDatabaseAndNamesIt() throws IOException {
+    root.execute(null, "CREATE DATABASE west WITH (regions = 1)");
+    root.store("west", "alarms code=1i");
+    signIn(cluster.rootToken());
+    openEditor("west");
+    run("TRUNCATE alarms");
+    awaitText("#outcome", "No database: ");
+
+    browser.findElement(By.cssSelector("#database option[value=west]")).click();
+    browser.navigate().refresh();
+    run("TRUNCATE alarms");
+    awaitText("#outcome", "Database west: TRUNCATE");
+    assertThat(root.execute("west", "SELECT * FROM alarms").size()).isZero();
+
+    root.execute(null, "DROP DATABASE west");
+    browser.navigate().refresh();
+    awaitText("#database", "west (not available)");
+    run("TRUNCATE alarms");
+    await("a refusal", () -> !browser.findElements(By.cssSelector("#outcome.bad")).isEmpty());
+    assertThat(textOf("#outcome")).startsWith("Database west: ");
+    assertThat(root.execute("north", "SELECT * FROM alarms").size()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void forgetsATenantWhoLeaves(boolean revoked) throws IOException {
+    signIn(cluster.createToken("leaver" + revoked, "north", "read"));
+    browser.findElement(By.linkText("Tables")).click();
+    awaitText("#tables-view", "masts");
+    openEditor("north");
+    run("SELECT time, farm, wind FROM masts");
+    awaitText("#result", "marge");
+
+    if (revoked) {
+      root.post("/admin/tokens/drop?name=leaver" + revoked, new byte[0]).orThrow();
+      await(
+          "the refusal",
+          () -> {
+            browser.executeScript("document.getElementById('run').click()");
+            return textOf("#problem").contains("not valid");
+          });
+    } else {
+      browser.findElement(By.id("sign-out")).click();
+    }
+    awaitText("#sign-in", "Token");
+    assertThat(allThatTheTabHolds()).doesNotContain("north", "marge", "masts", "tallow_");
+
+    String next = cluster.createToken("next" + revoked, "south", "read");
+    browser.findElement(By.id("token")).sendKeys(next + "\n");
+    awaitText("#database", "south");
+    assertThat(allThatTheTabHolds().replace(next, "")).doesNotContain("north", "marge", "masts");
+  }
+
+  @Test
+  void aReplyAfterSigningOutIsNotShown() throws IOException {
+    signIn(cluster.createToken("hasty", "north", "read"));
+    openEditor("north");
+    browser.findElement(By.id("statement")).sendKeys("SELECT farm FROM masts");
+    browser.executeScript(
+        "document.getElementById('run').click(); document.getElementById('sign-out').click()");
+    awaitText("#sign-in", "Token");
+    browser
+        .findElement(By.id("token"))
+        .sendKeys(cluster.createToken("slow", "south", "read") + "\n");
+    awaitText("#database", "south");
+    assertThat(allThatTheTabHolds()).doesNotContain("marge", "Database north");
+  }
+
+  private static String allThatTheTabHolds() {
+    return String.valueOf(
+        browser.executeScript(
+            "return document.body.innerHTML + document.getElementById('statement').value"
+                + " + JSON.stringify(sessionStorage) + JSON.stringify(localStorage)"));
+  }
+
+  private static void openEditor(String offeredDatabase) throws IOException {
+    browser.findElement(By.linkText("SQL")).click();
+    awaitText("#database", offeredDatabase);
   }
 
   private static void signIn(String token) throws IOException {

@@ -33,6 +33,8 @@ public final class ConsoleEndpoints {
           "icon.svg",
           "main.js",
           "api.js",
+          "session.js",
+          "databases.js",
           "dom.js",
           "cluster.js",
           "procedures.js",

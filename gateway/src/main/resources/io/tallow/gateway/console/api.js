@@ -1,10 +1,6 @@
 // Calls the gateway that served the page.
 
-const TOKEN_KEY = "tallow-token";
-
-export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
-export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const forgetToken = () => sessionStorage.removeItem(TOKEN_KEY);
+import { currentToken, sessionSignal, startSession } from "./session.js";
 
 /** Keeps as digits the integers that a JavaScript number would round. */
 function exactly(key, value, context) {
@@ -12,11 +8,17 @@ function exactly(key, value, context) {
   return rounded ? context.source : value;
 }
 
-/** Throws an error with the reply's `status` if the gateway refuses. */
+/** Whether a call failed because its session ended. Nothing of it may then be shown. */
+export const isOutlived = (error) => error.name === "AbortError";
+
+/** Throws an error with the reply's `status` if the gateway refuses. A refused token ends the session. */
 export async function call(method, path, parameters = {}, body = undefined) {
-  const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {};
-  const reply = await fetch(`${path}?${new URLSearchParams(parameters)}`, { method, headers, body });
+  const headers = currentToken() === null ? {} : { Authorization: `Bearer ${currentToken()}` };
+  const signal = sessionSignal();
+  const reply = await fetch(`${path}?${new URLSearchParams(parameters)}`, { method, headers, body, signal });
   const content = JSON.parse(await reply.text(), exactly);
+  if (reply.status === 401 && !signal.aborted) startSession(null, currentToken() === null ? "" : content.error);
+  signal.throwIfAborted();
   if (!reply.ok) throw Object.assign(new Error(content.error), { status: reply.status });
   return content;
 }

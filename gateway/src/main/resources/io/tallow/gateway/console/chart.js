@@ -1,6 +1,7 @@
 // Draws a result over time: one line for each numeric column and each combination of its texts.
 
 import { span } from "./dom.js";
+import { onSessionEnd } from "./session.js";
 
 const COLOURS = ["#d97706", "#2563eb", "#16a34a", "#dc2626", "#9333ea", "#0891b2", "#db2777", "#65a30d"];
 const MAX_LINES = 24;
@@ -11,9 +12,16 @@ const AXIS = { stroke: "#88837a", grid: { stroke: "#88837a30", width: 1 }, ticks
 let plot;
 let resizing;
 
-export function drawChart(container, result) {
+function dropChart() {
   plot?.destroy();
   resizing?.disconnect();
+  plot = resizing = undefined;
+}
+
+onSessionEnd(dropChart);
+
+export function drawChart(container, result) {
+  dropChart();
   const lines = linesOf(result);
   container.hidden = lines.length === 0;
   if (container.hidden) return;

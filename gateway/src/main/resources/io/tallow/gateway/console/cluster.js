@@ -3,6 +3,7 @@
 import { call, records } from "./api.js";
 import { byId, card, count, element, span, stateLabel, table, toneOf } from "./dom.js";
 import { isUnfinished, procedureTable } from "./procedures.js";
+import { onSessionEnd } from "./session.js";
 
 const SHOWN_PER_NODE = 400;
 const SHOWN_ROWS = 8;
@@ -11,6 +12,7 @@ const ROLES = ["coordinator", "gateway", "disk", "storage"];
 
 /** By region: its epoch, and when it was seen to rise. */
 let epochs = new Map();
+onSessionEnd(() => epochs.clear());
 
 export async function showCluster() {
   const [nodes, regions, report] = await Promise.all([

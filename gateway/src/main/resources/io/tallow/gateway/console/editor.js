@@ -1,12 +1,20 @@
 // Runs a statement, and shows its result as a table and a chart.
 
-import { sql } from "./api.js";
+import { isOutlived, sql } from "./api.js";
 import { drawChart } from "./chart.js";
 import { byId, count, duration, element, span, table } from "./dom.js";
+import { chosenDatabase, onSessionEnd } from "./session.js";
 
 const SHOWN_ROWS = 1000;
 
 export function setUpEditor() {
+  const hint = byId("outcome").textContent;
+  onSessionEnd(() => {
+    byId("statement").value = "";
+    byId("chart").hidden = true;
+    byId("run").disabled = false;
+    say("faint", hint);
+  });
   byId("editor").onsubmit = (event) => {
     event.preventDefault();
     run();
@@ -29,21 +37,23 @@ function say(className, textContent) {
 
 async function run() {
   const started = performance.now();
+  const database = chosenDatabase();
+  const place = database === "" ? "No database" : `Database ${database}`;
   byId("run").disabled = true;
   byId("result").replaceChildren();
   byId("chart").hidden = true;
-  say("faint", "Running…");
+  say("faint", `${place}: running…`);
   try {
-    const result = await sql(byId("statement").value, byId("database").value);
+    const result = await sql(byId("statement").value, database);
     const what = result.columns.length === 0 ? result.command : count(result.rows.length, "row");
     const cut = result.rows.length > SHOWN_ROWS ? `; the table shows the first ${SHOWN_ROWS}` : "";
-    say("faint", `${what} in ${duration(performance.now() - started)}${cut}`);
+    say("faint", `${place}: ${what} in ${duration(performance.now() - started)}${cut}`);
     if (result.columns.length > 0) show(result);
   } catch (error) {
-    say("bad", error.message);
-  } finally {
-    byId("run").disabled = false;
+    if (isOutlived(error)) return;
+    say("bad", `${place}: ${error.message}`);
   }
+  byId("run").disabled = false;
 }
 
 function show(result) {

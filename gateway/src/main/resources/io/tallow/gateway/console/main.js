@@ -1,10 +1,12 @@
 // Switches between views, keeps the visible one fresh, and asks for a token when one is needed.
 
-import { call, forgetToken, hasToken, setToken } from "./api.js";
+import { isOutlived } from "./api.js";
 import { showCluster } from "./cluster.js";
-import { byId, element } from "./dom.js";
+import { loadCatalog } from "./databases.js";
+import { byId } from "./dom.js";
 import { setUpEditor } from "./editor.js";
 import { showProcedures } from "./procedures.js";
+import { chooseDatabase, currentToken, onSessionEnd, startSession } from "./session.js";
 import { showTables } from "./tables.js";
 
 const REFRESH_MILLIS = 1000;
@@ -18,15 +20,6 @@ const VIEWS = {
 let timer;
 let latestRefresh = 0;
 
-async function loadCatalog() {
-  const choice = byId("database");
-  const chosen = choice.value;
-  const catalog = await call("GET", "admin/catalog", { db: chosen });
-  choice.replaceChildren(...catalog.databases.map((name) =>
-    element("option", { value: name, selected: name === chosen }, name)));
-  return choice.value === chosen ? catalog : loadCatalog();
-}
-
 function currentView() {
   const name = location.hash.slice(1);
   return Object.hasOwn(VIEWS, name) ? name : "cluster";
@@ -39,7 +32,7 @@ function reveal(name) {
     document.querySelector(`nav a[href="#${each}"]`).ariaCurrent = String(each === name);
   }
   byId("sign-in").hidden = name !== null;
-  byId("sign-out").hidden = !hasToken();
+  byId("sign-out").hidden = currentToken() === null;
   byId("database-choice").hidden = !VIEWS[name]?.byDatabase;
 }
 
@@ -60,29 +53,35 @@ async function refresh() {
     await VIEWS[name].show();
     report(null);
   } catch (error) {
-    again = error.status !== 401;
-    report(again ? `This view is out of date: ${error.message}` : hasToken() ? error.message : null);
-    if (!again) {
-      forgetToken();
-      reveal(null);
-    }
+    if (isOutlived(error)) return;
+    again = true;
+    report(`This view is out of date: ${error.message}`);
   }
   // A large cluster is slower to list, and so is asked less often.
   const pause = Math.min(REFRESH_MILLIS + 2 * (performance.now() - started), 3 * REFRESH_MILLIS);
   if (again && thisRefresh === latestRefresh && !document.hidden) timer = setTimeout(refresh, pause);
 }
 
+onSessionEnd((refusal) => {
+  clearTimeout(timer);
+  document.querySelectorAll("[data-private]").forEach((each) => each.replaceChildren());
+  report(refusal || null);
+  if (refusal === null) refresh();
+  else reveal(null);
+});
+
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  setToken(byId("token").value.trim());
+  startSession(byId("token").value.trim());
   byId("token").value = "";
+};
+byId("sign-out").onclick = () => startSession(null);
+byId("database").onchange = () => {
+  chooseDatabase(byId("database").value);
+  // Their buttons would query the new database.
+  byId("tables-view").replaceChildren();
   refresh();
 };
-byId("sign-out").onclick = () => {
-  forgetToken();
-  location.reload();
-};
-byId("database").onchange = refresh;
 window.onhashchange = refresh;
 document.onvisibilitychange = () => document.hidden || !VIEWS[currentView()].live || refresh();
 setUpEditor();

@@ -2,15 +2,22 @@
 
 import { byId, card, count, duration, element, span, table } from "./dom.js";
 import { propose } from "./editor.js";
+import { chosenDatabase } from "./session.js";
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
 export function showTables({ databases, tables }) {
-  const hint = databases.length === 0
-    ? "There is no database to show. Make one with CREATE DATABASE."
-    : "This database has no tables. A write or CREATE TABLE makes one.";
   byId("tables-view").replaceChildren(
-    element("div", {}, tables.length === 0 ? card("No tables", hint) : tables.map(tableCard)));
+    element("div", {}, tables.length === 0 ? card("No tables", hint(databases)) : tables.map(tableCard)));
+}
+
+function hint(databases) {
+  const chosen = chosenDatabase();
+  if (databases.includes(chosen)) return `Database ${chosen} has no tables. A write or CREATE TABLE makes one.`;
+  if (chosen !== "") return `Database ${chosen} does not exist, or this token may not read it.`;
+  return databases.length === 0
+    ? "There is no database to show. Make one with CREATE DATABASE."
+    : "Choose a database above.";
 }
 
 function tableCard({ name, version, regions, ttl_millis, columns }) {
@@ -31,5 +38,5 @@ function lastHour(name, columns) {
   const numbers = columns.filter((column) => /^(double|bigint)/.test(column.type)).slice(0, 3);
   const values = numbers.map((column) => `avg(${quoted(column.name)}) AS ${quoted(column.name)}`);
   return `SELECT date_bin(INTERVAL '1 minute', ${time}) AS minute, ${values.join(", ") || "count(*)"}\n`
-    + `FROM ${quoted(name)}\nWHERE ${time} > now() - INTERVAL '1 hour'\nGROUP BY 1 ORDER BY 1`;
+    + `FROM ${quoted(name)}\nWHERE ${time} > now() - INTERVAL '1 hour' AND ${time} <= now()\nGROUP BY 1 ORDER BY 1`;
 }

@@ -15,3 +15,6 @@ files of about a million rows, and searches those one at a time.
 text. Quotes cannot carry that, since many programs quote everything. The spreadsheets' leading apostrophe does. Stripping every
 leading apostrophe on import would turn `'s-Hertogenbosch` into another town, so one is stripped only where the export
 would have added it.
+
+A spreadsheet set to semicolons does not see the quotes of a comma-separated cell, and would run the middle of `x;=1+1;`.
+Quoting alone was therefore no fix. A formula's sign after any separator or line break gets an apostrophe as well.

@@ -188,8 +188,10 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     TemporalAccessor parsed = pattern.parse(text);
     // The formatter takes 30 February for the month's last day. Its strict style refuses 24:00.
     TemporalAccessor written = pattern.parseUnresolved(text, new ParsePosition(0));
-    LocalDate day =
-        LocalDate.from(parsed).minus(parsed.query(DateTimeFormatter.parsedExcessDays()));
+    boolean endOfDay =
+        written.isSupported(ChronoField.HOUR_OF_DAY)
+            && written.getLong(ChronoField.HOUR_OF_DAY) == 24;
+    LocalDate day = LocalDate.from(parsed).minusDays(endOfDay ? 1 : 0);
     if (written.isSupported(ChronoField.DAY_OF_MONTH)
         && written.getLong(ChronoField.DAY_OF_MONTH) != day.getDayOfMonth()) {
       return null;

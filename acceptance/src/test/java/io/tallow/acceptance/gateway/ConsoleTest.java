@@ -209,7 +209,7 @@ class ConsoleTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void forgetsATenantWhoLeaves(boolean revoked) throws IOException {
-    signIn(cluster.createToken("leaver" + revoked, "north", "read"));
+    signIn(cluster.createToken(revoked ? "expelled" : "leaver", "north", "read"));
     browser.findElement(By.linkText("Tables")).click();
     awaitText("#tables-view", "masts");
     openEditor("north");
@@ -217,7 +217,7 @@ class ConsoleTest {
     awaitText("#result", "marge");
 
     if (revoked) {
-      root.post("/admin/tokens/drop?name=leaver" + revoked, new byte[0]).orThrow();
+      root.post("/admin/tokens/drop?name=expelled", new byte[0]).orThrow();
       await(
           "the refusal",
           () -> {

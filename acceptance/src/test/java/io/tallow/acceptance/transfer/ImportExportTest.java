@@ -159,6 +159,14 @@ class ImportExportTest {
   }
 
   @Test
+  void aCommentEndsAtAnyLineEnd() throws IOException {
+    Path file = file("ends.lp", "# old\rends x=1 1\r\nends x= 2\rends s=\"a\rb\" 3\r");
+    assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("line 3:");
+    assertThat(all("d", "ends").size()).isEqualTo(2);
+    assertThat(client.execute("d", "SELECT max(s) FROM ends").text(0, 0)).isEqualTo("a\rb");
+  }
+
+  @Test
   void secondsAreNotTakenForNanoseconds() throws IOException {
     Path file = file("seconds.lp", "seconds x=1 1700000000\n");
     assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("give --precision s,");

@@ -57,10 +57,13 @@ final class ColumnSurvey {
       guarded = true;
     } else if (observeNumber(text, line)) {
       numbers++;
-    } else if (Quantity.of(text) instanceof Quantity quantity) {
-      observeQuantity(quantity, text, line);
     } else {
-      observeWord(text, line);
+      Quantity quantity = Quantity.of(text);
+      if (quantity == null) {
+        observeWord(text, line);
+      } else {
+        observeQuantity(quantity, text, line);
+      }
     }
   }
 

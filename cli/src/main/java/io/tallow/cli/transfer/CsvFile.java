@@ -83,6 +83,8 @@ record CsvFile(SourceFile source, char separator, boolean quotes) {
     digests.finish();
   }
 
+  // Titles and padded cells have text after a closing quote. HiddenRows finds the harmful cases.
+  @SuppressWarnings("removal")
   void read(Visitor visitor) throws IOException {
     var builder =
         CsvReader.builder()

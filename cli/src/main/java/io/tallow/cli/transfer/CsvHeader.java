@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * Where a file's table starts, below any titles and comments, and what its columns are called.
@@ -17,6 +18,9 @@ import java.util.Objects;
  * @param units the lines between the names and the rows that are passed over
  */
 record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, List<Line> units) {
+  /** What a spreadsheet shows in place of a time. Such a row is bad, and no comment. */
+  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#{3,}|#N/A|#[A-Z/0]+[!?]");
+
   static CsvHeader find(SourceFile source, CsvOptions options) throws IOException {
     Candidate best = HeaderSearch.find(source, options);
     FileTop top = best.top();
@@ -71,7 +75,14 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     return other.number() <= line.number()
         || cells.equals(line.cells())
         || cells.stream().allMatch(String::isBlank)
-        || (cells.getFirst().startsWith("#") && (time.contains(0) || other.filledCells() == 1));
+        || isComment(other);
+  }
+
+  private boolean isComment(Line other) {
+    String first = other.cells().getFirst();
+    return first.startsWith("#")
+        && (other.filledCells() == 1
+            || (time.contains(0) && !SPREADSHEET_ERROR.matcher(first).matches()));
   }
 
   /** The names of the time columns, for a message. */

@@ -28,6 +28,7 @@ final class LineImport {
   private final StringBuilder entry = new StringBuilder();
   private Place place = Place.START;
   private boolean escaped;
+  private boolean afterReturn;
   private long line = 1;
   private long entryLine = 1;
   private long entries;
@@ -46,6 +47,7 @@ final class LineImport {
         int start = 0;
         for (int index = 0; index < length; index++) {
           if (endsEntry(buffer[index])) {
+            buffer[index] = '\n';
             String rest = new String(buffer, start, index + 1 - start);
             start = index + 1;
             finishEntry(rest);
@@ -94,14 +96,15 @@ final class LineImport {
     // Outside strings a backslash does not escape a backslash.
     boolean plain = !escaped;
     escaped = next == '\\' && (plain || place != Place.STRING);
-    if (next == '\n') {
-      line++;
+    boolean counted = afterReturn && next == '\n';
+    afterReturn = next == '\r' && place != Place.STRING;
+    if (next == '\n' || afterReturn) {
+      line += counted ? 0 : 1;
       return place != Place.STRING;
     }
     place =
         switch (place) {
-          case START ->
-              next == '#' ? Place.COMMENT : next == ' ' || next == '\r' ? place : Place.KEY;
+          case START -> next == '#' ? Place.COMMENT : next == ' ' ? place : Place.KEY;
           case COMMENT -> place;
           case KEY -> plain && next == ' ' ? Place.FIELDS : place;
           case FIELDS -> plain && next == '=' ? Place.VALUE_START : place;

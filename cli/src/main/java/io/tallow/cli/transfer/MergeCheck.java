@@ -115,7 +115,7 @@ final class MergeCheck {
             first.secondLine(),
             clashes,
             columns.isEmpty()
-                ? "No one column tells them all apart. Add several to --tags"
+                ? "No one column tells them all apart. Add several to --tags, give --zone if a clock change repeats the time"
                 : "Add a column that tells them apart to --tags ("
                     + String.join(" or ", columns)
                     + ")");

@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Keeps UTC from being assumed for a file whose heading names another zone. */
+/** Keeps UTC from being assumed for a file that names another zone. */
 final class StatedZone {
   private static final Pattern NOT_UTC =
       Pattern.compile(
@@ -19,12 +19,17 @@ final class StatedZone {
               + "|(?:Africa|America|Asia|Australia|Europe|Pacific)/\\w+"
               + "|(?i:local[ _]?time|time[ _(\\[]*local|ortszeit)");
 
+  private static final Pattern ZONE_COLUMN =
+      Pattern.compile("(?i)time.?zone|tz|(?:utc|gmt|tz).?offset");
+  private static final Pattern UTC = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
+
   private StatedZone() {}
 
   static void check(CsvHeader header, CsvOptions options) throws TransferException {
     if (options.zone != null || !dependsOnZone(header, options)) {
       return;
     }
+    checkColumns(header);
     Stream<String> titles =
         header.top().lines().stream()
             .filter(line -> line.number() < header.line().number())
@@ -38,6 +43,19 @@ final class StatedZone {
             ("the file's heading says %s, and its times have no offset; give their zone with"
                     + " --zone, such as Europe/Berlin, +01:00 or UTC")
                 .formatted(quote(zone.group())));
+      }
+    }
+  }
+
+  private static void checkColumns(CsvHeader header) throws TransferException {
+    for (String name : header.names().stream().filter(ZONE_COLUMN.asMatchPredicate()).toList()) {
+      int position = header.names().indexOf(name);
+      if (header.top().rows(header.line(), header.time()).stream()
+          .anyMatch(row -> !UTC.matcher(row.cell(position)).matches())) {
+        throw new TransferException(
+            ("column %s names a zone, and the times have no offset; give --zone, or add the column"
+                    + " to --time if it holds offsets such as +01:00")
+                .formatted(quote(name)));
       }
     }
   }

@@ -57,6 +57,12 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
             && (isTimeName(names.get(timed.getFirst()))
                 || usual.stream().anyMatch(this::hasClocks));
     List<Integer> choices = both.size() == 1 ? both : usual.size() == 1 && !dated ? usual : timed;
+    if (timed.isEmpty() && usual.size() == 1 && hasClocks(usual.getFirst())) {
+      throw new TransferException(
+          ("column %s holds clocks, but no column holds dates that can be read; name both with"
+                  + " --time, and give their spelling with --time-format")
+              .formatted(list(usual)));
+    }
     if (choices.size() == 1) {
       return choices.getFirst();
     }

@@ -43,8 +43,6 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
   private static final LocalDateTime SPREADSHEET_DAY_ZERO =
       LocalDate.of(1899, 12, 30).atStartOfDay();
 
-  private static final Instant LATEST_LIKELY = Instant.now().plus(Duration.ofDays(366));
-
   private enum Order {
     YMD,
     DMY,
@@ -56,7 +54,8 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     if (format != null) {
       return List.of(named(format, zone));
     }
-    var unix = new TimeSpelling("Unix time", TimeSpelling::recentUnixTime);
+    Instant latest = Instant.now().plus(Duration.ofDays(366));
+    var unix = new TimeSpelling("Unix time", text -> recentUnixTime(text, latest));
     return List.of(named("ymd", zone), named("dmy", zone), named("mdy", zone), unix);
   }
 
@@ -220,13 +219,13 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
   }
 
   /** Since 2001, the number of digits tells the unit. Far ahead, they more likely spell a date. */
-  private static @Nullable Moment recentUnixTime(String text) {
+  private static @Nullable Moment recentUnixTime(String text, Instant latest) {
     int digits = text.split("[.,]", 2)[0].length();
     Moment time =
         digits >= 10 && digits % 3 == 1 && text.charAt(0) > '0'
             ? unixTime(text, 19 - digits)
             : null;
-    return time == null || time.earlier().isAfter(LATEST_LIKELY) ? null : time;
+    return time == null || time.earlier().isAfter(latest) ? null : time;
   }
 
   private static @Nullable Moment unixTime(String text, int digitsToNanos) {

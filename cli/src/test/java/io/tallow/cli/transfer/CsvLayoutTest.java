@@ -61,6 +61,8 @@ class CsvLayoutTest {
           time,x\\2023-05-05,1\\time,x,y\\2023-05-06,1,2\\2023-05-07,1,2\\2023-05-08,1,2 | | line 2 looks like a row
           at,x\\when,furlongs\\2023-05-06,1 | | --header gives the line of names
           time,x\\2023-13-45,Bad\\2023-05-06,1 | --missing=Bad | line 2: '2023-13-45'
+          time,x\\2023-05-06,1\\########,2 | | line 3: '########' in column
+          time,x\\2023-05-06,1\\#VALUE!,2 | | line 3: '#VALUE!' in column
           time,x\\,7\\2023-05-06,1 | | line 2: '' in column 'time'
           time,x\\soon,1\\later,2 | --skip-bad-rows | every row is bad
           time,x\\2023-05-06,95 kW\\2023-05-07,100 kW | | line 2, column 'x': '95 kW' is more than a number

@@ -50,6 +50,8 @@ class CsvTimesTest {
           at,x\\6/5/23 24:00,1 | --time-format=d/M/yy HH:mm | 05-07T00:00
           ,x\\2023-05-06 08:00:00+02:00,1 | | 05-06T06:00
           Time (CET),x\\2023-05-06 08:00,1 | --zone=+01:00 | 05-06T07:00
+          time,tz,x\\2023-05-06 08:00,+01:00,1 | --time=time,tz | 05-06T07:00
+          time,tz,x\\2023-05-06 08:00,UTC,1 | | 05-06T08:00
           Time (CET),x\\2023-05-06 08:00+01:00,1 | | 05-06T07:00
           time,x\\2023-10-29 02:30,1 | --zone=Europe/Berlin --repeated-hour=later | 10-29T01:30
           """)
@@ -76,6 +78,8 @@ class CsvTimesTest {
           date,hour,x\\2023-05-06,8,1 | | '2023-05-06 8' in columns 'date', 'hour' is not a time
           date,time,x\\2023-05-06,08:10,1\\2023-05-07,,1 | | line 3: '2023-05-07 ' in columns
           time,x\\30/2/23,1 | --time-format=d/M/yy | line 2: '30/2/23' in column 'time' is not a time
+          time,tz,x\\2023-05-06 08:00,+01:00,1 | | column 'tz' names a zone
+          date,time,x\\45052,08:00,1 | | no column holds dates
           Time (UTC+1),x\\2023-05-06 08:00,1 | | heading says 'UTC+1'
           `# Zone: Europe/Oslo\\time,x\\2023-05-06 08:00,1` | | heading says 'Europe/Oslo'
           time,x\\CET,kW\\2023-05-06 08:00,1 | | heading says 'CET'

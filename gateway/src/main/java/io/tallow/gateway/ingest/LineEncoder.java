@@ -48,7 +48,13 @@ public final class LineEncoder implements LineParser.Sink {
   }
 
   public static RowSource of(Body body, Precision precision) {
-    return plan -> LineParser.parse(body, precision, plan.nowNanos(), new LineEncoder(plan));
+    // PostgreSQL clients hold microseconds, and must be able to send a default time back.
+    return plan ->
+        LineParser.parse(
+            body,
+            precision,
+            Precision.MICROSECONDS.truncate(plan.nowNanos()),
+            new LineEncoder(plan));
   }
 
   @Override

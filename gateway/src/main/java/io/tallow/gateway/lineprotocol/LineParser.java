@@ -49,8 +49,7 @@ public final class LineParser {
     this.body = body;
     this.bytes = body.bytes();
     this.precision = precision;
-    // PostgreSQL clients hold microseconds, and must be able to send this time back.
-    this.defaultTime = precision.truncate(Precision.MICROSECONDS.truncate(nowNanos));
+    this.defaultTime = precision.truncate(nowNanos);
     this.sink = sink;
     text = new TextScanner(body);
     numbers = new NumberScanner(body, text);

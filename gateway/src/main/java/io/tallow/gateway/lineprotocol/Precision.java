@@ -45,7 +45,7 @@ public enum Precision {
   }
 
   /** Drops the part of a time that this unit cannot express. */
-  long truncate(long timeNanos) {
+  public long truncate(long timeNanos) {
     return timeNanos - Math.floorMod(timeNanos, nanos);
   }
 }

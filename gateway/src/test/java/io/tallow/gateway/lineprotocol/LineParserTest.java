@@ -19,7 +19,7 @@ class LineParserTest {
     assertThat(parsed.points())
         .containsExactly(
             new Point("m", Map.of("t", "a"), Map.of("v", 1.0), 5),
-            new Point("m", Map.of(), Map.of("v", 2.0), 42_123_456_000L));
+            new Point("m", Map.of(), Map.of("v", 2.0), Parsed.NOW));
   }
 
   @Test

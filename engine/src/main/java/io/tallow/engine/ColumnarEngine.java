@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.memtable.PagePool;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
-import io.tallow.engine.object.Run;
+import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.model.ErrorCode;
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnarEngine implements Engine {
   private static final int OBJECT_BYTES = 8 << 20;
   private static final long LEAST_SCAN_BYTES = 64 << 20;
+  private static final long LEAST_REWRITE_BYTES = 64 << 20;
 
   private final Resources resources;
   private final Scanner scanner;
@@ -36,18 +37,32 @@ public final class ColumnarEngine implements Engine {
   /**
    * What the regions share.
    *
-   * @param objectBytes the size at which a flush or compaction starts another object
+   * @param objectBytes the size at which a flush or compaction starts another object, and about how
+   *     much of them a scan holds at once
    */
   record Resources(
-      Executor workers, PageCache cache, PagePool pages, LongSupplier nanoClock, int objectBytes) {
+      Executor workers,
+      PageCache cache,
+      PagePool pages,
+      MemoryBudget rewriteMemory,
+      LongSupplier nanoClock,
+      int objectBytes) {
     /** Spare pages of memtables may take a sixteenth of the cache's size, on top. */
     Resources(Executor workers, long cacheBytes, LongSupplier nanoClock, int objectBytes) {
       this(
           workers,
           new PageCache(cacheBytes),
           new PagePool(cacheBytes / 16),
+          new MemoryBudget(
+              "a storage node's memory for flushes and compactions",
+              Math.max(LEAST_REWRITE_BYTES, cacheBytes / 2),
+              ErrorCode.LIMIT_EXCEEDED),
           nanoClock,
           objectBytes);
+    }
+
+    Allotment allot(Executor turns, Reservation memory) {
+      return new Allotment(turns, memory, nanoClock, objectBytes);
     }
   }
 
@@ -59,7 +74,13 @@ public final class ColumnarEngine implements Engine {
    */
   public ColumnarEngine(
       Executor workers, int parallelism, long cacheBytes, LongSupplier nanoClock) {
-    this(new Resources(workers, cacheBytes, nanoClock, OBJECT_BYTES), parallelism);
+    this(
+        new Resources(
+            workers,
+            cacheBytes,
+            nanoClock,
+            Math.clamp(cacheBytes / 32, OBJECT_BYTES / 4, OBJECT_BYTES)),
+        parallelism);
   }
 
   ColumnarEngine(Resources resources, int parallelism) {
@@ -75,9 +96,9 @@ public final class ColumnarEngine implements Engine {
   @Override
   public CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
-    CompletableFuture<List<Run>> runs =
+    CompletableFuture<Manifest> runs =
         manifest == null
-            ? completedFuture(List.of())
+            ? completedFuture(Manifest.EMPTY)
             : objects
                 .read(manifest, 0, -1)
                 .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
@@ -96,7 +117,7 @@ public final class ColumnarEngine implements Engine {
 
   @Override
   public long oldestTime(ObjectName manifest, byte[] contents) {
-    return Manifest.oldestTime(manifest, contents);
+    return Manifest.decode(manifest, contents, RegionObjects.NONE, resources.cache()).minTime();
   }
 
   @Override
@@ -111,7 +132,11 @@ public final class ColumnarEngine implements Engine {
       ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory) {
     List<RegionView> views = new ArrayList<>(snapshots.size());
     snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).view()));
-    return scanner.scan(plan, views, turns, memory);
+    return scanner.scan(plan, views, resources.allot(turns, memory));
+  }
+
+  MemoryBudget rewriteMemory() {
+    return resources.rewriteMemory();
   }
 
   /** Returns the memory that cached pages and indexes hold. */

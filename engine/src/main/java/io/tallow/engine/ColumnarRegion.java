@@ -6,13 +6,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
-import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,11 @@ final class ColumnarRegion implements RegionStore {
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
+  private @Nullable RunRewriter rewriter;
   private volatile boolean closed;
+
+  /** Halves when runs overlap so much in keys and times that no slice of them fits in memory. */
+  private volatile int mostRuns = Integer.MAX_VALUE;
 
   ColumnarRegion(
       ColumnarEngine.Resources resources,
@@ -44,14 +49,14 @@ final class ColumnarRegion implements RegionStore {
       KeyRange range,
       RegionObjects folder,
       @Nullable ObjectName manifest,
-      List<Run> runs) {
+      Manifest contents) {
     this.resources = resources;
     this.number = number;
     this.range = range;
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
-    versions = new Versions(Run.keeping(runs, extent -> range.overlaps(extent.keys())));
+    versions = new Versions(contents.keeping(extent -> range.overlaps(extent.keys())));
     active = newMemtable();
   }
 
@@ -60,7 +65,7 @@ final class ColumnarRegion implements RegionStore {
    * the first scan waits only for pages. If one fails, the scan that needs it asks again.
    */
   void prefetchIndexes() {
-    List<StoredObject> objects = versions.current().objects;
+    List<StoredObject> objects = versions.current().manifest.objects();
     long newest = objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(0);
     objects.reversed().stream()
         .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
@@ -85,7 +90,7 @@ final class ColumnarRegion implements RegionStore {
       memtables.add(active.view());
     }
     var stamp = new RegionView.Stamp(number, version.number, active.position(), flushes);
-    return new Pin(version, new RegionView(range, stamp, version.objects, memtables));
+    return new Pin(version, new RegionView(range, stamp, version.manifest, memtables));
   }
 
   private List<MemtableView> frozenViews() {
@@ -106,7 +111,7 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public long storedBytes() {
     // The child of a split still lists objects that are partly its sibling's.
-    return versions.current().objects.stream()
+    return versions.current().manifest.objects().stream()
         .filter(o -> range.contains(o.extent().firstKey()) && range.contains(o.extent().lastKey()))
         .mapToLong(object -> object.summary().bytes())
         .sum();
@@ -114,7 +119,7 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public long oldestStoredTime() {
-    return Run.minTimeOf(versions.current().runs);
+    return versions.current().manifest.minTime();
   }
 
   @Override
@@ -128,7 +133,7 @@ final class ColumnarRegion implements RegionStore {
     if (!active.isEmpty()) {
       return active.sampleKeys(KEY_SAMPLE);
     }
-    return versions.current().objects.stream()
+    return versions.current().manifest.objects().stream()
         .mapToLong(object -> object.extent().keys().middle())
         .toArray();
   }
@@ -144,18 +149,19 @@ final class ColumnarRegion implements RegionStore {
       frozen.add(active);
       active = active.successor();
     }
-    List<Run> runs = versions.current().runs;
-    long flushTime = Math.max(nowNanos, runs.isEmpty() ? 0 : runs.getLast().lastFlush());
-    RegionView input = new RegionView(range, RegionView.Stamp.NONE, List.of(), frozenViews());
+    Manifest contents = versions.current().manifest;
+    int end = contents.runs().size();
     RewritePlan plan =
-        new RewritePlan(runs, input, List.of(), flushTime, flushTime, schema, nowNanos);
+        new RewritePlan(
+            RewritePlan.Kind.FLUSH, range, contents, end, end, frozenViews(), schema, nowNanos);
     return new Replacement(plan);
   }
 
   @Override
   public @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full) {
     RewritePlan plan =
-        new CompactionPolicy(range, schema, nowNanos).plan(versions.current().runs, full);
+        new CompactionPolicy(range, versions.current().manifest, schema, nowNanos, mostRuns)
+            .plan(full);
     return plan == null ? null : new Replacement(plan);
   }
 
@@ -170,7 +176,7 @@ final class ColumnarRegion implements RegionStore {
   public CompletableFuture<?> warm(long nowNanos) {
     BooleanSupplier wanted = () -> !closed && !resources.cache().isNearlyFull();
     CompletableFuture<Boolean> previous = completedFuture(true);
-    for (StoredObject object : versions.current().objects.reversed()) {
+    for (StoredObject object : versions.current().manifest.objects().reversed()) {
       if (object.extent().maxTime() >= nowNanos - CompactionPolicy.HOT_NANOS) {
         previous =
             previous.thenCompose(
@@ -183,10 +189,13 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public void close() {
     closed = true;
+    if (rewriter != null) {
+      rewriter.stop();
+    }
     frozen.clear();
     active = newMemtable();
     // A flush may still read the memtables.
-    versions.install(List.of(), List.of());
+    versions.install(Manifest.EMPTY, List.of());
   }
 
   /** A snapshot, which is closed on the region's thread. */
@@ -216,26 +225,38 @@ final class ColumnarRegion implements RegionStore {
   /** Writes a plan's input again as one run, and then swaps that run in. */
   private final class Replacement implements Rewrite {
     private final RewritePlan plan;
-    private final RunRewriter rewriter;
+    private final RunRewriter work;
     private volatile @Nullable Written written;
 
-    private record Written(ObjectName manifest, List<Run> runs) {}
+    private record Written(ObjectName manifest, Manifest contents) {}
 
     Replacement(RewritePlan plan) {
       this.plan = plan;
-      rewriter = new RunRewriter(resources, folder, plan, () -> closed);
+      work = new RunRewriter(resources, folder, plan);
+      rewriter = work;
     }
 
     @Override
     public CompletableFuture<ObjectName> write() {
-      return rewriter.run().thenApply(plan::runsWith).thenCompose(this::writeManifest);
+      return work.run()
+          .whenComplete((_, failure) -> learnFrom(failure))
+          .thenApply(plan::manifestWith)
+          .thenCompose(this::writeManifest);
     }
 
-    private CompletableFuture<ObjectName> writeManifest(List<Run> runs) {
+    private void learnFrom(@Nullable Throwable failure) {
+      if (failure != null
+          && TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
+          && plan.end() - plan.start() > 2) {
+        mostRuns = Math.ceilDiv(plan.end() - plan.start(), 2);
+      }
+    }
+
+    private CompletableFuture<ObjectName> writeManifest(Manifest contents) {
       return folder
-          .write(Manifest.encode(runs))
+          .write(contents.encode())
           .thenApply(name -> {
-            written = new Written(name, runs);
+            written = new Written(name, contents);
             return name;
           });
     }
@@ -243,16 +264,18 @@ final class ColumnarRegion implements RegionStore {
     @Override
     public void install() {
       Written outcome = requireNonNull(written);
+      rewriter = null;
       manifest = outcome.manifest();
-      flushes = flushes.followedBy(plan.input().memtables());
-      List<Memtable> flushed = frozen.subList(0, plan.input().memtables().size());
-      versions.install(outcome.runs(), List.copyOf(flushed));
+      flushes = flushes.followedBy(plan.memtables());
+      List<Memtable> flushed = frozen.subList(0, plan.memtables().size());
+      versions.install(outcome.contents(), List.copyOf(flushed));
       flushed.clear();
     }
 
     @Override
     public void abandon() {
-      rewriter.evictOutput();
+      rewriter = null;
+      work.evictOutput();
     }
   }
 }

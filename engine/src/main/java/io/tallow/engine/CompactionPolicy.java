@@ -1,7 +1,8 @@
 package io.tallow.engine;
 
+import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
-import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.object.StoredObject;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import java.util.List;
@@ -11,63 +12,66 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses runs to merge. Only neighbours merge, since their order decides which write wins, and
  * only runs of similar size, so a sample is rewritten about once each time its run grows fourfold.
+ *
+ * @param mostRuns how many runs one rewrite may read
  */
-final class CompactionPolicy {
+record CompactionPolicy(
+    KeyRange range, Manifest manifest, TableSchema schema, long nowNanos, int mostRuns) {
   /** Rows this recent are meant to be served from memory. */
   static final long HOT_NANOS = TimeUnit.MINUTES.toNanos(65);
 
   private static final int FAN_IN = 4;
-  private static final int LEAST_GROWTH = 3;
   private static final long MOST_WEIGHT = 512 << 20;
-
-  /** A rewrite holds all stored rows of one series in memory. */
-  private static final long MOST_WEIGHT_PER_SERIES = 32 << 20;
 
   /** Keeps the run that holds the start of the last hour from dragging much else into the cache. */
   private static final long HOT_SPAN_NANOS = TimeUnit.MINUTES.toNanos(50);
 
-  private static final long COLD_SPAN_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final long LEAST_COLD_SPAN_NANOS = TimeUnit.DAYS.toNanos(1);
 
   /** Past this many runs, small neighbours merge whatever their sizes. */
   private static final int CROWDED_RUNS = 24;
 
-  private final KeyRange range;
-  private final TableSchema schema;
-  private final long nowNanos;
+  /** A digest pays once last values would be read from so many objects, or so many rows each. */
+  private static final int DIGEST_OBJECTS = 16;
 
-  CompactionPolicy(KeyRange range, TableSchema schema, long nowNanos) {
-    this.range = range;
-    this.schema = schema;
-    this.nowNanos = nowNanos;
-  }
+  private static final int DIGEST_ROWS_PER_SERIES = 2048;
 
-  @Nullable RewritePlan plan(List<Run> runs, boolean full) {
+  @Nullable RewritePlan plan(boolean full) {
+    List<Run> runs = manifest.runs();
     if (runs.isEmpty()) {
       return null;
     }
     if (full) {
-      return merging(runs, startOfFullMerge(runs), runs.size());
+      return planOf(RewritePlan.Kind.COMPACTION, startOfFullMerge(runs), runs.size());
     }
     long oldestLive = schema.oldestLiveTime(nowNanos);
-    if (Run.objectsOf(runs).stream().anyMatch(object -> object.extent().maxTime() < oldestLive)) {
+    if (manifest.objects().stream().anyMatch(object -> object.extent().maxTime() < oldestLive)) {
       // Any rewrite drops the objects that have expired whole.
-      return merging(runs, 0, 0);
+      return planOf(RewritePlan.Kind.COMPACTION, 0, 0);
     }
     for (int end = runs.size(); end > 0; end--) {
       int start = startOfMerge(runs, end);
       if (start < end) {
-        return merging(runs, start, end);
+        return planOf(RewritePlan.Kind.COMPACTION, start, end);
       }
     }
-    return null;
+    int digested = manifest.digestedRuns();
+    return isDigestDue(runs.subList(digested, runs.size()))
+        ? planOf(
+            RewritePlan.Kind.DIGEST,
+            digested,
+            digested + Math.min(runs.size() - digested, mostRuns))
+        : null;
   }
 
-  private static int startOfFullMerge(List<Run> runs) {
+  /** The region cannot flush meanwhile, so even this has an end. */
+  private int startOfFullMerge(List<Run> runs) {
     int start = runs.size() - 1;
-    long perSeries = runs.getLast().weightPerSeries();
+    long total = runs.getLast().weight();
     while (start > 0
-        && perSeries + runs.get(start - 1).weightPerSeries() <= MOST_WEIGHT_PER_SERIES) {
-      perSeries += runs.get(--start).weightPerSeries();
+        && runs.size() - start < mostRuns
+        && total + runs.get(start - 1).weight() <= 2 * MOST_WEIGHT) {
+      total += runs.get(--start).weight();
     }
     return start;
   }
@@ -76,26 +80,27 @@ final class CompactionPolicy {
   private int startOfMerge(List<Run> runs, int end) {
     Run last = runs.get(end - 1);
     int best = isStale(last) ? end - 1 : end;
+    int fanIn = Math.min(FAN_IN, mostRuns);
     long total = 0;
-    long perSeries = 0;
     long largest = 0;
-    for (int start = end - 1; start >= 0; start--) {
-      total += runs.get(start).weight();
-      largest = Math.max(largest, runs.get(start).weight());
-      perSeries += runs.get(start).weightPerSeries();
+    for (int start = end - 1; start >= Math.max(0, end - mostRuns); start--) {
+      long weight = runs.get(start).weight();
+      total += weight;
+      largest = Math.max(largest, weight);
       if (total > MOST_WEIGHT
-          || perSeries > MOST_WEIGHT_PER_SERIES
           || last.lastFlush() - runs.get(start).firstFlush() > longestSpan(last)) {
         break;
       }
-      boolean isBalanced = end - start >= FAN_IN && total >= largest * LEAST_GROWTH;
+      boolean isBalanced = end - start >= fanIn && total >= largest * fanIn * 3 / 4;
       best = isBalanced || end - start >= CROWDED_RUNS ? start : best;
     }
     return best;
   }
 
+  /** A run spans no more than its age, so a query of recent rows reads few older ones. */
   private long longestSpan(Run last) {
-    long span = last.lastFlush() >= nowNanos - HOT_NANOS ? HOT_SPAN_NANOS : COLD_SPAN_NANOS;
+    long age = nowNanos - last.lastFlush();
+    long span = age <= HOT_NANOS ? HOT_SPAN_NANOS : Math.max(LEAST_COLD_SPAN_NANOS, age);
     // Short runs expire whole, at no cost.
     return schema.ttlNanos() == 0 ? span : Math.min(span, schema.ttlNanos() / 4);
   }
@@ -106,17 +111,19 @@ final class CompactionPolicy {
     return expiredFor > schema.ttlNanos() / 2.0 || run.minTime() < schema.expiredBefore();
   }
 
-  private RewritePlan merging(List<Run> runs, int start, int end) {
-    RegionView input =
-        new RegionView(
-            range, RegionView.Stamp.NONE, Run.objectsOf(runs.subList(start, end)), List.of());
-    return new RewritePlan(
-        runs.subList(0, start),
-        input,
-        runs.subList(end, runs.size()),
-        runs.get(start).firstFlush(),
-        runs.get(Math.max(start, end - 1)).lastFlush(),
-        schema,
-        nowNanos);
+  /** Recent rows are left out of the count, since they are in memory and soon rewritten. */
+  private boolean isDigestDue(List<Run> undigested) {
+    List<StoredObject> cold =
+        Run.objectsOf(undigested).stream()
+            .filter(object -> object.extent().maxTime() < nowNanos - HOT_NANOS)
+            .toList();
+    long rows = cold.stream().mapToLong(object -> object.extent().rowCount()).sum();
+    long series = cold.stream().mapToLong(object -> object.extent().seriesCount()).sum();
+    return (cold.size() > DIGEST_OBJECTS || rows > series * DIGEST_ROWS_PER_SERIES)
+        && Manifest.costOf(cold) > FAN_IN * Manifest.costOf(manifest.digest());
+  }
+
+  private RewritePlan planOf(RewritePlan.Kind kind, int start, int end) {
+    return new RewritePlan(kind, range, manifest, start, end, List.of(), schema, nowNanos);
   }
 }

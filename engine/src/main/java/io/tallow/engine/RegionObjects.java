@@ -5,6 +5,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** A region's folder of objects. Safe on any thread; futures may complete on any thread. */
 public interface RegionObjects {
+  /** For a manifest that is only looked at. */
+  RegionObjects NONE =
+      new RegionObjects() {
+        @Override
+        public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<ObjectName> write(byte[] bytes) {
+          throw new UnsupportedOperationException();
+        }
+      };
+
   /** A length of -1 reads to the end. */
   CompletableFuture<byte[]> read(ObjectName name, int offset, int length);
 

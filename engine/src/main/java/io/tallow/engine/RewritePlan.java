@@ -1,47 +1,98 @@
 package io.tallow.engine;
 
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Tile;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.TagMatcher;
+import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.FieldKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A flush or a compaction: the input becomes one run between those that stay.
+ * A flush, a compaction or a new digest.
  *
- * @param firstFlush for the new {@link Run}
- * @param lastFlush for the new {@link Run}
+ * @param manifest the region's when the rewrite begins
+ * @param start the first of the runs that it reads
+ * @param end the run after those
+ * @param memtables what a flush reads
  */
 record RewritePlan(
-    List<Run> before,
-    RegionView input,
-    List<Run> after,
-    long firstFlush,
-    long lastFlush,
+    Kind kind,
+    KeyRange range,
+    Manifest manifest,
+    int start,
+    int end,
+    List<MemtableView> memtables,
     TableSchema schema,
     long nowNanos) {
+  /** Rows that are further from their flush than this go into objects of their own. */
+  private static final long STRAY_NANOS = TimeUnit.DAYS.toNanos(1);
 
-  /** Returns the region's runs once these objects have replaced the input. */
-  List<Run> runsWith(List<StoredObject> output) {
-    List<Run> runs = new ArrayList<>(before);
-    runs.add(new Run(output, firstFlush, lastFlush));
-    runs.addAll(after);
-    return Run.keeping(runs, extent -> extent.maxTime() >= schema.oldestLiveTime(nowNanos));
+  enum Kind {
+    FLUSH,
+    COMPACTION,
+    DIGEST
   }
 
-  /** Selects the region's rows that have not expired. */
-  Selection selection(int[] fields) {
-    long oldest = schema.oldestLiveTime(nowNanos);
-    return new Selection(input.range(), oldest, Long.MAX_VALUE, fields, TagMatcher.ANY);
+  /** Returns the objects that it reads, oldest first. */
+  List<StoredObject> input() {
+    List<StoredObject> objects =
+        new ArrayList<>(kind == Kind.DIGEST ? manifest.digest() : List.of());
+    objects.addAll(Run.objectsOf(manifest.runs().subList(start, end)));
+    return objects;
+  }
+
+  private long firstFlush() {
+    return start < end ? manifest.runs().get(start).firstFlush() : lastFlush();
+  }
+
+  long lastFlush() {
+    long earlier = end == 0 ? 0 : manifest.runs().get(end - 1).lastFlush();
+    return start < end ? earlier : Math.max(nowNanos, earlier);
+  }
+
+  /** Returns the region's manifest once these objects have been written. */
+  Manifest manifestWith(List<StoredObject> output) {
+    Manifest next =
+        kind == Kind.DIGEST
+            ? manifest.withDigest(output, end)
+            : manifest.replacing(start, end, new Run(output, firstFlush(), lastFlush()));
+    return next.keeping(extent -> extent.maxTime() >= schema.oldestLiveTime(nowNanos));
+  }
+
+  /**
+   * Selects the region's rows that have not expired. Those of a device whose clock is years wrong
+   * are kept apart, since every object would otherwise span those years, and no time could skip it.
+   */
+  List<Tile> tiles(BitSet storedFields) {
+    RegionView view = new RegionView(range, RegionView.Stamp.NONE, manifest, memtables);
+    int[] fields = keptFields(storedFields);
+    long[] lastTimes =
+        kind == Kind.DIGEST
+            ? new long[] {Long.MAX_VALUE}
+            : new long[] {firstFlush() - STRAY_NANOS, lastFlush() + STRAY_NANOS, Long.MAX_VALUE};
+    List<Tile> tiles = new ArrayList<>();
+    long first = schema.oldestLiveTime(nowNanos);
+    for (long last : lastTimes) {
+      if (last >= first) {
+        tiles.add(
+            Tile.of(view, input(), new Selection(range, first, last, fields, TagMatcher.ANY)));
+        first = last + 1;
+      }
+    }
+    return tiles;
   }
 
   /** Leaves out dropped columns. One that is newer than this schema is not dropped. */
-  int[] keptFields(BitSet stored) {
+  private int[] keptFields(BitSet stored) {
     BitSet columnIds = new BitSet();
     schema.columns().forEach(column -> columnIds.set(column.id()));
     return stored.stream()

@@ -6,85 +6,157 @@ import io.tallow.engine.codec.Effort;
 import io.tallow.engine.object.ObjectBuilder;
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.object.StoredObject;
-import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Cutter;
+import io.tallow.engine.scan.Futures;
 import io.tallow.engine.scan.Slice;
 import io.tallow.engine.scan.SliceWalk;
-import io.tallow.engine.scan.WorkEstimate;
+import io.tallow.engine.scan.Tile;
+import io.tallow.engine.scan.Turn;
+import io.tallow.engine.series.LastValues;
 import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
-/** Merges a plan's input and stores the result, a slice at a time and so in bounded memory. */
+/**
+ * Merges a plan's input and stores the result. It holds one slice of the input and one object of
+ * the output at a time, so its memory depends on neither's size.
+ */
 final class RunRewriter {
+  /** An object is held as blocks that grow by doubling, as pages, and whole while it is sent. */
+  private static final int COPIES_OF_OUTPUT = 4;
+
+  /** With less, the stripes of a few runs would often not fit together, and could not be merged. */
+  private static final long OBJECTS_PER_SLICE = 6;
+
+  private static final int WORK_PER_STEP = 16;
+  private static final int INDEXES_AT_ONCE = 16;
+
   private final ColumnarEngine.Resources resources;
   private final RegionObjects folder;
   private final RewritePlan plan;
-  private final BooleanSupplier cancelled;
+  private final Reservation memory;
   private final Queue<StoredObject> output = new ConcurrentLinkedQueue<>();
 
-  RunRewriter(
-      ColumnarEngine.Resources resources,
-      RegionObjects folder,
-      RewritePlan plan,
-      BooleanSupplier cancelled) {
+  RunRewriter(ColumnarEngine.Resources resources, RegionObjects folder, RewritePlan plan) {
     this.resources = resources;
     this.folder = folder;
     this.plan = plan;
-    this.cancelled = cancelled;
+    memory = resources.rewriteMemory().open(plan.kind().name());
   }
 
   CompletableFuture<List<StoredObject>> run() {
-    return plan.input()
-        .indexes(plan.selection(new int[0]))
-        .thenComposeAsync(this::merge, resources.workers())
+    long outputBytes = (long) COPIES_OF_OUTPUT * resources.objectBytes();
+    return memory
+        .chargeWhenFree(outputBytes)
+        .thenCompose(_ -> storedFields())
+        .thenComposeAsync(fields -> merge(plan.tiles(fields), outputBytes), resources.workers())
+        .whenComplete((_, failure) -> {
+          memory.close();
+          if (failure != null) {
+            evictOutput();
+          }
+        })
         .thenApply(_ -> List.copyOf(output));
   }
 
-  private CompletableFuture<Boolean> merge(List<RegionView.Indexed> objects) {
+  void stop() {
+    memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the region was closed"));
+  }
+
+  private CompletableFuture<BitSet> storedFields() {
     BitSet stored = new BitSet();
-    objects.forEach(object -> object.index().collectFields(stored));
-    plan.input().memtables().forEach(memtable -> memtable.collectFields(stored));
-    Selection selection = plan.selection(plan.keptFields(stored));
-    Effort effort = objects.isEmpty() ? Effort.QUICK : Effort.THOROUGH;
-    RunWriter writer = new RunWriter(selection.fields(), resources.objectBytes(), effort);
-    SliceWalk.Visitor visitor =
-        (_, series) -> {
-          writer.addAll(series);
-          return storeFinished(writer);
-        };
-    return new SliceWalk(
-            Slice.cut(plan.input(), objects, selection, WorkEstimate.EVERYTHING),
-            resources.workers(),
-            false,
-            visitor)
-        .start()
+    plan.memtables().forEach(memtable -> memtable.collectFields(stored));
+    CompletableFuture<?> read = completedFuture(true);
+    for (List<StoredObject> some :
+        plan.input().stream().gather(Gatherers.windowFixed(INDEXES_AT_ONCE)).toList()) {
+      read =
+          read.thenCompose(_ -> Futures.all(some.stream().map(StoredObject::index).toList()))
+              .thenAccept(indexes -> indexes.forEach(index -> index.collectFields(stored)));
+    }
+    return read.thenApply(_ -> stored);
+  }
+
+  private CompletableFuture<?> merge(List<Tile> tiles, long outputBytes) {
+    long sliceBytes =
+        Math.min(
+            OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
+    Merge merge = new Merge(tiles.getFirst().selection().fields(), sliceBytes);
+    return SliceWalk.rewrite(tiles, resources.allot(resources.workers(), memory), merge)
         .thenCompose(_ -> {
-          writer.finish();
-          return storeFinished(writer);
+          merge.writer.finish();
+          return merge.resumable();
         });
   }
 
-  private CompletableFuture<Boolean> storeFinished(RunWriter writer) {
-    if (cancelled.getAsBoolean()) {
-      evictOutput();
-      throw new TallowException(ErrorCode.UNAVAILABLE, "the region was closed");
+  private final class Merge implements SliceWalk.Visitor {
+    final RunWriter writer;
+    private final Cutter cutter;
+    private @Nullable Selection previous;
+    private @Nullable SeriesMerger current;
+
+    Merge(int[] fields, long sliceBytes) {
+      Effort effort = plan.kind() == RewritePlan.Kind.FLUSH ? Effort.QUICK : Effort.THOROUGH;
+      writer = new RunWriter(fields, resources.objectBytes(), effort);
+      cutter = new Cutter(sliceBytes, Cutter.Order.BY_KEY);
     }
-    // Rows that arrived lately are the ones that queries ask for.
-    boolean keep = plan.lastFlush() >= plan.nowNanos() - CompactionPolicy.HOT_NANOS;
-    CompletableFuture<Boolean> stored = completedFuture(true);
-    for (ObjectBuilder.Built built : writer.takeFinished()) {
-      stored =
-          stored
-              .thenCompose(_ -> StoredObject.store(built, folder, resources.cache(), keep))
-              .thenApply(output::add);
+
+    @Override
+    public List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
+      return Slice.fit(tile.view(), objects, tile.selection(), cutter);
     }
-    return stored;
+
+    @Override
+    public SliceWalk.Progress visit(Slice slice, SeriesMerger series, Turn turn) {
+      if (current == null) {
+        current = start(slice.selection(), series);
+      }
+      while (!writer.hasFinished()) {
+        int rows = writer.addSome(current);
+        if (rows < 0) {
+          current = null;
+          return SliceWalk.Progress.DONE;
+        }
+        if (turn.isOverAfter(WORK_PER_STEP + rows)) {
+          break;
+        }
+      }
+      return SliceWalk.Progress.PAUSED;
+    }
+
+    /** Slices over the same times follow each other by key. Others cannot share an object. */
+    private SeriesMerger start(Selection next, SeriesMerger series) {
+      if (previous != null
+          && (previous.minTime() != next.minTime() || previous.maxTime() != next.maxTime())) {
+        writer.finish();
+      }
+      previous = next;
+      return plan.kind() == RewritePlan.Kind.DIGEST
+          ? new SeriesMerger(next, List.of(new LastValues(series)))
+          : series;
+    }
+
+    @Override
+    public CompletableFuture<?> resumable() {
+      // Rows that arrived lately are the ones that queries ask for.
+      boolean keep = plan.lastFlush() >= plan.nowNanos() - CompactionPolicy.HOT_NANOS;
+      CompletableFuture<?> stored = completedFuture(true);
+      for (ObjectBuilder.Built built : writer.takeFinished()) {
+        stored =
+            stored
+                .thenCompose(_ -> StoredObject.store(built, folder, resources.cache(), keep))
+                .thenApply(output::add);
+      }
+      return stored;
+    }
   }
 
   void evictOutput() {

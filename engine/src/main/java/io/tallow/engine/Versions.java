@@ -1,37 +1,35 @@
 package io.tallow.engine;
 
 import io.tallow.engine.memtable.Memtable;
-import io.tallow.engine.object.Run;
+import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.StoredObject;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A region's installed runs, and the earlier lists of runs that snapshots still read. */
+/** A region's installed manifest, and the earlier ones that snapshots still read. */
 final class Versions {
   private final List<Version> retired = new ArrayList<>();
   private Version current;
 
-  /** One list of runs, oldest first, and the number of snapshots that hold it. */
+  /** One manifest, and the number of snapshots that hold it. */
   static final class Version {
     final long number;
-    final List<Run> runs;
-    final List<StoredObject> objects;
+    final Manifest manifest;
     private int pins;
 
     /** The memtables that its snapshots read and those of the next version do not. */
     private List<Memtable> flushed = List.of();
 
-    private Version(long number, List<Run> runs) {
+    private Version(long number, Manifest manifest) {
       this.number = number;
-      this.runs = runs;
-      objects = Run.objectsOf(runs);
+      this.manifest = manifest;
     }
   }
 
-  Versions(List<Run> runs) {
-    current = new Version(0, runs);
+  Versions(Manifest manifest) {
+    current = new Version(0, manifest);
   }
 
   Version current() {
@@ -53,22 +51,22 @@ final class Versions {
     }
     version.flushed = List.of();
     retired.remove(version);
-    evictUnused(version.objects);
+    evictUnused(version.manifest.allObjects());
   }
 
   /** Switches to runs that hold the rows of some memtables too, which only snapshots now read. */
-  void install(List<Run> runs, List<Memtable> flushed) {
+  void install(Manifest manifest, List<Memtable> flushed) {
     Version previous = pin();
     previous.flushed = flushed;
     retired.add(previous);
-    current = new Version(previous.number + 1, runs);
+    current = new Version(previous.number + 1, manifest);
     release(previous);
   }
 
   /** Returns the objects of the installed runs and of those that snapshots hold. */
   Set<StoredObject> liveObjects() {
-    Set<StoredObject> live = new LinkedHashSet<>(current.objects);
-    retired.forEach(version -> live.addAll(version.objects));
+    Set<StoredObject> live = new LinkedHashSet<>(current.manifest.allObjects());
+    retired.forEach(version -> live.addAll(version.manifest.allObjects()));
     return live;
   }
 

@@ -125,10 +125,8 @@ final class RandomPlans {
 
   private ScanPlan.Groups groups(List<Expression.Column> columns, long now, long tick) {
     long width = random.nextLong(1, random.nextBoolean() ? 20 * tick : now + 2);
-    List<Expression> keys =
-        some(
-            List.of(
-                FARM, new Expression.Bucket(TIME, width, random.nextLong(width)), TURBINE, BLADE));
+    var bucket = new Expression.Bucket(TIME, width, random.nextLong(width));
+    List<Expression> keys = some(List.of(FARM, bucket, TURBINE, BLADE));
     if (random.nextInt(5) == 0) {
       keys.add(one(List.of(ALARM, NEXT_STATUS)));
     }
@@ -144,7 +142,11 @@ final class RandomPlans {
                       Function.COUNT, Function.MIN, Function.MAX, Function.FIRST, Function.LAST));
       aggregates.add(Turbines.aggregate(function, input));
     }
-    return new ScanPlan.Groups(keys, aggregates, 1 << 20);
+    ScanPlan.FirstBuckets first =
+        keys.contains(bucket) && random.nextInt(3) == 0
+            ? new ScanPlan.FirstBuckets(bucket, random.nextBoolean(), random.nextInt(1, 9))
+            : null;
+    return new ScanPlan.Groups(keys, aggregates, 1 << 20, first);
   }
 
   private static Expression greater(Expression left, Expression right) {

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,11 +49,20 @@ class RegionModelTest {
     tick = seed % 3 == 1 ? 1 : seed % 4 == 0 ? 250_000_000 : 50_000_000;
     regular = seed % 16 >= 8;
     try (ExecutorService workers = Executors.newFixedThreadPool(2)) {
-      region = new TestRegion(workers, seed % 3 == 0 ? 0 : 1 << 26, seed % 5 < 2 ? 500 : 1 << 23);
+      // Tiny objects also make tiny tiles and slices, and a racing clock ends every turn early.
+      AtomicLong clock = new AtomicLong();
+      region =
+          new TestRegion(
+              workers,
+              seed % 3 == 0 ? 0 : 1 << 26,
+              seed % 5 < 2 ? 500 : seed % 5 == 2 ? 8000 : 1 << 23,
+              () -> clock.addAndGet(seed % 7 < 3 ? 1_000_000 : 0));
       for (int step = 0; step < 50; step++) {
         change();
         check();
       }
+      assertThat(region.engine.scanMemory().held()).isZero();
+      assertThat(region.engine.rewriteMemory().held()).isZero();
     }
   }
 
@@ -60,11 +71,20 @@ class RegionModelTest {
       case 0, 1, 2, 3 -> region.flush(schema(), now);
       case 4 -> region.flush(schema(), now, this::writeAndCheck);
       case 5 -> abandonFlush();
-      case 6, 7 -> region.compact(schema(), now, random.nextInt(3) == 0);
+      case 6, 7 -> compact();
       case 8 -> region.reopen(range);
       case 9 -> checkOldSnapshot();
       case 10 -> changeRarely();
       default -> write();
+    }
+  }
+
+  /** Without a TTL it may be days later, when runs are cold and get a digest. */
+  private void compact() {
+    long later = ttl == 0 && random.nextBoolean() ? TimeUnit.DAYS.toNanos(9) : 0;
+    boolean full = random.nextInt(3) == 0;
+    if (region.compact(schema(), now + later, full) && later > 0) {
+      region.compact(schema(), now + later, false);
     }
   }
 
@@ -174,7 +194,11 @@ class RegionModelTest {
   private void check(ScanPlan plan) {
     List<List<Object>> expected = reference.query(plan);
     List<List<Object>> actual = region.query(plan);
-    if (plan.output() instanceof ScanPlan.RawRows raw && raw.limit() < expected.size()) {
+    if (plan.output() instanceof ScanPlan.Groups groups && groups.firstBuckets() != null) {
+      assertThat(counted(firstBuckets(groups, actual)))
+          .as("%s", plan)
+          .isEqualTo(counted(firstBuckets(groups, expected)));
+    } else if (plan.output() instanceof ScanPlan.RawRows raw && raw.limit() < expected.size()) {
       Map<List<Object>, Long> available = counted(expected);
       counted(actual)
           .forEach((row, count) ->
@@ -184,6 +208,16 @@ class RegionModelTest {
     } else {
       assertThat(counted(actual)).as("%s", plan).isEqualTo(counted(expected));
     }
+  }
+
+  /** Returns the wanted groups, and those that tie with the last of them. */
+  private static List<List<Object>> firstBuckets(ScanPlan.Groups plan, List<List<Object>> rows) {
+    ScanPlan.FirstBuckets first = plan.firstBuckets();
+    int key = plan.keys().indexOf(first.key());
+    Comparator<Long> order = first.newest() ? Comparator.reverseOrder() : Comparator.naturalOrder();
+    List<Long> buckets =
+        rows.stream().map(row -> (Long) row.get(key)).sorted(order).limit(first.groups()).toList();
+    return rows.stream().filter(row -> buckets.contains((Long) row.get(key))).toList();
   }
 
   /** The first columns are those to order by. */

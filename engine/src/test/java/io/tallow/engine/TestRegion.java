@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Drives one region as a storage node does, deleting every object that it calls dead. */
 final class TestRegion {
@@ -24,10 +25,14 @@ final class TestRegion {
   private ObjectName manifest;
 
   TestRegion(Executor workers, long cacheBytes, int objectBytes) {
+    this(workers, cacheBytes, objectBytes, () -> 0);
+  }
+
+  TestRegion(Executor workers, long cacheBytes, int objectBytes, LongSupplier clock) {
     folder = new MemoryFolder(workers);
     engine =
         new ColumnarEngine(
-            new ColumnarEngine.Resources(workers, cacheBytes, () -> 0, objectBytes), 3);
+            new ColumnarEngine.Resources(workers, cacheBytes, clock, objectBytes), 3);
     store = engine.open(KeyRange.ALL, null, folder).join();
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.Zstd;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Map;
 public final class TextCodec {
   private static final int SHORTEST_TO_COMPRESS = 128;
   private static final int LEVEL = 3;
+  private static final long BYTES_PER_TEXT = 48;
 
   private TextCodec() {}
 
@@ -60,6 +62,8 @@ public final class TextCodec {
     String[] dictionary = new String[source.getCount()];
     int plainLength = source.getCount();
     int storedLength = source.getCount();
+    // The plain bytes, and strings that take two bytes a character at worst.
+    Scratch.charge(3L * plainLength + BYTES_PER_TEXT * dictionary.length);
     int start = source.skip(storedLength);
     ByteSource plain = new ByteSource(source.array(), start);
     if (storedLength < plainLength) {

@@ -5,6 +5,7 @@ import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** Reads a memtable series by series, turning each one's rows into columns when first asked. */
 final class MemtableCursor extends SeriesSource {
@@ -17,7 +18,6 @@ final class MemtableCursor extends SeriesSource {
   private final CellReader cells;
   private final SeriesRows rows;
   private final ChainWarmer warmer;
-  private final Samples rowTimes = new Samples(Samples.Holds.ONLY_TIMES);
   private Samples[] columns = {};
   private int position;
   private int warmedUntil;
@@ -25,13 +25,19 @@ final class MemtableCursor extends SeriesSource {
   private boolean loaded;
   private long loadedFrom;
 
-  MemtableCursor(MemtableView view, SeriesOrder order, Selection selection, int mark) {
+  /** The rows that {@link #columns} hold. */
+  private int transposedFrom;
+
+  private int transposedTo;
+
+  MemtableCursor(
+      MemtableView view, SeriesOrder order, Selection selection, int mark, LongConsumer charge) {
     this.mark = mark;
     this.view = view;
     this.order = order;
     this.selection = selection;
     cells = new CellReader(view, selection.fields());
-    rows = new SeriesRows(view);
+    rows = new SeriesRows(view, charge);
     warmer = new ChainWarmer(view);
     position = order.firstAtOrAfter(selection.keys().first()) - 1;
   }
@@ -94,51 +100,63 @@ final class MemtableCursor extends SeriesSource {
   }
 
   @Override
-  public long windowEnd(long minTime) {
+  public long windowEnd(long minTime, int windowRows) {
     Samples times = load(minTime);
-    int end = times.firstAtOrAfter(minTime) + view.rowsAsLargeAs(WINDOW_ROWS, series);
-    return end < times.size ? times.times[end - 1] : Long.MAX_VALUE;
+    int end = rows.firstAtOrAfter(minTime) + view.rowsAsLargeAs(windowRows, series);
+    return end < times.size ? times.times[end - 1] : rows.wholeThrough();
   }
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
     Samples times = load(minTime);
-    Samples all = field == ROW_TIMES || rows.isUniform() ? times : columns[field];
-    int from = all.firstAtOrAfter(minTime);
-    int to = all.firstAfter(maxTime);
-    if (from < to && field != ROW_TIMES && rows.isUniform()) {
+    int from = rows.firstAtOrAfter(minTime);
+    int to = rows.firstAfter(maxTime);
+    if (from >= to) {
+      return;
+    }
+    if (field == ROW_TIMES && rows.isUniform()) {
+      into.append(times, from, to);
+    } else if (field == ROW_TIMES) {
+      // The first may have the time of an older source's last row, and must still be appended.
+      into.append(times, from, from + 1);
+      for (int i = from + 1; i < to; i++) {
+        into.placeFor(times.times[i]);
+      }
+    } else if (rows.isUniform()) {
       cells.readUniform(rows, from, to, field, into);
-    } else if (from < to) {
-      into.append(all, from, to);
+    } else {
+      transpose(from, to);
+      into.append(columns[field], 0, columns[field].size);
     }
   }
 
-  /** Finds the series' rows from a time on, and returns their distinct times. */
+  /** Finds the series' rows from a time on, and returns their times. */
   private Samples load(long minTime) {
-    if (!loaded || (minTime < loadedFrom && rows.leftOutOlder())) {
+    if (!loaded || (minTime < loadedFrom && rows.leftOutOlder()) || minTime > rows.wholeThrough()) {
       loaded = true;
       loadedFrom = minTime;
+      transposedTo = 0;
       warm(ChainWarmer.DEEPEST, minTime);
       rows.collect(series, minTime, selection.maxTime());
-      if (!rows.isUniform()) {
-        transpose();
-      }
     }
-    return rows.isUniform() ? rows.times : rowTimes;
+    return rows.times;
   }
 
   /** Goes row by row, so that sparse rows cost only what they hold. */
-  private void transpose() {
+  private void transpose(int from, int to) {
+    if (from == transposedFrom && to == transposedTo) {
+      return;
+    }
+    transposedFrom = from;
+    transposedTo = to;
     if (columns.length == 0) {
       columns = new Samples[selection.fields().length];
       Arrays.setAll(columns, selection::newSamples);
     }
-    rowTimes.size = 0;
     for (Samples column : columns) {
       column.size = 0;
     }
-    for (int i = 0; i < rows.times.size; i++) {
-      rowTimes.placeFor(rows.times.times[i]);
+    for (int i = from; i < to; i++) {
       cells.readAll(view.page(rows.addresses[i]), RowArena.offset(rows.addresses[i]), columns);
     }
   }

@@ -6,10 +6,12 @@ import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.KeyRange;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
+import io.tallow.model.memory.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
 public final class MemtableView {
@@ -97,8 +99,9 @@ public final class MemtableView {
     return ranges;
   }
 
-  public SeriesSource open(Selection selection) {
-    return openWrittenSince(START, selection);
+  /** Takes what to charge before the cursor makes room for the rows of a long series. */
+  public SeriesSource open(Selection selection, LongConsumer charge) {
+    return new MemtableCursor(this, series.order(), selection, START, charge);
   }
 
   /** Returns how far this view reaches. Later views of one memtable have greater marks. */
@@ -113,7 +116,7 @@ public final class MemtableView {
 
   /** Opens only the series that have a row after a mark, with all their rows. */
   public SeriesSource openWrittenSince(int mark, Selection selection) {
-    return new MemtableCursor(this, series.order(), selection, mark);
+    return new MemtableCursor(this, series.order(), selection, mark, Scratch::charge);
   }
 
   /** Adds the code of every field that some row has. */

@@ -4,19 +4,29 @@ import io.tallow.model.scan.Samples;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** The addresses of one series' rows, by time and among equal times by arrival. */
 final class SeriesRows {
   private static final int INSERTION_MOVES_PER_ROW = 128;
 
+  /** A longer series is collected in stretches of time, each by a walk over its rows. */
+  private static final int MOST_ROWS = 256 << 10;
+
+  private static final int MEDIAN_SAMPLE = 255;
+  private static final long BYTES_PER_ROW = Long.BYTES + Integer.BYTES;
+
   final Samples times = new Samples(Samples.Holds.ONLY_TIMES);
   int[] addresses = {};
 
   private final MemtableView view;
+  private final LongConsumer charge;
+  private long wholeThrough;
   private boolean uniform;
   private boolean leftOutOlder;
 
-  SeriesRows(MemtableView view) {
+  SeriesRows(MemtableView view, LongConsumer charge) {
+    this.charge = charge;
     this.view = view;
   }
 
@@ -30,21 +40,38 @@ final class SeriesRows {
     return leftOutOlder;
   }
 
+  /** Returns the time after which collecting again could find more. */
+  long wholeThrough() {
+    return wholeThrough;
+  }
+
+  int firstAtOrAfter(long time) {
+    int first = times.firstAtOrAfter(time);
+    while (first > 0 && times.times[first - 1] == time) {
+      first--;
+    }
+    return first;
+  }
+
+  int firstAfter(long time) {
+    return time == Long.MAX_VALUE ? times.size : firstAtOrAfter(time + 1);
+  }
+
   void collect(int series, long minTime, long maxTime) {
     int count = 0;
     int firstShape = 0;
     boolean inOrder = true;
     uniform = true;
     leftOutOlder = false;
+    wholeThrough = Long.MAX_VALUE;
     for (int address = view.head(series); address != RowArena.NONE; ) {
       byte[] page = view.page(address);
       int row = RowArena.offset(address);
       long time = RowArena.time(page, row);
-      if (time >= minTime && time <= maxTime) {
-        if (count == addresses.length) {
-          times.reserve(Math.max(16, count * 2));
-          addresses = Arrays.copyOf(addresses, times.times.length);
-        }
+      if (count == addresses.length) {
+        count = makeRoom(count);
+      }
+      if (time >= minTime && time <= Math.min(maxTime, wholeThrough)) {
         firstShape = count == 0 ? RowArena.shape(page, row) : firstShape;
         uniform &= RowArena.shape(page, row) == firstShape;
         inOrder &= count == 0 || time < times.times[count - 1];
@@ -65,6 +92,34 @@ final class SeriesRows {
     if (!inOrder && uniform) {
       dropReplaced(times.times, count);
     }
+  }
+
+  /** Drops the later half of a long series, or else grows. Returns how many rows are left. */
+  private int makeRoom(int count) {
+    int kept = count < MOST_ROWS ? count : dropLaterHalf(count);
+    if (kept >= count - count / 4) {
+      int more = Math.max(16, count);
+      if (more > MEDIAN_SAMPLE) {
+        charge.accept(more * BYTES_PER_ROW);
+      }
+      times.reserve(count + more);
+      addresses = Arrays.copyOf(addresses, count + more);
+    }
+    return kept;
+  }
+
+  private int dropLaterHalf(int count) {
+    long[] sample = new long[MEDIAN_SAMPLE];
+    Arrays.setAll(sample, i -> times.times[i * (count / MEDIAN_SAMPLE)]);
+    Arrays.sort(sample);
+    wholeThrough = sample[MEDIAN_SAMPLE / 2];
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      times.times[kept] = times.times[i];
+      addresses[kept] = addresses[i];
+      kept += times.times[i] <= wholeThrough ? 1 : 0;
+    }
+    return kept;
   }
 
   /** Rows are nearly in order, unless they come from a shuffled backfill. */

@@ -55,9 +55,8 @@ final class FieldBlockReader {
     int start = into.size;
     if (!sparse) {
       int wanted = chunk.rowCount() - firstRow;
-      into.reserve(start + wanted);
       chunk.appendTimes(firstRow, endRow, into);
-      decode(entryStart, chunk.rowCount(), into, start, start + wanted);
+      decode(entryStart, chunk.rowCount(), wanted, into, start);
       return;
     }
     ByteSource source = decoders.source.moveTo(block.array(), entryStart);
@@ -71,9 +70,9 @@ final class FieldBlockReader {
     if (first == end) {
       return;
     }
-    into.reserve(start + needed - first);
+    into.reserve(start + end - first);
     chunk.appendTimes(rows, first, end, into);
-    decode(valuesStart, count, into, start, start + needed - first);
+    decode(valuesStart, count, needed - first, into, start);
   }
 
   private static int positionOf(long[] rows, int count, int row) {
@@ -92,7 +91,23 @@ final class FieldBlockReader {
     return (int) rows[0];
   }
 
-  private void decode(int position, int count, Samples into, int from, int to) {
+  /** Decodes an entry's newest values, and keeps the first of them, which have their times. */
+  private void decode(int position, int count, int newest, Samples into, int start) {
+    if (start + newest <= into.times.length) {
+      decodeRange(position, count, into, start, start + newest);
+      return;
+    }
+    // A scan of many fields in short windows must not keep a whole chunk of each.
+    Samples all = decoders.samples(kind, newest);
+    decodeRange(position, count, all, 0, newest);
+    if (kind == FieldKind.TEXT) {
+      System.arraycopy(all.texts, 0, into.texts, start, into.size - start);
+    } else {
+      System.arraycopy(all.numbers, 0, into.numbers, start, into.size - start);
+    }
+  }
+
+  private void decodeRange(int position, int count, Samples into, int from, int to) {
     ByteSource source = decoders.source.moveTo(block.array(), position);
     switch (kind) {
       case DOUBLE -> decoders.doubles.decode(source, count, into.numbers, from, to);

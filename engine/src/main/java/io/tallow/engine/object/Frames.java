@@ -14,13 +14,17 @@ final class Frames {
   /** Eight, so that bit readers may look past the end of the contents. */
   private static final int TRAILER_BYTES = Long.BYTES;
 
-  private static final int VERSION = 1;
+  static final int FIRST_VERSION = 1;
 
   private Frames() {}
 
   /** Starts a frame in an empty sink. */
   static ByteSink open(ByteSink sink) {
-    sink.putByte(VERSION);
+    return open(sink, FIRST_VERSION);
+  }
+
+  static ByteSink open(ByteSink sink, int version) {
+    sink.putByte(version);
     return sink;
   }
 
@@ -30,12 +34,12 @@ final class Frames {
   }
 
   /** Returns the frame if it is whole and of a known version. */
-  static byte[] checked(byte[] frame, ObjectName object) {
+  static byte[] checked(byte[] frame, ObjectName object, int newestVersion) {
     int length = frame.length - TRAILER_BYTES;
     if (length < CONTENTS || Bytes.getLong(frame, length) != checksum(frame, length)) {
       throw new TallowException(ErrorCode.CORRUPT, "wrong checksum in " + object);
     }
-    if (frame[0] != VERSION) {
+    if (frame[0] < FIRST_VERSION || frame[0] > newestVersion) {
       throw new TallowException(
           ErrorCode.CORRUPT, object + " has format version " + frame[0] + ", which is unknown");
     }

@@ -1,72 +1,171 @@
 package io.tallow.engine.object;
 
 import io.tallow.engine.RegionObjects;
+import io.tallow.engine.series.Extent;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The stored list of a region's runs, oldest first. Later runs win over earlier ones. */
+/**
+ * What a region has stored: runs, of which later ones win over earlier ones, and a digest.
+ *
+ * <p>The digest repeats the last row of each series in the oldest runs, and each field's last value
+ * there. A scan for last values reads it in their place, and so finds a series that fell silent
+ * years ago without reading those years. It may hold more of what was written than that.
+ */
 public final class Manifest {
-  private record ListedRun(
-      Map<ObjectName, ObjectSummary> objects, long firstFlush, long lastFlush) {}
+  public static final Manifest EMPTY = new Manifest(List.of(), List.of(), 0);
+  private static final int VERSION_WITH_DIGEST = 2;
 
-  private Manifest() {}
+  private final List<Run> runs;
+  private final List<StoredObject> objects;
+  private final List<StoredObject> digest;
+  private final int digestedRuns;
 
-  public static byte[] encode(List<Run> runs) {
-    ByteSink sink = Frames.open(new ByteSink(256));
+  private Manifest(List<Run> runs, List<StoredObject> digest, int digestedRuns) {
+    this.runs = runs;
+    this.objects = Run.objectsOf(runs);
+    this.digest = digestedRuns == 0 ? List.of() : digest;
+    this.digestedRuns = digest.isEmpty() ? 0 : digestedRuns;
+  }
+
+  /** Returns the runs, oldest first. */
+  public List<Run> runs() {
+    return runs;
+  }
+
+  /** Returns the objects of the runs, oldest first. */
+  public List<StoredObject> objects() {
+    return objects;
+  }
+
+  public List<StoredObject> digest() {
+    return digest;
+  }
+
+  /** Returns how many of the oldest runs the digest stands for. */
+  public int digestedRuns() {
+    return digestedRuns;
+  }
+
+  public List<StoredObject> allObjects() {
+    return Stream.concat(digest.stream(), objects.stream()).toList();
+  }
+
+  /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
+  public long minTime() {
+    return minTimeOf(objects);
+  }
+
+  static long minTimeOf(List<StoredObject> objects) {
+    return objects.stream().mapToLong(each -> each.extent().minTime()).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Tells whether the digest can stand in for a scan that ends at a time. */
+  public boolean hasDigestThrough(long maxTime) {
+    return !digest.isEmpty()
+        && digest.stream().allMatch(each -> each.extent().maxTime() <= maxTime);
+  }
+
+  /** Returns the digest and the runs after it, oldest first. */
+  public List<StoredObject> objectsWithLastValues() {
+    List<StoredObject> later = Run.objectsOf(runs.subList(digestedRuns, runs.size()));
+    return Stream.concat(digest.stream(), later.stream()).toList();
+  }
+
+  /** Returns a measure of the time that reading some objects takes: each costs a page at least. */
+  public static long costOf(List<StoredObject> objects) {
+    return objects.stream()
+        .mapToLong(each -> each.summary().bytes() + StoredObject.PAGE_BYTES)
+        .sum();
+  }
+
+  /** Puts a run in place of none or more. */
+  public Manifest replacing(int start, int end, Run run) {
+    List<Run> all = new ArrayList<>(runs.subList(0, start));
+    all.add(run);
+    all.addAll(runs.subList(end, runs.size()));
+    boolean isDigested = start < digestedRuns && end <= digestedRuns;
+    return new Manifest(
+        all, digest, isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start));
+  }
+
+  public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
+    return new Manifest(runs, lastValues, ofRuns);
+  }
+
+  /** Returns it with only some of its objects, and without the runs that have none left. */
+  public Manifest keeping(Predicate<Extent> wanted) {
+    List<Run> kept = new ArrayList<>();
+    int keptDigested = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      List<StoredObject> left = keeping(run.objects(), wanted);
+      if (!left.isEmpty()) {
+        kept.add(new Run(left, run.firstFlush(), run.lastFlush()));
+        keptDigested += i < digestedRuns ? 1 : 0;
+      }
+    }
+    List<StoredObject> lastValues = keeping(digest, wanted);
+    // A digest that outlived deleted rows would bring them back if the TTL were raised.
+    boolean outlives = minTimeOf(lastValues) < minTimeOf(Run.objectsOf(kept));
+    return new Manifest(kept, outlives ? List.of() : lastValues, keptDigested);
+  }
+
+  private static List<StoredObject> keeping(List<StoredObject> objects, Predicate<Extent> wanted) {
+    return objects.stream().filter(object -> wanted.test(object.extent())).toList();
+  }
+
+  public byte[] encode() {
+    int version = digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
+    ByteSink sink = Frames.open(new ByteSink(256), version);
     sink.putUnsigned(runs.size());
     for (Run run : runs) {
       sink.putLong(run.firstFlush());
       sink.putLong(run.lastFlush());
-      sink.putUnsigned(run.objects().size());
-      for (StoredObject object : run.objects()) {
-        sink.putUnsigned(object.name().epoch());
-        sink.putUnsigned(object.name().sequence());
-        object.summary().writeTo(sink);
-      }
+      write(run.objects(), sink);
+    }
+    if (version == VERSION_WITH_DIGEST) {
+      write(digest, sink);
+      sink.putUnsigned(digestedRuns);
     }
     return Frames.close(sink);
   }
 
-  public static List<Run> decode(
-      ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
-    List<Run> runs = new ArrayList<>();
-    for (ListedRun run : read(name, bytes)) {
-      List<StoredObject> objects = new ArrayList<>();
-      run.objects()
-          .forEach(
-              (object, summary) -> objects.add(new StoredObject(object, summary, folder, cache)));
-      runs.add(new Run(objects, run.firstFlush(), run.lastFlush()));
+  private static void write(List<StoredObject> objects, ByteSink sink) {
+    sink.putUnsigned(objects.size());
+    for (StoredObject object : objects) {
+      sink.putUnsigned(object.name().epoch());
+      sink.putUnsigned(object.name().sequence());
+      object.summary().writeTo(sink);
     }
-    return runs;
   }
 
-  /** Returns the earliest time in the listed objects, or {@code Long.MAX_VALUE}. */
-  public static long oldestTime(ObjectName name, byte[] bytes) {
-    return read(name, bytes).stream()
-        .flatMap(run -> run.objects().values().stream())
-        .mapToLong(summary -> summary.extent().minTime())
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  private static List<ListedRun> read(ObjectName name, byte[] bytes) {
-    ByteSource source = new ByteSource(Frames.checked(bytes, name), Frames.CONTENTS);
-    List<ListedRun> runs = new ArrayList<>();
+  public static Manifest decode(
+      ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
+    ByteSource source =
+        new ByteSource(Frames.checked(bytes, name, VERSION_WITH_DIGEST), Frames.CONTENTS);
+    List<Run> runs = new ArrayList<>();
     for (int runsLeft = source.getCount(); runsLeft > 0; runsLeft--) {
       long firstFlush = source.getLong();
       long lastFlush = source.getLong();
-      Map<ObjectName, ObjectSummary> objects = new LinkedHashMap<>();
-      for (int objectsLeft = source.getCount(); objectsLeft > 0; objectsLeft--) {
-        ObjectName object = new ObjectName(source.getUnsigned(), source.getUnsigned());
-        objects.put(object, ObjectSummary.readFrom(source));
-      }
-      runs.add(new ListedRun(objects, firstFlush, lastFlush));
+      runs.add(new Run(read(source, folder, cache), firstFlush, lastFlush));
     }
-    return runs;
+    return bytes[0] == VERSION_WITH_DIGEST
+        ? new Manifest(runs, read(source, folder, cache), source.getCount())
+        : new Manifest(runs, List.of(), 0);
+  }
+
+  private static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {
+    List<StoredObject> objects = new ArrayList<>();
+    for (int objectsLeft = source.getCount(); objectsLeft > 0; objectsLeft--) {
+      ObjectName object = new ObjectName(source.getUnsigned(), source.getUnsigned());
+      objects.add(new StoredObject(object, ObjectSummary.readFrom(source), folder, cache));
+    }
+    return objects;
   }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 /** Reads some stripes of an object, whose pages are at hand, decoding only what is asked for. */
 final class ObjectCursor extends SeriesSource {
   private static final byte[] NO_PAGE = {};
-  private static final int WINDOW_CHUNKS = WINDOW_ROWS / RunWriter.CHUNK_ROWS;
 
   private final List<Stripe> stripes;
   private final byte[][] pages;
@@ -105,12 +104,13 @@ final class ObjectCursor extends SeriesSource {
   }
 
   @Override
-  public long windowEnd(long minTime) {
-    if (nextChunk - firstChunk <= WINDOW_CHUNKS || minTime > stripeMaxTime) {
+  public long windowEnd(long minTime, int rows) {
+    int windowChunks = Math.max(1, rows / RunWriter.CHUNK_ROWS);
+    if (nextChunk - firstChunk <= windowChunks) {
       return Long.MAX_VALUE;
     }
     openChunks();
-    int last = chunks.firstReaching(minTime) + WINDOW_CHUNKS - 1;
+    int last = chunks.firstReaching(minTime) + windowChunks - 1;
     return last < chunks.count() - 1 ? chunks.maxTime(last) : Long.MAX_VALUE;
   }
 

@@ -29,6 +29,24 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     return bytes;
   }
 
+  int pageBytes(int page) {
+    return pageOffsets[page + 1] - pageOffsets[page];
+  }
+
+  /** Returns the size of the pages that reading some fields of a stripe needs. */
+  public long pageBytesOf(Stripe stripe, int[] fields) {
+    int page = stripe.page(0);
+    long bytes = pageBytes(page);
+    for (int field : fields) {
+      int block = stripe.blockOf(field);
+      if (block >= 0 && stripe.page(block) != page) {
+        page = stripe.page(block);
+        bytes += pageBytes(page);
+      }
+    }
+    return bytes;
+  }
+
   /** Returns the stripes that can hold selected rows, in order. */
   public List<Stripe> stripesOf(Selection selection) {
     int low = 0;
@@ -64,7 +82,7 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     ByteSink sink = Frames.open(new ByteSink(256));
     sink.putUnsigned(pageCount());
     for (int page = 0; page < pageCount(); page++) {
-      sink.putUnsigned((long) pageOffsets[page + 1] - pageOffsets[page]);
+      sink.putUnsigned(pageBytes(page));
     }
     sink.putUnsigned(stripes.size());
     stripes.forEach(stripe -> stripe.writeTo(sink));

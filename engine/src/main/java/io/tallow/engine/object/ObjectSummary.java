@@ -15,6 +15,11 @@ public record ObjectSummary(Extent extent, int bytes, int indexOffset, long text
     return bytes + textBytes;
   }
 
+  /** Returns a bound on its decoded index: a block has 2 bytes or more here, and 16 there. */
+  public long mostIndexBytes() {
+    return 8L * (bytes - indexOffset);
+  }
+
   void writeTo(ByteSink sink) {
     extent.writeTo(sink);
     sink.putUnsigned(bytes);

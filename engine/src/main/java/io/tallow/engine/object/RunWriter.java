@@ -51,8 +51,15 @@ public final class RunWriter {
   /** The object's bytes so far, and those of its texts before compression. */
   private long weight;
 
-  /** Whether the object filled up within a window, which goes on from this field and sample. */
-  private boolean windowIsCut;
+  /** What the object has so far of the merger's current series. */
+  private int seriesChunks;
+
+  private long seriesRows;
+  private long seriesMinTime;
+  private long seriesMaxTime;
+
+  /** Whether the merger stands on a window, which goes on from this field and sample. */
+  private boolean isInWindow;
 
   private int nextField;
   private int nextSample;
@@ -63,42 +70,54 @@ public final class RunWriter {
     this.fields = fields;
     this.objectBytes = objectBytes;
     fieldBlocks = new FieldBlockWriter[fields.length];
+    startBlocks();
+  }
+
+  private void startBlocks() {
     Arrays.setAll(
         fieldBlocks, field -> new FieldBlockWriter(FieldKind.of(fields[field]), encoders));
   }
 
-  public void addAll(SeriesMerger merger) {
-    while (merger.nextSeries()) {
-      // A very large series goes on in further objects, each of which holds other values.
-      do {
-        addSeries(merger);
-      } while (windowIsCut || merger.hasWindowsLeft());
+  /**
+   * Adds one field of one window of the merger, and returns how many rows that was, or -1 at the
+   * merger's end. A very large series goes on in further objects, each of which holds other values.
+   */
+  public int addSome(SeriesMerger merger) {
+    if (!isInWindow && !merger.nextWindow()) {
+      endSeries(merger);
+      return merger.nextSeries() ? 0 : -1;
     }
+    Samples rows = merger.rowTimes();
+    int pieceRows = Math.ceilDiv(rows.size, Math.ceilDiv(rows.size, chunkRows(rows)));
+    if (nextField < fields.length) {
+      addField(merger, rows, pieceRows);
+    }
+    isInWindow = nextField < fields.length;
+    if (!isInWindow || isFull()) {
+      nextField = isInWindow ? nextField : 0;
+      addRowTimes(rows, pieceRows);
+    }
+    if (isFull()) {
+      endSeries(merger);
+    }
+    return rows.size;
   }
 
-  private void addSeries(SeriesMerger merger) {
-    int firstChunk = chunkCount;
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
-    long rowCount = 0;
-    chunks.clear();
-    while (!isFull() && (windowIsCut || merger.nextWindow())) {
-      Samples rows = merger.rowTimes();
-      minTime = Math.min(minTime, rows.times[0]);
-      maxTime = rows.times[rows.size - 1];
-      rowCount += rows.size;
-      addWindow(merger, rows);
-    }
-    if (rowCount == 0) {
+  private void endSeries(SeriesMerger merger) {
+    if (seriesRows == 0) {
       return;
     }
     SeriesSource series = merger.series();
     seriesBlock.putLong(series.key());
     seriesBlock.putSized(series.tagBytes(), series.tagOffset(), series.tagLength());
-    seriesBlock.putUnsigned((long) chunkCount - firstChunk);
+    seriesBlock.putUnsigned(seriesChunks);
     seriesBlock.putSized(chunks);
     weight += series.tagLength() + SERIES_BYTES;
-    Extent added = new Extent(series.key(), series.key(), minTime, maxTime, 1, rowCount);
+    Extent added =
+        new Extent(series.key(), series.key(), seriesMinTime, seriesMaxTime, 1, seriesRows);
+    chunks.clear();
+    seriesChunks = 0;
+    seriesRows = 0;
     stripe = stripe == null ? added : stripe.followedBy(added);
     if (isFull()) {
       endStripe(stripe);
@@ -110,14 +129,10 @@ public final class RunWriter {
     }
   }
 
-  private void addWindow(SeriesMerger merger, Samples rows) {
-    int pieces = Math.ceilDiv(rows.size, chunkRows(rows));
-    int pieceRows = Math.ceilDiv(rows.size, pieces);
-    while (nextField < fields.length && !isFull()) {
-      addField(merger, rows, pieceRows);
-    }
-    windowIsCut = nextField < fields.length;
-    nextField = windowIsCut ? nextField : 0;
+  private void addRowTimes(Samples rows, int pieceRows) {
+    seriesMinTime = seriesRows == 0 ? rows.times[0] : seriesMinTime;
+    seriesMaxTime = rows.times[rows.size - 1];
+    seriesRows += rows.size;
     int before = chunks.size();
     for (int from = 0; from < rows.size; from += pieceRows) {
       addChunk(rows.times, from, Math.min(rows.size, from + pieceRows));
@@ -176,6 +191,7 @@ public final class RunWriter {
 
   private void addChunk(long[] times, int from, int to) {
     long last = times[to - 1];
+    seriesChunks++;
     if (chunkCount++ == 0) {
       baseTime = last;
       seriesBlock.putLong(baseTime);
@@ -228,9 +244,11 @@ public final class RunWriter {
     finished.add(object.build());
     weight = 0;
     object = new ObjectBuilder();
+    // Each field would otherwise keep room for the largest block that it ever had.
+    startBlocks();
   }
 
-  /** Ends the last object. */
+  /** Ends the object. The series of the next one may start again at any key. */
   public void finish() {
     if (stripe != null) {
       endStripe(stripe);
@@ -238,6 +256,10 @@ public final class RunWriter {
     if (object.size() > 0) {
       endObject();
     }
+  }
+
+  public boolean hasFinished() {
+    return !finished.isEmpty();
   }
 
   /** Hands over the objects that were ended since the last call. */

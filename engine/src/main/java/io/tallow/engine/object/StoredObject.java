@@ -77,34 +77,59 @@ public final class StoredObject {
         .thenApply(ObjectIndex.class::cast);
   }
 
-  /** Gathers the pages that a selection needs. Without {@code keep}, they pass the cache by. */
-  public CompletableFuture<SeriesSource> open(
-      ObjectIndex index,
-      List<Stripe> stripes,
-      Selection selection,
-      Decoders decoders,
-      boolean keep) {
-    BitSet needed = new BitSet();
-    for (Stripe stripe : stripes) {
-      needed.set(stripe.page(0));
-      for (int field : selection.fields()) {
-        needed.set(stripe.page(Math.max(0, stripe.blockOf(field))));
+  /** Finds the pages that some stripes need for a selection. */
+  public Reading reading(ObjectIndex index, List<Stripe> stripes, Selection selection) {
+    return new Reading(index, stripes, selection);
+  }
+
+  /** Pages that are about to be read. */
+  public final class Reading {
+    private static final long CURSOR_BYTES = 1024;
+    private static final long CURSOR_BYTES_PER_FIELD = 80;
+
+    private final ObjectIndex index;
+    private final List<Stripe> stripes;
+    private final Selection selection;
+    private final BitSet needed = new BitSet();
+
+    private Reading(ObjectIndex index, List<Stripe> stripes, Selection selection) {
+      this.index = index;
+      this.stripes = stripes;
+      this.selection = selection;
+      for (Stripe stripe : stripes) {
+        needed.set(stripe.page(0));
+        for (int field : selection.fields()) {
+          needed.set(stripe.page(Math.max(0, stripe.blockOf(field))));
+        }
       }
     }
-    byte[][] pages = new byte[needed.length()][];
-    SeriesSource cursor = new ObjectCursor(stripes, pages, selection, decoders);
-    CompletableFuture<SeriesSource> ready = completedFuture(cursor);
-    for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
-      if (cache.find(pageKey(page)) instanceof byte[] bytes) {
-        pages[page] = bytes;
-      } else {
-        int missing = page;
-        CompletableFuture<?> read =
-            read(index, page, keep).thenAccept(bytes -> pages[missing] = bytes);
-        ready = ready.thenCombine(read, (source, _) -> source);
+
+    /** Counts cached pages too, since the cache may let go of them while they are read. */
+    public long heapBytes() {
+      long bytes = CURSOR_BYTES + CURSOR_BYTES_PER_FIELD * selection.fields().length;
+      for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
+        bytes += index.pageBytes(page);
       }
+      return bytes;
     }
-    return ready;
+
+    /** Gathers the pages. Without {@code keep}, they pass the cache by. */
+    public CompletableFuture<SeriesSource> open(Decoders decoders, boolean keep) {
+      byte[][] pages = new byte[needed.length()][];
+      SeriesSource cursor = new ObjectCursor(stripes, pages, selection, decoders);
+      CompletableFuture<SeriesSource> ready = completedFuture(cursor);
+      for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
+        if (cache.find(pageKey(page)) instanceof byte[] bytes) {
+          pages[page] = bytes;
+        } else {
+          int missing = page;
+          CompletableFuture<?> read =
+              read(index, page, keep).thenAccept(bytes -> pages[missing] = bytes);
+          ready = ready.thenCombine(read, (source, _) -> source);
+        }
+      }
+      return ready;
+    }
   }
 
   private CompletableFuture<byte[]> read(ObjectIndex index, int page, boolean keep) {
@@ -116,7 +141,9 @@ public final class StoredObject {
   }
 
   private CompletableFuture<byte[]> frame(int from, int to) {
-    return folder.read(name, from, to - from).thenApply(bytes -> Frames.checked(bytes, name));
+    return folder
+        .read(name, from, to - from)
+        .thenApply(bytes -> Frames.checked(bytes, name, Frames.FIRST_VERSION));
   }
 
   /** Brings the object into the cache a page at a time, for as long as that is wanted. */

@@ -32,16 +32,6 @@ public record Stripe(Extent extent, int[] fields, int[] places) {
     return places[block * 3 + 2];
   }
 
-  /** Returns the size of the blocks that reading these fields needs. */
-  public long bytesOf(int[] wanted) {
-    long bytes = (long) end(0) - start(0);
-    for (int field : wanted) {
-      int block = blockOf(field);
-      bytes += block < 0 ? 0 : end(block) - start(block);
-    }
-    return bytes;
-  }
-
   void writeTo(ByteSink sink) {
     extent.writeTo(sink);
     sink.putUnsigned(fields.length);

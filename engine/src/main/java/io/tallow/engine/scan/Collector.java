@@ -1,5 +1,6 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanResult;
@@ -11,38 +12,41 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   /** An answer is copied as it grows, as it is merged and as it is sent. */
   private static final int COPIES = 3;
 
-  static final long STEP_BYTES = 128 << 10;
+  /** The budget is locked once for this much. */
+  private static final long STEP_BYTES = 32 << 10;
 
   final ScanColumns columns;
-  final Reservation account;
+  final Reservation memory;
+  private long charged;
 
-  private long accounted = STEP_BYTES;
-
-  Collector(ScanColumns columns, Reservation account) {
+  Collector(ScanColumns columns, Reservation memory) {
     this.columns = columns;
-    this.account = account;
+    this.memory = memory;
   }
 
-  /** Takes the series of a slice. Returns false when it has no room for more. */
-  abstract boolean addAll(Slice slice, SeriesMerger series);
+  /** Takes the series of a slice, or as many as fit the turn. */
+  abstract SliceWalk.Progress addAll(Slice slice, SeriesMerger series, Turn turn);
 
-  /** Tells whether {@link #addAll} stopped early to give way, and must be called again. */
-  boolean isPaused() {
-    return false;
+  /** Returns false if no row of a selection can change the answer any more. */
+  boolean wants(Selection selection) {
+    return true;
   }
 
   /** Returns about how much memory the answer so far takes. */
-  abstract long heapBytes();
+  abstract long answerBytes();
 
-  /** Returns the answer, given the slices that were not visited. */
-  abstract ScanResult finish(List<Slice> unvisited, ScanStatistics statistics);
+  /** Returns the memory that its buffers take, or are about to. */
+  abstract long bufferBytes();
 
-  /** Asks for the memory that the answer has grown by. */
+  /** Returns the answer, given the pieces that were not visited. */
+  abstract ScanResult finish(List<Piece> unvisited, ScanStatistics statistics);
+
+  /** Charges what the answer and the buffers have grown by. */
   final void account() {
-    long bytes = heapBytes() * COPIES;
-    if (bytes > accounted) {
-      account.charge(bytes + STEP_BYTES - accounted);
-      accounted = bytes + STEP_BYTES;
+    long bytes = answerBytes() * COPIES + bufferBytes();
+    if (bytes > charged) {
+      memory.charge(bytes + STEP_BYTES - charged);
+      charged = bytes + STEP_BYTES;
     }
   }
 }

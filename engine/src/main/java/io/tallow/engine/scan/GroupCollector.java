@@ -34,8 +34,8 @@ final class GroupCollector extends SeriesCollector {
   private MinuteSummaries.@Nullable Span summarized;
 
   GroupCollector(
-      ScanColumns columns, Reservation account, ScanPlan.Groups plan, MinuteSummaries summaries) {
-    super(columns, account);
+      ScanColumns columns, Reservation memory, ScanPlan.Groups plan, MinuteSummaries summaries) {
+    super(columns, memory);
     this.summaries = summaries;
     aggregates = plan.aggregates();
     aggregator = new Aggregator(plan, columns.timeId());
@@ -48,31 +48,36 @@ final class GroupCollector extends SeriesCollector {
   }
 
   @Override
-  boolean addAll(Slice slice, SeriesMerger series) {
+  void startSlice(Slice slice) {
     view = slice.view();
-    if (summaryName != null) {
+    summarized = null;
+    if (summaryName != null && columns.spansAllTimes(slice)) {
       MinuteSummaries.Span span = MinuteSummaries.spanOf(view, slice.objects(), slice.selection());
-      summarized = span != null && summaries.areDue(view, summaryName, span, account) ? span : null;
+      summarized = span != null && summaries.areDue(view, summaryName, span, memory) ? span : null;
     }
-    return super.addAll(slice, series);
   }
 
   @Override
-  boolean addSeries(SeriesMerger series) {
+  boolean startSeries(SeriesMerger series) {
     groups.key = SeriesGroups.UNKNOWN;
     if (summarized != null) {
       addSummarized(series, summarized);
-    } else if (bySeries) {
-      feeder.feedWindows(series, groups);
-    } else {
-      while (series.nextWindow()) {
-        aggregator.add(window(series).filtered());
-        account();
-      }
     }
     return true;
   }
 
+  @Override
+  boolean addWindow(SeriesMerger series) {
+    if (bySeries) {
+      feeder.feedWindow(series, groups);
+    } else {
+      aggregator.add(window(series).filtered());
+      account();
+    }
+    return true;
+  }
+
+  /** Leaves the merger with the rows that follow the summaries. */
   private void addSummarized(SeriesMerger series, MinuteSummaries.Span span) {
     SeriesMinutes minutes =
         summaries.of(
@@ -81,7 +86,8 @@ final class GroupCollector extends SeriesCollector {
     synchronized (minutes) {
       minutes.update(view, series, span, feeder);
       if (minutes.leading.hasOverflowed()) {
-        addRows(series, span.first(), span.start() - 1);
+        series.restrictTo(span.first(), span.start() - 1);
+        feeder.feedWindows(series, groups);
       } else {
         minutes.leading.feed(span.first(), groups, buffer);
       }
@@ -92,12 +98,7 @@ final class GroupCollector extends SeriesCollector {
       aggregator.mergeMinutes(groups, minutes.states, span.start(), merged);
     }
     account();
-    addRows(series, merged + 1, span.last());
-  }
-
-  private void addRows(SeriesMerger series, long minTime, long maxTime) {
-    series.restrictTo(minTime, maxTime);
-    feeder.feedWindows(series, groups);
+    series.restrictTo(merged + 1, span.last());
   }
 
   /** The current series' groups in the answer. Its key is numbered only once it has a row. */
@@ -132,12 +133,12 @@ final class GroupCollector extends SeriesCollector {
   }
 
   @Override
-  long heapBytes() {
+  long answerBytes() {
     return aggregator.heapBytes();
   }
 
   @Override
-  ScanResult finish(List<Slice> unvisited, ScanStatistics statistics) {
+  ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
     return aggregator.toPartial(statistics);
   }
 }

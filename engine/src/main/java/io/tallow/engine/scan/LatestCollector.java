@@ -1,33 +1,46 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Answers plans that need only each series' last values, a whole slice at a time. */
 final class LatestCollector extends Collector {
   private final LatestIndex.Reader index;
   private final Aggregator aggregator;
-  private long largestSliceBytes;
+
+  /** For each aggregate, the column of its times, and the newest of those so far. */
+  private final int[] timeIds;
+
+  private final long[] newestFound;
+  private boolean hasUsedTurn;
 
   LatestCollector(
-      ScanColumns columns, Reservation account, ScanPlan.Groups plan, LatestIndex.Reader index) {
-    super(columns, account);
+      ScanColumns columns, Reservation memory, ScanPlan.Groups plan, LatestIndex.Reader index) {
+    super(columns, memory);
     this.index = index;
+    timeIds = new int[plan.aggregates().size()];
+    newestFound = new long[timeIds.length];
+    Arrays.fill(newestFound, Long.MIN_VALUE);
     List<Aggregate> aggregates = new ArrayList<>();
     for (Aggregate aggregate : plan.aggregates()) {
       int field = columns.bareField(aggregate.input());
       Expression time = new Expression.Column(LatestRows.timeIdOf(field), ValueType.TIMESTAMP);
+      timeIds[aggregates.size()] = field < 0 ? columns.timeId() : LatestRows.timeIdOf(field);
       aggregates.add(
           field < 0 ? aggregate : new Aggregate(aggregate.function(), aggregate.input(), time));
     }
@@ -37,22 +50,35 @@ final class LatestCollector extends Collector {
   }
 
   @Override
-  boolean addAll(Slice slice, SeriesMerger series) {
-    // A slice's work counts a unit for each series and field, and each of those gets a place.
-    largestSliceBytes = Math.max(largestSliceBytes, slice.work() * Long.BYTES);
-    account();
+  boolean wants(Selection selection) {
+    return !columns.hasOneGroup()
+        || newestFound.length == 0
+        || Arrays.stream(newestFound).anyMatch(time -> time <= selection.maxTime());
+  }
+
+  @Override
+  SliceWalk.Progress addAll(Slice slice, SeriesMerger series, Turn turn) {
+    // A slice cannot pause, so the next one waits for a new turn, which frees its memory.
+    if (hasUsedTurn) {
+      hasUsedTurn = false;
+      return SliceWalk.Progress.PAUSED;
+    }
     for (LatestRows rows : index.of(slice, series)) {
       if (rows.size() > 0) {
         add(rows, slice.selection().minTime());
       }
     }
-    return true;
+    hasUsedTurn = turn.isOverAfter(slice.work()) || Scratch.used() > memory.largest() / 8;
+    return SliceWalk.Progress.DONE;
   }
 
   private void add(LatestRows latest, long minTime) {
     Rows rows = latest.since(minTime, columns);
     Expression filter = columns.plan.seriesFilter();
     Rows wanted = filter == null ? rows : rows.subset(Evaluator.select(filter, rows));
+    if (columns.hasOneGroup()) {
+      noteNewest(wanted);
+    }
     List<Expression> keys = aggregator.plainKeys();
     if (latest.areToldApartBy(keys)) {
       aggregator.addDistinct(wanted);
@@ -68,17 +94,32 @@ final class LatestCollector extends Collector {
     account();
   }
 
+  private void noteNewest(Rows rows) {
+    for (int i = 0; i < timeIds.length; i++) {
+      long[] times = ((Vector.Longs) rows.column(timeIds[i])).values();
+      for (int row = 0; row < rows.size(); row++) {
+        newestFound[i] = Math.max(newestFound[i], times[row]);
+      }
+    }
+  }
+
   private boolean isTag(Expression key) {
     return key instanceof Expression.Column && columns.readsOnlyTags(key);
   }
 
   @Override
-  long heapBytes() {
-    return aggregator.heapBytes() + largestSliceBytes;
+  long answerBytes() {
+    return aggregator.heapBytes();
+  }
+
+  /** The last values of a slice live for one turn, and are charged to that. */
+  @Override
+  long bufferBytes() {
+    return 0;
   }
 
   @Override
-  ScanResult finish(List<Slice> unvisited, ScanStatistics statistics) {
+  ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
     return aggregator.toPartial(statistics);
   }
 }

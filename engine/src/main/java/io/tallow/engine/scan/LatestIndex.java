@@ -12,8 +12,10 @@ import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -56,7 +58,7 @@ final class LatestIndex {
   /** One scan's use of the index. It holds on to the entries that it finds. */
   final class Reader {
     private final List<ScanPlan.TagFilter> filters;
-    private final IdentityHashMap<Slice, Entry> found = new IdentityHashMap<>();
+    private final Map<Slice, Entry> found = Collections.synchronizedMap(new IdentityHashMap<>());
 
     private Reader(List<ScanPlan.TagFilter> filters) {
       this.filters = filters;
@@ -71,7 +73,7 @@ final class LatestIndex {
       long work =
           (long) entry.rows.size() * estimate.perSeries()
               + estimate.ofUnflushed(slice.view(), slice.selection());
-      Slice light = new Slice(slice.view(), List.of(), slice.selection(), work, 0);
+      Slice light = new Slice(slice.view(), List.of(), slice.selection(), work);
       found.put(light, entry);
       return light;
     }
@@ -79,7 +81,7 @@ final class LatestIndex {
     /** Returns the slice's series, in two parts. They can include values from before its times. */
     List<LatestRows> of(Slice slice, SeriesMerger series) {
       Key key = keyOf(slice);
-      Entry entry = found.get(slice);
+      Entry entry = found.remove(slice);
       if (entry == null) {
         entry = readStored(slice, series);
         keepIfWhole(key, entry, slice.selection());
@@ -141,7 +143,7 @@ final class LatestIndex {
       rows.append(series, scratch);
     }
     long maxTime = Long.MIN_VALUE;
-    for (StoredObject object : slice.view().objects()) {
+    for (StoredObject object : slice.view().manifest().objects()) {
       maxTime = Math.max(maxTime, object.extent().maxTime());
     }
     long version = slice.view().stamp().version();

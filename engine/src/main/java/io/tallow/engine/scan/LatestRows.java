@@ -10,6 +10,7 @@ import io.tallow.model.bytes.TextReader;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LatestRows {
   private static final int BYTES_PER_TAG = 48;
+  private static final long BYTES_PER_PLACE = 17;
 
   /** The rows' own times first, and then the fields. Each has one place for each series. */
   private final Samples[] columns;
@@ -66,6 +68,7 @@ final class LatestRows {
 
   /** Makes a copy whose values can be updated. */
   LatestRows(LatestRows original) {
+    Scratch.charge(original.columns.length * BYTES_PER_PLACE * original.size());
     series = original.series;
     columns = new Samples[original.columns.length];
     absent = new boolean[columns.length][];
@@ -97,7 +100,7 @@ final class LatestRows {
   long heapBytes() {
     long bytes = 2L * series.tagSets.array().length + (long) size() * BYTES_PER_TAG * 2;
     for (Samples column : columns) {
-      bytes += column.times.length * 17L;
+      bytes += column.times.length * BYTES_PER_PLACE;
       for (String text : column.texts) {
         bytes += text == null ? 0 : BYTES_PER_TAG + text.length();
       }
@@ -134,6 +137,7 @@ final class LatestRows {
   void append(SeriesMerger merger, Samples[] scratch) {
     int place = size();
     SeriesSource source = merger.series();
+    Scratch.charge(2 * (source.tagLength() + BYTES_PER_TAG + columns.length * BYTES_PER_PLACE));
     series.keys.add(source.key());
     series.tagSets.put(source.tagBytes(), source.tagOffset(), source.tagLength());
     series.starts.add(series.tagSets.size());
@@ -141,6 +145,7 @@ final class LatestRows {
       columns[i].reserve(++columns[i].size);
       absent[i] = BooleanArrays.grow(absent[i], place + 1);
       absent[i][place] = true;
+      columns[i].times[place] = Long.MIN_VALUE;
     }
     update(place, merger, scratch);
   }

@@ -24,6 +24,9 @@ final class MinuteSummaries {
   private static final int MOST_MINUTES = 180;
   private static final int FEWEST_ROWS_PER_MINUTE = 4;
 
+  /** A series is summarized without a pause, which faster ones would make too long. */
+  private static final int MOST_ROWS_PER_MINUTE = 6000;
+
   /** From here on, making summaries adds so little to a scan that the first one does it. */
   private static final int AMPLE_ROWS_PER_MINUTE = 15;
 
@@ -70,8 +73,7 @@ final class MinuteSummaries {
   }
 
   /** Returns the part of a selection that is worth summarizing, if any. */
-  static @Nullable Span spanOf(
-      RegionView view, List<RegionView.Indexed> objects, Selection selection) {
+  static @Nullable Span spanOf(RegionView view, List<Tile.Indexed> objects, Selection selection) {
     List<Extent> extents = new ArrayList<>();
     objects.forEach(object -> extents.add(object.object().extent()));
     for (MemtableView memtable : view.memtables()) {
@@ -92,6 +94,7 @@ final class MinuteSummaries {
     long minutes = Math.floorDiv(maxTime, MINUTE) - first + 1;
     boolean pays =
         rowsPerMinute >= FEWEST_ROWS_PER_MINUTE
+            && rowsPerMinute <= MOST_ROWS_PER_MINUTE
             && minutes >= FEWEST_MINUTES
             && minutes <= MOST_MINUTES;
     return pays && minTime > -FURTHEST_TIME && maxTime < FURTHEST_TIME

@@ -1,5 +1,6 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.KeyRange;
@@ -25,11 +26,11 @@ final class PageCollector extends SeriesCollector {
 
   PageCollector(
       ScanColumns columns,
-      Reservation account,
+      Reservation memory,
       ScanPlan.RawRows plan,
       int pageRows,
       long pageBytes) {
-    super(columns, account);
+    super(columns, memory);
     page = new RowBuffer(plan.columns());
     limit = plan.order().isEmpty() ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
     this.pageRows = Math.min(limit, Math.max(1, pageRows));
@@ -37,24 +38,20 @@ final class PageCollector extends SeriesCollector {
   }
 
   @Override
-  boolean addSeries(SeriesMerger series) {
-    if (!skipReturnedRows(series)) {
-      return true;
-    }
-    while (page.size() < limit && series.nextWindow()) {
-      Rows rows = window(series).filtered();
-      int taken = page.add(rows, (int) (pageRows - page.size()), pageBytes);
-      account();
-      if (taken < rows.size()) {
-        stop = resumeAt(series, timesOf(rows)[taken]);
-        return false;
-      }
+  boolean addWindow(SeriesMerger series) {
+    Rows rows = window(series).filtered();
+    int taken = page.add(rows, (int) (pageRows - page.size()), pageBytes);
+    account();
+    if (taken < rows.size()) {
+      stop = resumeAt(series, timesOf(rows)[taken]);
+      return false;
     }
     return page.size() < limit;
   }
 
-  /** Steps over what earlier pages returned. Returns false if that is the whole series. */
-  private boolean skipReturnedRows(SeriesMerger series) {
+  /** Steps over what earlier pages returned. */
+  @Override
+  boolean startSeries(SeriesMerger series) {
     Resume resume = columns.plan.resume();
     if (resume == null) {
       return true;
@@ -70,36 +67,41 @@ final class PageCollector extends SeriesCollector {
   private static Resume resumeAt(SeriesMerger merger, long time) {
     SeriesSource series = merger.series();
 
-    return new Resume(
-        new KeyRange(series.key(), merger.selection().keys().last()), series.copyOfTags(), time);
+    Selection slice = merger.selection();
+    KeyRange keys = new KeyRange(series.key(), slice.keys().last());
+    return new Resume(keys, slice.minTime(), slice.maxTime(), series.copyOfTags(), time);
   }
 
   @Override
-  long heapBytes() {
+  long answerBytes() {
     return page.bytes();
   }
 
   @Override
-  ScanResult finish(List<Slice> unvisited, ScanStatistics statistics) {
+  ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
     List<Resume> unfinished = new ArrayList<>();
     if (stop != null && page.size() < limit) {
       unfinished.add(stop);
-      unvisited.forEach(slice -> addRange(slice, unfinished));
+      unvisited.forEach(piece -> addRange(piece, unfinished));
     }
     return page.toPage(unfinished, statistics);
   }
 
-  /**
-   * One range covers all that is left of a region, since the plan's filters skip its gaps again.
-   */
-  private static void addRange(Slice slice, List<Resume> unfinished) {
-    KeyRange keys = slice.selection().keys();
+  /** Neighbours over the same times become one, since the plan's filters skip their gaps again. */
+  private void addRange(Piece piece, List<Resume> unfinished) {
+    Selection next = piece.selection();
     Resume previous = unfinished.getLast();
-    if (slice.view().range().contains(previous.keys().last())) {
-      KeyRange longer = new KeyRange(previous.keys().first(), keys.last());
-      unfinished.set(unfinished.size() - 1, new Resume(longer, previous.tagSet(), previous.time()));
+    Resume start = columns.plan.resume();
+    if (piece.view().range().contains(previous.keys().last())
+        && previous.minTime() == next.minTime()
+        && previous.maxTime() == next.maxTime()) {
+      KeyRange longer = new KeyRange(previous.keys().first(), next.keys().last());
+      unfinished.set(unfinished.size() - 1, previous.over(longer, next.minTime(), next.maxTime()));
+    } else if (start != null && start.keys().first() == next.keys().first()) {
+      unfinished.add(start.over(next.keys(), next.minTime(), next.maxTime()));
     } else {
-      unfinished.add(new Resume(keys, BEFORE_ALL_TAGS, Long.MIN_VALUE));
+      unfinished.add(
+          new Resume(next.keys(), next.minTime(), next.maxTime(), BEFORE_ALL_TAGS, Long.MIN_VALUE));
     }
   }
 }

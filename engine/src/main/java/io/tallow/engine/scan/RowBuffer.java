@@ -37,6 +37,14 @@ final class RowBuffer {
     return bytes;
   }
 
+  static long bytesOf(Vector values) {
+    long bytes = (long) values.size() * Long.BYTES;
+    for (int row = 0; values instanceof Vector.Texts texts && row < texts.size(); row++) {
+      bytes += texts.isNull(row) ? 0 : texts.get(row).length();
+    }
+    return bytes;
+  }
+
   void add(Rows rows) {
     add(rows, rows.size(), Long.MAX_VALUE);
   }

@@ -1,5 +1,7 @@
 package io.tallow.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
@@ -26,6 +28,7 @@ final class ScanColumns {
   private final ValueType[] fieldTypes;
   private final boolean needsOnlyLast;
   private final boolean canUseMinutes;
+  private final boolean hasOneGroup;
   private boolean hasCalls;
 
   ScanColumns(ScanPlan plan) {
@@ -53,6 +56,7 @@ final class ScanColumns {
     ScanPlan.Groups unfiltered =
         plan.rowFilter() == null && plan.output() instanceof ScanPlan.Groups groups ? groups : null;
     needsOnlyLast = unfiltered != null && needsOnlyLast(unfiltered);
+    hasOneGroup = needsOnlyLast && all(requireNonNull(unfiltered).keys(), this::isFixedTag);
     canUseMinutes = unfiltered != null && !needsOnlyLast && canUseMinutes(unfiltered);
   }
 
@@ -60,7 +64,7 @@ final class ScanColumns {
     return switch (type) {
       case DOUBLE -> FieldKind.DOUBLE;
       case TEXT -> FieldKind.TEXT;
-      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> FieldKind.INTEGER;
+      default -> FieldKind.INTEGER;
     };
   }
 
@@ -112,6 +116,37 @@ final class ScanColumns {
   /** Tells whether the answer depends on nothing but each series' last values and last time. */
   boolean needsOnlyLast() {
     return needsOnlyLast;
+  }
+
+  /** Tells whether the plan wants the last values of a single group. */
+  boolean hasOneGroup() {
+    return hasOneGroup;
+  }
+
+  private boolean isFixedTag(Expression key) {
+    return key instanceof Expression.Column column
+        && !all(
+            plan.tagFilters(), each -> each.columnId() != column.id() || each.values().size() > 1);
+  }
+
+  /** Returns the order of reading in which the scan can stop soonest. */
+  Cutter.Order order() {
+    if (!(plan.output() instanceof ScanPlan.RawRows rows) || rows.limit() > rows.pageRows()) {
+      return hasOneGroup ? Cutter.Order.NEWEST_FIRST : Cutter.Order.BY_KEY;
+    }
+    if (rows.orderToCutBy().isEmpty()) {
+      return Cutter.Order.OLDEST_FIRST;
+    }
+    ScanPlan.RowOrder first = rows.order().getFirst();
+    if (!isTime(first.key())) {
+      return Cutter.Order.BY_KEY;
+    }
+    return first.descending() ? Cutter.Order.NEWEST_FIRST : Cutter.Order.OLDEST_FIRST;
+  }
+
+  boolean spansAllTimes(Piece piece) {
+    return piece.selection().minTime() == plan.minTime()
+        && piece.selection().maxTime() == plan.maxTime();
   }
 
   /** Tells whether the answer can be merged from aggregates of each series and minute. */

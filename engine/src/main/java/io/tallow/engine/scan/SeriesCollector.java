@@ -9,48 +9,83 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 
-/** A collector that takes one series at a time. */
+/** A collector that takes one series at a time, and each in windows of time. */
 abstract sealed class SeriesCollector extends Collector
     permits GroupCollector, PageCollector, TopRowsCollector {
-  /** The first turn may be on a node's own thread, in the hope that the scan is small. */
-  private static final long FIRST_TURN_ROWS = 48 << 10;
+  /** The more fields a scan reads, the shorter its windows are. */
+  private static final int WINDOW_CELLS = 128 << 10;
 
-  private static final long TURN_ROWS = 512 << 10;
+  /** A value and its time in a buffer that grows by doubling, and its copy in a vector. */
+  private static final long BYTES_PER_CELL = 48;
+
+  private static final int WORK_PER_SERIES = 24;
 
   final SeriesTags tags;
   final Samples[] buffers;
+  private boolean isInSlice;
+  private boolean isInSeries;
+  private int longestWindow;
 
-  private long rowsLeftInTurn = FIRST_TURN_ROWS;
-
-  SeriesCollector(ScanColumns columns, Reservation account) {
-    super(columns, account);
+  SeriesCollector(ScanColumns columns, Reservation memory) {
+    super(columns, memory);
     tags = new SeriesTags(columns.plan.table().tagIds());
     buffers = new Samples[columns.fields.length];
     Arrays.setAll(buffers, field -> Samples.of(columns.typeOf(field)));
   }
 
-  /** Takes the merger's current series. Returns false when it has no room for more. */
-  abstract boolean addSeries(SeriesMerger series);
+  void startSlice(Slice slice) {}
+
+  /** Narrows the merger's current series to the times that are wanted. Returns false for none. */
+  abstract boolean startSeries(SeriesMerger series);
+
+  /** Takes the merger's current window. Returns false when it has no room for more. */
+  abstract boolean addWindow(SeriesMerger series);
 
   @Override
-  boolean addAll(Slice slice, SeriesMerger series) {
+  final SliceWalk.Progress addAll(Slice slice, SeriesMerger series, Turn turn) {
+    if (!isInSlice) {
+      isInSlice = true;
+      series.limitWindows(WINDOW_CELLS / Math.max(1, buffers.length));
+      startSlice(slice);
+    }
     Expression filter = columns.plan.seriesFilter();
-    rowsLeftInTurn = isPaused() ? TURN_ROWS : rowsLeftInTurn;
-    long rowsBefore = series.rowCount();
-    while (!isPaused() && series.nextSeries()) {
-      tags.moveTo(series.series());
-      if ((filter == null || Evaluator.select(filter, tags).length > 0) && !addSeries(series)) {
-        return false;
-      }
-      rowsLeftInTurn -= series.rowCount() - rowsBefore;
+    // Calls, such as patterns, can cost anything.
+    long perStep = columns.hasCalls() ? Turn.WORK_BETWEEN_CHECKS / 4 : WORK_PER_SERIES;
+    long rowsBefore;
+    do {
       rowsBefore = series.rowCount();
+      if (isInSeries && nextWindow(series)) {
+        if (!addWindow(series)) {
+          return SliceWalk.Progress.FULL;
+        }
+      } else if (series.nextSeries()) {
+        tags.moveTo(series.series());
+        isInSeries =
+            (filter == null || Evaluator.select(filter, tags).length > 0) && startSeries(series);
+      } else {
+        isInSeries = false;
+        isInSlice = false;
+        return SliceWalk.Progress.DONE;
+      }
+    } while (!turn.isOverAfter(perStep + (series.rowCount() - rowsBefore) * (1 + buffers.length)));
+    return SliceWalk.Progress.PAUSED;
+  }
+
+  /** Moves to the series' next window, and charges for its fields before they are decoded. */
+  final boolean nextWindow(SeriesMerger series) {
+    if (!series.nextWindow()) {
+      return false;
+    }
+    if (series.rowTimes().size > longestWindow) {
+      longestWindow = series.rowTimes().size;
+      account();
     }
     return true;
   }
 
   @Override
-  final boolean isPaused() {
-    return rowsLeftInTurn <= 0;
+  final long bufferBytes() {
+    return longestWindow * (1L + buffers.length) * BYTES_PER_CELL;
   }
 
   final WindowRows window(SeriesMerger series) {

@@ -33,13 +33,18 @@ final class SeriesFeeder {
   }
 
   void feedWindows(SeriesMerger series, SeriesSink sink) {
-    while (series.nextWindow()) {
-      Arrays.fill(decoded, false);
-      if (columns.plan.rowFilter() == null) {
-        feed(series, sink, series.rowTimes(), null);
-      } else {
-        feedFiltered(series, sink, collector.window(series).filtered());
-      }
+    while (collector.nextWindow(series)) {
+      collector.memory.check();
+      feedWindow(series, sink);
+    }
+  }
+
+  void feedWindow(SeriesMerger series, SeriesSink sink) {
+    Arrays.fill(decoded, false);
+    if (columns.plan.rowFilter() == null) {
+      feed(series, sink, series.rowTimes(), null);
+    } else {
+      feedFiltered(series, sink, collector.window(series).filtered());
     }
   }
 

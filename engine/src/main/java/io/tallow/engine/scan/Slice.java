@@ -1,7 +1,8 @@
 package io.tallow.engine.scan;
 
 import io.tallow.engine.memtable.MemtableView;
-import io.tallow.engine.object.Decoders;
+import io.tallow.engine.object.ObjectSummary;
+import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.Stripe;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
@@ -12,56 +13,98 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /**
- * A range of keys whose stored pages fit in memory together: the unit of loading, of spreading a
- * scan over workers and of giving way to other work.
- *
- * @param bytes roughly how many stored bytes it needs
- * @param work roughly how many values reading it decodes
+ * A piece whose stored pages fit in memory together: the unit of loading, and of spreading a scan
+ * over workers.
  */
-public record Slice(
-    RegionView view, List<RegionView.Indexed> objects, Selection selection, long work, long bytes) {
-  private static final long BYTES = 8 << 20;
+public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selection, long work)
+    implements Piece {
   private static final long WORK = 128 << 10;
   private static final int MOST_PIECES = 256;
 
-  /** Cuts a selection into slices, in order of key. */
-  public static List<Slice> cut(
+  /** Cuts a selection into slices that fit in memory, and no further. */
+  public static List<Slice> fit(
+      RegionView view, List<Tile.Indexed> objects, Selection selection, Cutter cutter) {
+    List<Slice> slices = new ArrayList<>();
+    forEachFitting(
+        selection,
+        loadsOf(objects, selection),
+        cutter,
+        (part, _) -> slices.add(new Slice(view, objects, part, 0)));
+    return slices;
+  }
+
+  /** Cuts a selection into slices that fit in memory, and those by key into shares for workers. */
+  static List<Slice> cut(
       RegionView view,
-      List<RegionView.Indexed> objects,
+      List<Tile.Indexed> objects,
       Selection selection,
+      Cutter cutter,
       WorkEstimate estimate) {
-    List<Stripe> stripes = new ArrayList<>();
-    objects.forEach(object -> stripes.addAll(object.index().stripesOf(selection)));
+    List<Slice> slices = new ArrayList<>();
+    forEachFitting(
+        selection,
+        loadsOf(objects, selection),
+        cutter,
+        (part, stripes) -> new Slice(view, objects, part, 0).addByWork(stripes, estimate, slices));
+    return slices;
+  }
+
+  private static List<Cutter.Load> loadsOf(List<Tile.Indexed> objects, Selection selection) {
+    List<Cutter.Load> loads = new ArrayList<>();
+    boolean hasTexts = selection.hasTexts();
+    for (Tile.Indexed each : objects) {
+      ObjectSummary summary = each.object().summary();
+      // Texts take their plain size once they are decoded.
+      double growth = hasTexts ? (double) summary.weight() / summary.bytes() : 1;
+      for (Stripe stripe : each.index().stripesOf(selection)) {
+        long bytes = each.index().pageBytesOf(stripe, selection.fields());
+        loads.add(new Cutter.Load(stripe.extent(), (long) (bytes * growth)));
+      }
+    }
+    return loads;
+  }
+
+  private static void forEachFitting(
+      Selection selection,
+      List<Cutter.Load> stripes,
+      Cutter cutter,
+      BiConsumer<Selection, List<Cutter.Load>> action) {
+    List<Selection> halves = cutter.halves(selection, stripes);
+    if (halves.isEmpty()) {
+      action.accept(selection, new ArrayList<>(stripes));
+    }
+    halves.forEach(half -> forEachFitting(half, Cutter.within(half, stripes), cutter, action));
+  }
+
+  private void addByWork(List<Cutter.Load> stripes, WorkEstimate estimate, List<Slice> slices) {
     stripes.sort(Comparator.comparingLong(stripe -> stripe.extent().lastKey()));
     // Each slice visits every object, so with many objects slices must be larger to pay.
     long enoughWork = WORK * Math.ceilDiv(objects.size(), 4);
-    List<Slice> slices = new ArrayList<>();
     long first = selection.keys().first();
-    long bytes = 0;
-    long work = 0;
+    long stored = 0;
     for (int i = 0; i < stripes.size(); i++) {
       Extent extent = stripes.get(i).extent();
-      bytes += stripes.get(i).bytesOf(selection.fields());
-      work += estimate.ofStored(extent, selection);
+      stored += estimate.ofStored(extent, selection);
       long last = extent.lastKey();
       boolean canCut =
           last < selection.keys().last()
               && i + 1 < stripes.size()
               && stripes.get(i + 1).extent().lastKey() > last;
-      if (canCut && (bytes >= BYTES || work >= enoughWork)) {
-        Selection part = selection.withKeys(new KeyRange(first, last));
-        new Slice(view, objects, part, work, bytes).addWithUnflushed(estimate, slices);
+      if (canCut && stored >= enoughWork) {
+        part(new KeyRange(first, last), stored).addWithUnflushed(estimate, slices);
         first = last + 1;
-        bytes = 0;
-        work = 0;
+        stored = 0;
       }
     }
-    Selection rest = selection.withKeys(new KeyRange(first, selection.keys().last()));
-    new Slice(view, objects, rest, work, bytes).addWithUnflushed(estimate, slices);
-    return slices;
+    part(new KeyRange(first, selection.keys().last()), stored).addWithUnflushed(estimate, slices);
+  }
+
+  private Slice part(KeyRange keys, long itsWork) {
+    return new Slice(view, objects, selection.withKeys(keys), itsWork);
   }
 
   /** Adds this slice, in pieces if memtables make it much larger. */
@@ -73,11 +116,7 @@ public record Slice(
         wanted == 1
             ? List.of(selection.keys())
             : largestMemtable().divide(selection.keys(), wanted);
-    for (KeyRange keys : pieces) {
-      slices.add(
-          new Slice(
-              view, objects, selection.withKeys(keys), (work + unflushed) / pieces.size(), bytes));
-    }
+    pieces.forEach(keys -> slices.add(part(keys, (work + unflushed) / pieces.size())));
   }
 
   private MemtableView largestMemtable() {
@@ -85,23 +124,23 @@ public record Slice(
         view.memtables(), Comparator.comparingLong(each -> each.extent().rowCount()));
   }
 
-  /** Loads the slice's pages. Without {@code keep}, they pass the cache by. */
-  CompletableFuture<List<SeriesSource>> openObjects(Decoders decoders, boolean keep) {
-    List<CompletableFuture<SeriesSource>> sources = new ArrayList<>();
-    for (RegionView.Indexed object : objects) {
-      List<Stripe> stripes = object.index().stripesOf(selection);
+  /** Finds the pages that it needs of each object, and reads none yet. */
+  List<StoredObject.Reading> readings() {
+    List<StoredObject.Reading> readings = new ArrayList<>(objects.size());
+    for (Tile.Indexed each : objects) {
+      List<Stripe> stripes = each.index().stripesOf(selection);
       if (!stripes.isEmpty()) {
-        sources.add(object.object().open(object.index(), stripes, selection, decoders, keep));
+        readings.add(each.object().reading(each.index(), stripes, selection));
       }
     }
-    return Futures.all(sources);
+    return readings;
   }
 
-  SeriesMerger merger(List<SeriesSource> objectSources) {
+  SeriesMerger merger(List<SeriesSource> objectSources, LongConsumer charge) {
     List<SeriesSource> sources = new ArrayList<>(objectSources);
     for (MemtableView memtable : view.memtables()) {
       if (selection.overlaps(memtable.extent())) {
-        sources.add(memtable.open(selection));
+        sources.add(memtable.open(selection, charge));
       }
     }
     return new SeriesMerger(selection, sources);

@@ -3,63 +3,234 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.object.Decoders;
+import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.Scratch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Visits slices in turn. It holds no thread while it waits for pages, and gives way now and then.
+ * Streams pieces past a visitor, in short turns. It holds one tile's indexes and one slice's pages
+ * at a time, charges both before it reads them, and holds no thread while it waits.
  */
 public final class SliceWalk {
-  private static final long WORK_BETWEEN_YIELDS = 1 << 18;
+  private static final CompletableFuture<?> NO_WAIT = completedFuture(true);
 
-  /** Counting each slice for at least this much also bounds the depth of the stack. */
-  private static final long LEAST_WORK_PER_SLICE = 1 << 12;
-
-  private final List<Slice> slices;
-  private final Executor workers;
-  private final boolean keepPages;
+  private final Deque<Piece> pieces;
+  private final Allotment allotment;
   private final Visitor visitor;
+  private final boolean keepPages;
+  private final Turn turn;
   private final Decoders decoders = new Decoders();
-  private long workSinceYield;
+  private final CompletableFuture<List<Piece>> unvisited = new CompletableFuture<>();
+  private Cutter tileCutter;
 
-  /** Is called once for each slice, by one thread at a time. */
-  public interface Visitor {
-    /** Gives false to stop the walk. */
-    CompletableFuture<Boolean> visit(Slice slice, SeriesMerger series);
+  /** What to do next. Gives what the step after it must wait for, or null to go straight on. */
+  private Supplier<@Nullable CompletableFuture<?>> step = this::takePiece;
+
+  private boolean ended;
+  private long indexBytes;
+  private long pageBytes;
+  private long cursorBytes;
+
+  /** How far a visit got. */
+  public enum Progress {
+    DONE,
+    /** It gave way, and must be called again with the same slice. */
+    PAUSED,
+    /** It wants nothing more of any slice. */
+    FULL
   }
 
-  public SliceWalk(List<Slice> slices, Executor workers, boolean keepPages, Visitor visitor) {
-    this.slices = slices;
-    this.workers = workers;
+  /** Is called by one thread at a time. */
+  public interface Visitor {
+    /** Cuts a tile, in the order in which to visit it. */
+    List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects);
+
+    /** Returns false if nothing in a piece can matter any more. */
+    default boolean wants(Selection selection) {
+      return true;
+    }
+
+    Progress visit(Slice slice, SeriesMerger series, Turn turn);
+
+    /** Returns what a paused visit waits for. */
+    default CompletableFuture<?> resumable() {
+      return NO_WAIT;
+    }
+  }
+
+  /**
+   * Makes a walk.
+   *
+   * @param tileCutter its limit doubles with each tile, up to the usual one
+   * @param keepPages whether pages that are read enter the cache
+   */
+  SliceWalk(
+      List<? extends Piece> pieces,
+      Cutter tileCutter,
+      Allotment allotment,
+      boolean keepPages,
+      Visitor visitor) {
+    this.pieces = new ArrayDeque<>(pieces);
+    this.tileCutter = tileCutter;
+    this.allotment = allotment;
     this.keepPages = keepPages;
     this.visitor = visitor;
+    turn = new Turn(allotment.nanoClock(), allotment.memory());
   }
 
-  /** Starts on the calling thread, and gives the number of slices visited. */
-  public CompletableFuture<Integer> start() {
-    return from(0);
+  /** Visits all of some tiles, whose pages pass the cache by. */
+  public static CompletableFuture<?> rewrite(
+      List<Tile> tiles, Allotment allotment, Visitor visitor) {
+    return new SliceWalk(
+            tiles,
+            new Cutter(allotment.pieceBytes(), Cutter.Order.BY_KEY),
+            allotment,
+            false,
+            visitor)
+        .start(allotment.turns());
   }
 
-  private CompletableFuture<Integer> from(int index) {
-    if (index == slices.size()) {
-      return completedFuture(index);
+  /** Gives the pieces that were not reached because the visitor was full. */
+  CompletableFuture<List<Piece>> start(Executor firstTurn) {
+    firstTurn.execute(this::runTurn);
+    return unvisited;
+  }
+
+  private void runTurn() {
+    CompletableFuture<?> wait;
+    try {
+      turn.begin();
+      wait = Scratch.during(allotment.memory(), this::takeSteps);
+    } catch (RuntimeException | Error failure) {
+      fail(failure);
+      return;
     }
-    Slice slice = slices.get(index);
-    CompletableFuture<List<SeriesSource>> objects = slice.openObjects(decoders, keepPages);
-    boolean stay = objects.isDone() && workSinceYield < WORK_BETWEEN_YIELDS;
-    workSinceYield = (stay ? workSinceYield : 0) + Math.max(slice.work(), LEAST_WORK_PER_SLICE);
-    return objects.thenComposeAsync(
-        sources -> visit(index, sources), stay ? Runnable::run : workers);
+    if (ended) {
+      releaseAll();
+      unvisited.complete(List.copyOf(pieces));
+      return;
+    }
+    wait.whenComplete((_, failure) -> {
+      if (failure == null) {
+        allotment.turns().execute(this::runTurn);
+      } else {
+        fail(failure);
+      }
+    });
   }
 
-  private CompletableFuture<Integer> visit(int index, List<SeriesSource> sources) {
-    Slice slice = slices.get(index);
-    CompletableFuture<Boolean> visited = visitor.visit(slice, slice.merger(sources));
-    return visited.thenComposeAsync(
-        goOn -> goOn ? from(index + 1) : completedFuture(index + 1),
-        visited.isDone() ? Runnable::run : workers);
+  private CompletableFuture<?> takeSteps() {
+    while (!ended) {
+      CompletableFuture<?> wait = step.get();
+      if (wait != null) {
+        return wait;
+      }
+    }
+    return NO_WAIT;
+  }
+
+  private <T> @Nullable CompletableFuture<?> after(
+      CompletableFuture<T> future, Function<T, @Nullable CompletableFuture<?>> next) {
+    step = () -> next.apply(future.join());
+    return future.isDone() ? null : future;
+  }
+
+  private @Nullable CompletableFuture<?> takePiece() {
+    step = this::takePiece;
+    releaseSlice();
+    if (!pieces.isEmpty() && turn.isOverAfter(Turn.WORK_BETWEEN_CHECKS / 4)) {
+      return NO_WAIT;
+    }
+    Piece piece = pieces.poll();
+    ended = piece == null;
+    if (piece == null || !visitor.wants(piece.selection())) {
+      return null;
+    }
+    return switch (piece) {
+      case Tile tile -> open(tile);
+      case Slice slice -> open(slice);
+    };
+  }
+
+  private @Nullable CompletableFuture<?> open(Tile tile) {
+    List<Tile> halves = tile.halves(tileCutter, allotment.pieceBytes());
+    if (!halves.isEmpty()) {
+      halves.reversed().forEach(pieces::push);
+      return null;
+    }
+    tileCutter = tileCutter.withLimit(Math.min(allotment.pieceBytes(), tileCutter.limit() * 2));
+    releaseAll();
+    return after(
+        allotment.memory().chargeWhenFree(tile.indexBytes()),
+        charged -> {
+          indexBytes = charged;
+          return after(
+              tile.indexes(),
+              objects -> {
+                visitor.slicesOf(tile, objects).reversed().forEach(pieces::push);
+                return takePiece();
+              });
+        });
+  }
+
+  private @Nullable CompletableFuture<?> open(Slice slice) {
+    List<StoredObject.Reading> readings = slice.readings();
+    long bytes = 0;
+    for (StoredObject.Reading reading : readings) {
+      bytes += reading.heapBytes();
+    }
+    return after(
+        allotment.memory().borrow(bytes),
+        borrowed -> {
+          pageBytes = borrowed;
+          List<CompletableFuture<SeriesSource>> sources = new ArrayList<>(readings.size());
+          readings.forEach(reading -> sources.add(reading.open(decoders, keepPages)));
+          return after(
+              Futures.all(sources), all -> visit(slice, slice.merger(all, this::chargeCursor)));
+        });
+  }
+
+  private @Nullable CompletableFuture<?> visit(Slice slice, SeriesMerger series) {
+    Progress progress = visitor.visit(slice, series, turn);
+    ended = progress == Progress.FULL;
+    step = progress == Progress.PAUSED ? () -> visit(slice, series) : this::takePiece;
+    return progress == Progress.PAUSED ? visitor.resumable() : null;
+  }
+
+  private void chargeCursor(long bytes) {
+    allotment.memory().charge(bytes);
+    cursorBytes += bytes;
+  }
+
+  private void releaseSlice() {
+    allotment.memory().repay(pageBytes);
+    allotment.memory().release(cursorBytes);
+    pageBytes = 0;
+    cursorBytes = 0;
+  }
+
+  private void releaseAll() {
+    releaseSlice();
+    allotment.memory().release(indexBytes);
+    indexBytes = 0;
+  }
+
+  /** Stops the other walks of its scan too. */
+  private void fail(Throwable failure) {
+    allotment.memory().stop(TallowException.of(failure));
+    releaseAll();
+    unvisited.completeExceptionally(failure);
   }
 }

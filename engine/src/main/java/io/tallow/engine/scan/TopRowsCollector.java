@@ -1,5 +1,6 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Rows;
@@ -26,13 +27,14 @@ final class TopRowsCollector extends SeriesCollector {
   private final boolean descending;
   private final int limit;
   private RowBuffer candidates;
+  private long keyBytes;
   private final VectorBuilder[] candidateKeys;
 
   /** Once there are enough rows, the keys of the last of them. Only rows before it can matter. */
   private Vector @Nullable [] keysToBeat;
 
-  TopRowsCollector(ScanColumns columns, Reservation account, ScanPlan.RawRows plan) {
-    super(columns, account);
+  TopRowsCollector(ScanColumns columns, Reservation memory, ScanPlan.RawRows plan) {
+    super(columns, memory);
     this.plan = plan;
     order = plan.order();
     byTime = columns.isTime(order.getFirst().key());
@@ -54,15 +56,31 @@ final class TopRowsCollector extends SeriesCollector {
   }
 
   @Override
-  boolean addSeries(SeriesMerger series) {
-    if (byTime && keysToBeat != null) {
-      long time = ((Vector.Longs) keysToBeat[0]).values()[0];
-      series.restrictTo(
-          descending ? time : Long.MIN_VALUE, descending ? series.selection().maxTime() : time);
-    }
-    while (series.nextWindow()) {
-      add(window(series).filtered());
-    }
+  boolean wants(Selection selection) {
+    return selection.maxTime() >= earliestWanted() && selection.minTime() <= latestWanted();
+  }
+
+  @Override
+  boolean startSeries(SeriesMerger series) {
+    series.restrictTo(earliestWanted(), Math.min(latestWanted(), series.selection().maxTime()));
+    return true;
+  }
+
+  private long earliestWanted() {
+    return byTime && descending && keysToBeat != null ? timeOf(keysToBeat) : Long.MIN_VALUE;
+  }
+
+  private long latestWanted() {
+    return byTime && !descending && keysToBeat != null ? timeOf(keysToBeat) : Long.MAX_VALUE;
+  }
+
+  private static long timeOf(Vector[] keys) {
+    return ((Vector.Longs) keys[0]).values()[0];
+  }
+
+  @Override
+  boolean addWindow(SeriesMerger series) {
+    add(window(series).filtered());
     return true;
   }
 
@@ -89,7 +107,9 @@ final class TopRowsCollector extends SeriesCollector {
   private void keep(Rows rows, Vector[] keys, int[] chosen) {
     candidates.add(rows.subset(chosen));
     for (int key = 0; key < keys.length; key++) {
-      candidateKeys[key].addAll(keys[key].take(chosen));
+      Vector kept = keys[key].take(chosen);
+      keyBytes += RowBuffer.bytesOf(kept);
+      candidateKeys[key].addAll(kept);
     }
   }
 
@@ -110,17 +130,18 @@ final class TopRowsCollector extends SeriesCollector {
     int[] winners = Arrays.copyOf(sorted, limit);
     Arrays.sort(winners);
     candidates = new RowBuffer(plan.columns());
+    keyBytes = 0;
     Arrays.setAll(candidateKeys, this::newKeys);
     keep(rows, keys, winners);
   }
 
   @Override
-  long heapBytes() {
-    return candidates.bytes();
+  long answerBytes() {
+    return candidates.bytes() + keyBytes;
   }
 
   @Override
-  ScanResult finish(List<Slice> unvisited, ScanStatistics statistics) {
+  ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
     return candidates.toPage(List.of(), statistics);
   }
 }

@@ -3,40 +3,72 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.series.Extent;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for the newest or oldest rows in ever longer stretches at that end of the data, so that
- * {@code ORDER BY time DESC LIMIT 10} does not read months of objects.
+ * Looks for the newest or oldest rows or time buckets in ever longer stretches at that end of the
+ * data, so that {@code ORDER BY time DESC LIMIT 10} does not read months of objects.
  */
 final class WideningScan {
   private static final double FIRST_NANOS = 60e9;
   private static final int GROWTH = 16;
 
   private final ScanPlan plan;
-  private final ScanPlan.RawRows output;
   private final boolean newest;
-  private final Function<ScanPlan, CompletableFuture<ScanResult>> scanner;
+  private final long enough;
+  private final Expression.@Nullable Bucket bucket;
   private long first = Long.MAX_VALUE;
   private long last = Long.MIN_VALUE;
 
-  WideningScan(
-      ScanPlan plan,
-      boolean newest,
-      List<RegionView> views,
-      Function<ScanPlan, CompletableFuture<ScanResult>> scanner) {
+  private WideningScan(
+      ScanPlan plan, boolean newest, long enough, Expression.@Nullable Bucket bucket) {
     this.plan = plan;
-    this.output = (ScanPlan.RawRows) plan.output();
     this.newest = newest;
-    this.scanner = scanner;
-    for (RegionView view : views) {
-      view.objects().forEach(object -> include(object.extent()));
-      view.memtables().forEach(memtable -> include(memtable.extent()));
+    this.enough = enough;
+    this.bucket = bucket;
+  }
+
+  /** Scans once over all of the plan's times, unless the plan wants only one end of them. */
+  static CompletableFuture<ScanResult> run(
+      ScanPlan plan,
+      List<RegionView> views,
+      Allotment allotment,
+      Function<ScanPlan, CompletableFuture<ScanResult>> scanner) {
+    WideningScan scan = of(plan);
+    if (scan == null) {
+      return scanner.apply(plan);
     }
+    for (RegionView view : views) {
+      view.manifest().objects().forEach(object -> scan.include(object.extent()));
+      view.memtables().forEach(memtable -> scan.include(memtable.extent()));
+    }
+    double nanos = Math.max(FIRST_NANOS, scan.bucket == null ? 0 : (double) scan.bucket.width());
+    return scan.within(nanos, allotment.memory(), scanner);
+  }
+
+  private static @Nullable WideningScan of(ScanPlan plan) {
+    if (plan.output() instanceof ScanPlan.RawRows rows
+        && !rows.orderToCutBy().isEmpty()
+        && rows.order().getFirst()
+            instanceof ScanPlan.RowOrder(Expression.Column key, boolean newest, _)
+        && key.id() == plan.table().timeColumnId()) {
+      return new WideningScan(plan, newest, rows.limit(), null);
+    }
+    if (plan.output() instanceof ScanPlan.Groups groups
+        && groups.firstBuckets()
+            instanceof ScanPlan.FirstBuckets(Expression.Bucket bucket, boolean newest, long count)
+        && bucket.input() instanceof Expression.Column key
+        && key.id() == plan.table().timeColumnId()) {
+      return new WideningScan(plan, newest, count, bucket);
+    }
+    return null;
   }
 
   private void include(Extent extent) {
@@ -44,21 +76,39 @@ final class WideningScan {
     last = Math.max(last, Math.min(extent.maxTime(), plan.maxTime()));
   }
 
-  CompletableFuture<ScanResult> start() {
-    return within(FIRST_NANOS);
-  }
-
-  private CompletableFuture<ScanResult> within(double nanos) {
-    if (nanos * 2 > (double) last - first) {
+  private CompletableFuture<ScanResult> within(
+      double nanos, Reservation memory, Function<ScanPlan, CompletableFuture<ScanResult>> scanner) {
+    if (nanos * 3 > (double) last - first) {
       return scanner.apply(plan);
     }
-    ScanPlan narrow =
-        newest ? plan.within(last - (long) nanos, last) : plan.within(first, first + (long) nanos);
+    long held = memory.held();
     return scanner
-        .apply(narrow)
-        .thenCompose(result ->
-            ((ScanResult.Page) result).size() >= output.limit()
-                ? completedFuture(result)
-                : within(nanos * GROWTH));
+        .apply(newest ? from(last - (long) nanos) : before(first + 2 * (long) nanos))
+        .thenCompose(result -> {
+          if (sizeOf(result) >= enough) {
+            return completedFuture(result);
+          }
+          memory.release(memory.held() - held);
+          return within(nanos * GROWTH, memory, scanner);
+        });
+  }
+
+  private ScanPlan from(long time) {
+    return plan.within(wholeBuckets(time), last);
+  }
+
+  private ScanPlan before(long time) {
+    return plan.within(first, wholeBuckets(time) - 1);
+  }
+
+  private long wholeBuckets(long time) {
+    return bucket == null ? time : bucket.floor(time);
+  }
+
+  private static int sizeOf(ScanResult result) {
+    return switch (result) {
+      case ScanResult.Page page -> page.size();
+      case ScanResult.Partial partial -> partial.groupCount();
+    };
   }
 }

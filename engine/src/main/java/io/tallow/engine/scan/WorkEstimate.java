@@ -25,7 +25,7 @@ public record WorkEstimate(double share, int perSeries) {
   private static final int PER_MEMTABLE_ROW = 6;
 
   static WorkEstimate of(
-      ScanColumns columns, RegionView view, List<RegionView.Indexed> objects, Selection all) {
+      ScanColumns columns, RegionView view, List<Tile.Indexed> objects, Selection all) {
     if (columns.needsOnlyLast()) {
       return new WorkEstimate(0, Math.max(PER_PASSED_SERIES, 2 + all.fields().length));
     }

@@ -16,6 +16,19 @@ public record Selection(KeyRange keys, long minTime, long maxTime, int[] fields,
     return new Selection(otherKeys, minTime, maxTime, fields, tags);
   }
 
+  public Selection withTimes(long otherMinTime, long otherMaxTime) {
+    return new Selection(keys, otherMinTime, otherMaxTime, fields, tags);
+  }
+
+  public boolean hasTexts() {
+    for (int field : fields) {
+      if (FieldKind.of(field) == FieldKind.TEXT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean overlaps(Extent extent) {
     return extent.firstKey() <= keys.last()
         && extent.lastKey() >= keys.first()

@@ -9,18 +9,20 @@ import java.util.List;
  * bounded number of rows. For each field and time, the newest source that has a value wins.
  */
 public final class SeriesMerger {
-  private static final int UNCHOSEN = -1;
+  private static final int MOST_WINDOW_ROWS = 4096;
+  private static final int FEWEST_WINDOW_ROWS = 32;
 
   private final Selection selection;
   private final List<SeriesSource> sources;
   private final SeriesSource[] live;
   private final SeriesSource[] current;
 
-  /** Those of the current sources that may have rows in the wanted times. */
+  /** Those of the current sources that may have rows in the window. */
   private final SeriesSource[] reading;
 
   private final Samples rowTimes = new Samples(Samples.Holds.ONLY_TIMES);
   private final Overlay overlay = new Overlay();
+  private int windowRows = MOST_WINDOW_ROWS;
   private int liveCount;
   private int currentCount;
   private int readingCount;
@@ -49,6 +51,11 @@ public final class SeriesMerger {
       liveCount--;
     }
     currentCount = liveCount;
+  }
+
+  /** Asks for windows of about so many rows. None has more than twice that. */
+  public void limitWindows(int rows) {
+    windowRows = Math.clamp(rows, FEWEST_WINDOW_ROWS, MOST_WINDOW_ROWS);
   }
 
   public Selection selection() {
@@ -100,17 +107,7 @@ public final class SeriesMerger {
   public void restrictTo(long minTime, long maxTime) {
     nextWindowStart = Math.max(minTime, selection.minTime());
     lastTime = maxTime;
-    readingCount = UNCHOSEN;
     windowsLeft = nextWindowStart <= maxTime && currentCount > 0;
-  }
-
-  private void chooseSources() {
-    readingCount = 0;
-    for (int i = 0; i < currentCount; i++) {
-      if (current[i].mayHold(nextWindowStart, lastTime)) {
-        reading[readingCount++] = current[i];
-      }
-    }
   }
 
   /** Leaves out the current series' rows before a time. */
@@ -129,18 +126,12 @@ public final class SeriesMerger {
 
   /** Moves to the current series' next window that has rows. */
   public boolean nextWindow() {
-    if (windowsLeft && readingCount == UNCHOSEN) {
-      chooseSources();
-    }
     while (windowsLeft) {
       windowStart = nextWindowStart;
       windowEnd = lastTime;
-      for (int i = 0; i < readingCount; i++) {
-        windowEnd = Math.min(windowEnd, reading[i].windowEnd(windowStart));
-      }
+      readRowTimes();
       windowsLeft = windowEnd < lastTime;
       nextWindowStart = windowEnd + 1;
-      read(SeriesSource.ROW_TIMES, rowTimes);
       if (rowTimes.size > 0) {
         rowCount += rowTimes.size;
         return true;
@@ -149,8 +140,31 @@ public final class SeriesMerger {
     return false;
   }
 
-  public boolean hasWindowsLeft() {
-    return windowsLeft;
+  /** Each source may end the window sooner, and so do many small ones between them. */
+  private void readRowTimes() {
+    rowTimes.size = 0;
+    readingCount = 0;
+    for (int i = 0; i < currentCount; i++) {
+      SeriesSource source = current[i];
+      if (source.mayHold(windowStart, windowEnd)) {
+        reading[readingCount++] = source;
+        windowEnd = Math.min(windowEnd, source.windowEnd(windowStart, windowRows));
+        rowTimes.size = rowTimes.firstAfter(windowEnd);
+        overlay(source, SeriesSource.ROW_TIMES, rowTimes);
+        if (rowTimes.size > 2 * windowRows) {
+          rowTimes.size = 2 * windowRows;
+          windowEnd = rowTimes.times[rowTimes.size - 1];
+        }
+      }
+    }
+  }
+
+  private void overlay(SeriesSource source, int field, Samples into) {
+    int older = into.size;
+    source.read(field, windowStart, windowEnd, into);
+    if (older > 0 && into.size > older && into.times[older] <= into.times[older - 1]) {
+      overlay.merge(into, older);
+    }
   }
 
   public Samples rowTimes() {
@@ -161,13 +175,9 @@ public final class SeriesMerger {
   public void read(int field, Samples into) {
     into.size = 0;
     // Once, instead of growing with each chunk.
-    into.reserve(field == SeriesSource.ROW_TIMES ? 0 : rowTimes.size + rowTimes.size / 8);
+    into.reserve(rowTimes.size + rowTimes.size / 8);
     for (int i = 0; i < readingCount; i++) {
-      int older = into.size;
-      reading[i].read(field, windowStart, windowEnd, into);
-      if (older > 0 && into.size > older && into.times[older] <= into.times[older - 1]) {
-        overlay.merge(into, older);
-      }
+      overlay(reading[i], field, into);
     }
   }
 

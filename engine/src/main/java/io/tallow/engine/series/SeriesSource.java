@@ -11,9 +11,6 @@ public abstract class SeriesSource {
   /** Stands for a field, to read the times of the rows themselves. */
   public static final int ROW_TIMES = -1;
 
-  /** About the most rows that one source adds to a window. */
-  protected static final int WINDOW_ROWS = 4096;
-
   private static final byte[] NO_TAGS = {};
 
   private long key;
@@ -33,8 +30,8 @@ public abstract class SeriesSource {
    */
   public abstract long earliestWrittenSince(long since);
 
-  /** Returns a time up to which this source has at most a window of rows, from {@code minTime}. */
-  public abstract long windowEnd(long minTime);
+  /** Returns a time up to which this source has about so many rows, from {@code minTime}. */
+  public abstract long windowEnd(long minTime, int rows);
 
   /** Appends a field's samples between two times, both included, oldest first. */
   public abstract void read(int field, long minTime, long maxTime, Samples into);

@@ -24,7 +24,8 @@ public final class MemoryBudget {
   private long free;
   private long mostHeld;
 
-  private record Waiter(Reservation reservation, long bytes, CompletableFuture<Long> granted) {}
+  private record Waiter(
+      Reservation reservation, long bytes, boolean isLoan, CompletableFuture<Long> granted) {}
 
   /**
    * Makes a budget.
@@ -90,23 +91,25 @@ public final class MemoryBudget {
 
   private boolean answer(Waiter waiter, List<Runnable> answers) {
     try {
-      return waiter.reservation.tryTake(waiter.bytes)
+      return waiter.reservation.tryGrant(waiter.bytes, waiter.isLoan)
           && answers.add(() -> waiter.granted.complete(waiter.bytes));
     } catch (TallowException refusal) {
       return answers.add(() -> waiter.granted.completeExceptionally(refusal));
     }
   }
 
-  /** Then they wait for each other, and one of them has to give up. */
+  /** Then they wait for each other, and one of them has to give up. Loans come back regardless. */
   private boolean onlyWaitersHold() {
-    return waiters.stream().map(Waiter::reservation).distinct().mapToLong(each -> each.amount).sum()
-        == capacity - free;
+    return waiters.stream().allMatch(waiter -> waiter.reservation.borrowed == 0)
+        && waiters.stream().map(Waiter::reservation).distinct().mapToLong(each -> each.amount).sum()
+            == capacity - free;
   }
 
   /** What one piece of work holds. Whoever opens it closes it, once that work has ended. */
   public final class Reservation implements AutoCloseable {
     private final String tenant;
     private long amount;
+    private long borrowed;
     private volatile @Nullable TallowException stopped;
 
     private Reservation(String tenant) {
@@ -116,7 +119,7 @@ public final class MemoryBudget {
     /** Takes more, or throws: OVERLOADED if others hold it, and the budget's code if none could. */
     public void charge(long bytes) {
       synchronized (MemoryBudget.this) {
-        if (!tryTake(bytes)) {
+        if (!tryTake(bytes, 0)) {
           throw full();
         }
       }
@@ -134,15 +137,46 @@ public final class MemoryBudget {
      * there never can be, and may complete on the thread of whoever makes room.
      */
     public CompletableFuture<Long> chargeWhenFree(long bytes) {
-      Waiter waiter = new Waiter(this, bytes, new CompletableFuture<>());
-      synchronized (MemoryBudget.this) {
-        waiters.add(waiter);
+      return await(bytes, false);
+    }
+
+    /** Waits like {@link #chargeWhenFree}, for bytes that are repaid before any further wait. */
+    public CompletableFuture<Long> borrow(long bytes) {
+      return await(bytes, true);
+    }
+
+    public void repay(long bytes) {
+      if (bytes > 0) {
+        synchronized (MemoryBudget.this) {
+          borrowed -= bytes;
+        }
+        release(bytes);
       }
-      wakeWaiters();
+    }
+
+    private CompletableFuture<Long> await(long bytes, boolean isLoan) {
+      Waiter waiter = new Waiter(this, bytes, isLoan, new CompletableFuture<>());
+      List<Runnable> answers = new ArrayList<>(1);
+      synchronized (MemoryBudget.this) {
+        if (!answer(waiter, answers)) {
+          waiters.add(waiter);
+          answers.add(MemoryBudget.this::wakeWaiters);
+        }
+      }
+      answers.forEach(Runnable::run);
       return waiter.granted;
     }
 
-    private boolean tryTake(long bytes) {
+    private boolean tryGrant(long bytes, boolean isLoan) {
+      check();
+      boolean fitsOnceRepaid = bytes > largest() - amount && bytes <= largest() - amount + borrowed;
+      // Work that can wait leaves room for the work of its tenant that cannot.
+      boolean granted = !fitsOnceRepaid && tryTake(bytes, bytes / 2);
+      borrowed += granted && isLoan ? bytes : 0;
+      return granted;
+    }
+
+    private boolean tryTake(long bytes, long spare) {
       check();
       if (bytes > largest() - amount) {
         throw new TallowException(
@@ -150,7 +184,8 @@ public final class MemoryBudget {
             "the request needs more than its limit of " + largest() + " bytes of " + what);
       }
       long own = heldBy(tenant);
-      if (bytes > 0 && (bytes > free || (own > amount && own + bytes > free - bytes))) {
+      if (bytes > 0
+          && (bytes > free || (own > amount && own + bytes + spare > free - bytes - spare))) {
         return false;
       }
       add(bytes);
@@ -167,10 +202,12 @@ public final class MemoryBudget {
     }
 
     public void release(long bytes) {
-      synchronized (MemoryBudget.this) {
-        add(-Math.min(bytes, amount));
+      if (bytes > 0) {
+        synchronized (MemoryBudget.this) {
+          add(-Math.min(bytes, amount));
+        }
+        wakeWaiters();
       }
-      wakeWaiters();
     }
 
     public long held() {

@@ -4,6 +4,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class Aggregator {
   private final BucketRuns runs;
   private final long bytesPerGroup;
   private int[] groupOfMinute = {};
+  private int reservedGroups;
 
   /** Takes the id of a time column that is never null, or -1 if the rows have none. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
@@ -212,6 +214,10 @@ public final class Aggregator {
   }
 
   private void reserve() {
+    if (groups.size() > reservedGroups) {
+      Scratch.charge((groups.size() - reservedGroups) * bytesPerGroup);
+      reservedGroups = groups.size();
+    }
     for (Accumulator accumulator : accumulators) {
       accumulator.reserve(groups.size());
     }

@@ -49,7 +49,7 @@ public record ScanPlan(
   public sealed interface Output {}
 
   /**
-   * Rows, series by series and oldest first in each.
+   * Rows. Those of one series come oldest first, but in a long history not all together.
    *
    * @param order with a limit that fits a page, the answer holds at least the first {@code limit}
    *     rows in this order; the caller still sorts and cuts
@@ -84,8 +84,22 @@ public record ScanPlan(
   }
 
   /** One row for each distinct value of the keys. More than {@code maxGroups} is an error. */
-  public record Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups)
-      implements Output {}
+  public record Groups(
+      List<Expression> keys,
+      List<Aggregate> aggregates,
+      int maxGroups,
+      @Nullable FirstBuckets firstBuckets)
+      implements Output {
+    public Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups) {
+      this(keys, aggregates, maxGroups, null);
+    }
+  }
+
+  /**
+   * The caller sorts the groups by one of their keys, a bucket of the time, and keeps only so many.
+   * Groups of later buckets in that order may then be missing from the answer, or lack rows.
+   */
+  public record FirstBuckets(Expression.Bucket key, boolean newest, long groups) {}
 
   public static ScanPlan of(
       TableSchema schema,
@@ -146,7 +160,15 @@ public record ScanPlan(
 
   /** Returns the plan for one of a page's unfinished ranges. */
   public ScanPlan resuming(Resume next) {
-    return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, next);
+    return new ScanPlan(
+        table,
+        Math.max(minTime, next.minTime()),
+        Math.min(maxTime, next.maxTime()),
+        tagFilters,
+        seriesFilter,
+        rowFilter,
+        output,
+        next);
   }
 
   /** Returns the keys within a range that can hold wanted rows, ascending and disjoint. */

@@ -1,0 +1,247 @@
+package io.tallow.engine.scan;
+
+import io.tallow.engine.object.Manifest;
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesMerger;
+import io.tallow.engine.series.TagMatcher;
+import io.tallow.model.KeyRange;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import io.tallow.model.scan.ScanStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One pass of a plan over some regions: at once if it is small, else spread over the workers. */
+final class Scan {
+  /** About a third of a millisecond. Handing less to another thread costs more than it frees. */
+  private static final long MOST_WORK_ON_CALLER = 64 << 10;
+
+  private static final long LEAST_WORK_PER_WORKER = 48 << 10;
+  private static final long PAGE_BYTES = 16 << 20;
+
+  /** A scan that may stop early starts with tiles and slices that are so many times smaller. */
+  private static final int SMALL_START = 8;
+
+  private final ScanPlan plan;
+  private final ScanColumns columns;
+  private final Allotment allotment;
+  private final int parallelism;
+  private final MinuteSummaries summaries;
+  private final LatestIndex.Reader lastValues;
+  private final Cutter tileCutter;
+  private final Cutter sliceCutter;
+
+  Scan(
+      ScanPlan plan,
+      Allotment allotment,
+      int parallelism,
+      MinuteSummaries summaries,
+      LatestIndex latest) {
+    this.plan = plan;
+    this.allotment = allotment;
+    this.summaries = summaries;
+    columns = new ScanColumns(plan);
+    lastValues = latest.reader(plan.tagFilters());
+    // The slices that its workers hold at once must leave room for the answer.
+    this.parallelism =
+        Math.clamp(allotment.memory().largest() / (3 * allotment.pieceBytes()), 1, parallelism);
+    int smaller = columns.order() == Cutter.Order.BY_KEY ? 1 : SMALL_START;
+    tileCutter = new Cutter(allotment.pieceBytes() / smaller, columns.order());
+    sliceCutter = new Cutter(allotment.pieceBytes() / Math.min(2, smaller), columns.order());
+  }
+
+  CompletableFuture<ScanResult> run(List<RegionView> views) {
+    TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
+    List<Tile> tiles = new ArrayList<>(views.size());
+    long indexBytes = 0;
+    boolean isDeep = false;
+    for (RegionView view : views) {
+      List<KeyRange> ranges = plan.keyRanges(view.range());
+      if (!ranges.isEmpty()) {
+        KeyRange keys = new KeyRange(ranges.getFirst().first(), ranges.getLast().last());
+        Tile tile =
+            tileOf(view, new Selection(keys, plan.minTime(), plan.maxTime(), columns.fields, tags));
+        tiles.add(tile);
+        indexBytes += tile.indexBytes();
+        isDeep |= !tile.halves(tileCutter, allotment.pieceBytes()).isEmpty();
+      }
+    }
+    return isDeep || indexBytes > allotment.pieceBytes()
+        ? runTiles(tiles, views.size())
+        : runSlices(tiles, indexBytes, views.size());
+  }
+
+  private Tile tileOf(RegionView view, Selection selection) {
+    Tile all = Tile.of(view, view.manifest().objects(), selection);
+    if (!columns.needsOnlyLast() || !view.manifest().hasDigestThrough(selection.maxTime())) {
+      return all;
+    }
+    Tile digested = Tile.of(view, view.manifest().objectsWithLastValues(), selection);
+    return Manifest.costOf(digested.objects()) < Manifest.costOf(all.objects()) ? digested : all;
+  }
+
+  /** Leaves it to each walk to read a tile's indexes when it gets there. */
+  private CompletableFuture<ScanResult> runTiles(List<Tile> tiles, int regionCount) {
+    if (isPaged() || columns.order() != Cutter.Order.BY_KEY) {
+      return walk(List.of(tiles), regionCount, allotment.turns());
+    }
+    List<Tile> small = new ArrayList<>();
+    tiles.forEach(tile -> addHalves(tile, small));
+    return walk(divide(small), regionCount, allotment.turns());
+  }
+
+  private boolean isPaged() {
+    return plan.output() instanceof ScanPlan.RawRows rows && rows.orderToCutBy().isEmpty();
+  }
+
+  private void addHalves(Tile tile, List<Tile> small) {
+    List<Tile> halves = tile.halves(tileCutter, allotment.pieceBytes());
+    if (halves.isEmpty()) {
+      small.add(tile);
+    }
+    halves.forEach(half -> addHalves(half, small));
+  }
+
+  /** Reads all indexes first, since slices make more even shares and tell a small scan. */
+  private CompletableFuture<ScanResult> runSlices(
+      List<Tile> tiles, long indexBytes, int regionCount) {
+    CompletableFuture<List<List<Tile.Indexed>>> indexes =
+        allotment
+            .memory()
+            .chargeWhenFree(indexBytes)
+            .thenCompose(_ -> {
+              List<CompletableFuture<List<Tile.Indexed>>> each = new ArrayList<>(tiles.size());
+              tiles.forEach(tile -> each.add(tile.indexes()));
+              return Futures.all(each);
+            });
+    return indexes
+        .thenComposeAsync(
+            objects -> {
+              List<Slice> slices = new ArrayList<>();
+              for (int i = 0; i < tiles.size(); i++) {
+                slices.addAll(slicesOf(tiles.get(i), objects.get(i)));
+              }
+              // Calls, such as patterns, can cost anything.
+              boolean isSmall = workOf(slices) <= MOST_WORK_ON_CALLER && !columns.hasCalls();
+              return walk(
+                  mustKeepOrder(slices) ? List.of(slices) : divide(slices),
+                  regionCount,
+                  isSmall ? Runnable::run : allotment.turns());
+            },
+            indexes.isDone() ? Runnable::run : allotment.turns())
+        .whenComplete((_, _) -> allotment.memory().release(indexBytes));
+  }
+
+  private List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
+    WorkEstimate estimate = WorkEstimate.of(columns, tile.view(), objects, tile.selection());
+    List<Slice> slices = new ArrayList<>();
+    for (KeyRange keys : plan.keyRanges(tile.selection().keys())) {
+      slices.addAll(
+          Slice.cut(tile.view(), objects, tile.selection().withKeys(keys), sliceCutter, estimate));
+    }
+    if (columns.needsOnlyLast()) {
+      slices.replaceAll(slice -> lastValues.lighten(slice, estimate));
+    }
+    return slices;
+  }
+
+  /** Pages give each series oldest first, and a scan that will soon stop needs no helpers. */
+  private boolean mustKeepOrder(List<Slice> slices) {
+    return plan.output() instanceof ScanPlan.RawRows rows
+        && isPaged()
+        && ((rows.limit() <= rows.pageRows() && plan.rowFilter() == null)
+            || !ScanColumns.all(slices, columns::spansAllTimes));
+  }
+
+  private static long workOf(List<? extends Piece> pieces) {
+    long work = 0;
+    for (Piece piece : pieces) {
+      work += piece.work();
+    }
+    return work;
+  }
+
+  /** Gives each worker consecutive pieces, so that sums do not depend on the workers' timing. */
+  private <T extends Piece> List<List<T>> divide(List<T> pieces) {
+    long work = workOf(pieces);
+    int count = Math.clamp(work / LEAST_WORK_PER_WORKER, 1, parallelism);
+    List<List<T>> shares = new ArrayList<>();
+    int from = 0;
+    long done = 0;
+    for (int i = 0; i < pieces.size(); i++) {
+      long middle = done + pieces.get(i).work() / 2;
+      if (i > from && shares.size() + 1 < count && middle > work / count * (shares.size() + 1)) {
+        shares.add(pieces.subList(from, i));
+        from = i;
+      }
+      done += pieces.get(i).work();
+    }
+    shares.add(pieces.subList(from, pieces.size()));
+    return shares;
+  }
+
+  private <T extends Piece> CompletableFuture<ScanResult> walk(
+      List<List<T>> shares, int regionCount, Executor firstTurn) {
+    // Made before any starts, so that no walk is left running if one of them is refused.
+    List<Part> parts = new ArrayList<>(shares.size());
+    shares.forEach(_ -> parts.add(new Part(collector(shares.size()))));
+    parts.getFirst().statistics = new ScanStatistics(regionCount, 0, 0, 0);
+    List<CompletableFuture<ScanResult>> results = new ArrayList<>(shares.size());
+    for (int i = 0; i < shares.size(); i++) {
+      Part part = parts.get(i);
+      results.add(
+          new SliceWalk(shares.get(i), tileCutter, allotment, true, part)
+              .start(firstTurn)
+              .thenApply(unvisited -> part.collector.finish(unvisited, part.statistics)));
+    }
+    return Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
+  }
+
+  private Collector collector(int partCount) {
+    Reservation memory = allotment.memory();
+    return switch (plan.output()) {
+      case ScanPlan.Groups groups when columns.needsOnlyLast() ->
+          new LatestCollector(columns, memory, groups, lastValues);
+      case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups, summaries);
+      case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() -> {
+        long bytes = Math.min(PAGE_BYTES, memory.largest() / 12);
+        yield new PageCollector(
+            columns, memory, rows, rows.pageRows() / partCount, bytes / partCount);
+      }
+      case ScanPlan.RawRows rows -> new TopRowsCollector(columns, memory, rows);
+    };
+  }
+
+  /** One worker's share. */
+  private final class Part implements SliceWalk.Visitor {
+    final Collector collector;
+    ScanStatistics statistics = ScanStatistics.NONE;
+
+    Part(Collector collector) {
+      this.collector = collector;
+    }
+
+    @Override
+    public List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
+      return Scan.this.slicesOf(tile, objects);
+    }
+
+    @Override
+    public boolean wants(Selection selection) {
+      return collector.wants(selection);
+    }
+
+    @Override
+    public SliceWalk.Progress visit(Slice slice, SeriesMerger series, Turn turn) {
+      SliceWalk.Progress progress = collector.addAll(slice, series, turn);
+      if (progress != SliceWalk.Progress.PAUSED) {
+        statistics = statistics.plus(series.statistics());
+      }
+      return progress;
+    }
+  }
+}

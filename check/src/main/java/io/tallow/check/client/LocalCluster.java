@@ -14,7 +14,7 @@ import java.util.Optional;
  * A cluster of processes on this machine, driven through {@code tallow cluster} and signals. One
  * that was started here ends with {@link #close} or with this JVM, whichever comes first.
  */
-public final class LocalCluster implements AutoCloseable {
+public final class LocalCluster implements ClusterControl {
   private static final int PORTS_PER_NODE = 4;
 
   private final Path folder;
@@ -58,7 +58,7 @@ public final class LocalCluster implements AutoCloseable {
     return folder;
   }
 
-  /** The cluster as it is now: process ids change with every restart. */
+  @Override
   public ClusterFile file() throws IOException {
     return ClusterFile.read(folder);
   }
@@ -97,7 +97,7 @@ public final class LocalCluster implements AutoCloseable {
     signal("CONT", names);
   }
 
-  /** Starts a node again, whether dead or alive. */
+  @Override
   public void restart(String name) throws IOException {
     run("restart", name);
   }
@@ -112,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
     run("up");
   }
 
-  /** Runs {@code tallow cluster ARGUMENTS --dir FOLDER} and returns what it printed. */
+  @Override
   public String run(String... arguments) throws IOException {
     return Programs.run(command(List.of(arguments)));
   }
@@ -151,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
     return List.of(names).stream().map(file()::node).toList();
   }
 
-  /** Sends a signal such as KILL, and does not wait for its effect. */
+  @Override
   public void signal(String signal, String... names) throws IOException {
     var command = new StringBuilder("kill -" + signal);
     for (Node node : nodes(names)) {

@@ -24,10 +24,23 @@ public enum FaultKind {
   CUT_FROM_OTHER_DISKS,
   CUT_FROM_GATEWAYS,
   /** Leaves only the nodes of its own role in reach. */
-  CUT_FROM_OTHER_ROLES;
+  CUT_FROM_OTHER_ROLES,
+  /** Cut from a random set of the other hosts, one way or both. */
+  PARTIAL_CUT,
+  /** A round trip takes 300 ms longer. */
+  SLOW_LINK,
+  /** A seventh of the processor time. */
+  SLOW_PROCESS,
+  /** Each sync takes 300 ms longer. */
+  SLOW_DISK;
+
+  /** Whether its victims go on working for some, or slowly. */
+  public boolean isGrey() {
+    return compareTo(PARTIAL_CUT) >= 0;
+  }
 
   public boolean dropsPackets() {
-    return compareTo(ISOLATE) >= 0;
+    return compareTo(ISOLATE) >= 0 && compareTo(SLOW_LINK) <= 0;
   }
 
   public boolean shiftsClock() {

@@ -7,8 +7,11 @@ import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.RunClock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
@@ -76,9 +79,14 @@ public final class Injector {
 
   /** For {@link FaultKind#OLD_DISK}, the victims' disks must have been copied before. */
   public Active begin(FaultKind kind, List<Node> victims) throws IOException {
+    return begin(kind, victims, new SplittableRandom(0));
+  }
+
+  /** {@code random} decides the shape of a partial cut. */
+  Active begin(FaultKind kind, List<Node> victims, SplittableRandom random) throws IOException {
     // Taken first, since a process stops serving well before it has ended.
     long start = RunClock.now();
-    return track(new Active(kind.label(), victims, start, strike(kind, victims)));
+    return track(new Active(kind.label(), victims, start, strike(kind, victims, random)));
   }
 
   /** Records a fault that the caller causes in its own way. */
@@ -96,7 +104,8 @@ public final class Injector {
     return fault;
   }
 
-  private Undo strike(FaultKind kind, List<Node> victims) throws IOException {
+  private Undo strike(FaultKind kind, List<Node> victims, SplittableRandom random)
+      throws IOException {
     List<Node> others = others(victims, _ -> true);
     return switch (kind) {
       case KILL -> act(victims, NodeProcess::kill, NodeProcess::start);
@@ -119,7 +128,28 @@ public final class Injector {
       case CUT_FROM_GATEWAYS -> cutFrom(victims, node -> node.role() == Role.GATEWAY);
       case CUT_FROM_OTHER_ROLES ->
           cutFrom(victims, node -> node.role() != victims.getFirst().role());
+      case PARTIAL_CUT -> cutFromSomeHosts(victims, random);
+      case SLOW_LINK -> testbed.network().delay(victims)::close;
+      case SLOW_PROCESS -> Slowdowns.starve(pids(victims))::close;
+      case SLOW_DISK -> Slowdowns.slowDisks(pids(victims))::close;
     };
+  }
+
+  private Undo cutFromSomeHosts(List<Node> victims, SplittableRandom random) throws IOException {
+    var hosts = new ArrayList<>(testbed.hosts());
+    hosts.remove(victims.getFirst().host());
+    Collections.shuffle(hosts, random);
+    List<String> cut = hosts.subList(0, 1 + random.nextInt(hosts.size()));
+    List<Node> others = others(victims, node -> cut.contains(node.host()));
+    return switch (random.nextInt(3)) {
+      case 0 -> drop(List.of(new Drop(others, victims, 100)));
+      case 1 -> drop(List.of(new Drop(victims, others, 100)));
+      default -> cut(victims, others, 100);
+    };
+  }
+
+  private List<Long> pids(List<Node> victims) {
+    return victims.stream().flatMap(node -> testbed.process(node).pid().stream()).toList();
   }
 
   private Undo shiftClocks(List<Node> victims, Duration offset) throws IOException {
@@ -143,8 +173,7 @@ public final class Injector {
   }
 
   private Undo drop(List<Drop> drops) throws IOException {
-    String table = testbed.network().drop(drops);
-    return () -> testbed.network().heal(table);
+    return testbed.network().drop(drops)::close;
   }
 
   private List<Node> others(List<Node> victims, Predicate<Node> wanted) {

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,10 @@ public final class NodeProcess {
   public @Nullable Path procFolder() {
     Process running = process;
     return running == null ? null : Path.of("/proc", Long.toString(running.pid()));
+  }
+
+  Optional<Long> pid() {
+    return Optional.ofNullable(process).map(Process::pid);
   }
 
   public synchronized void start() throws IOException {

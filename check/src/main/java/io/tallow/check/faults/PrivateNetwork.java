@@ -2,6 +2,7 @@ package io.tallow.check.faults;
 
 import io.tallow.check.client.Pause;
 import io.tallow.check.client.Programs;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import picocli.CommandLine.Model.CommandSpec;
 
 /**
  * One network namespace per node, joined by a bridge on which packets can be dropped.
@@ -50,12 +52,16 @@ public final class PrivateNetwork implements AutoCloseable {
   public static boolean isAvailable() {
     String trial =
         "ip link add hub type bridge && ip link add one type veth peer name two && nft add table bridge trial && command -v nsenter";
-    try {
-      Programs.run(enterCommand(List.of("sh", "-c", trial)));
-      return true;
-    } catch (IOException refused) {
-      return false;
-    }
+    return Slowdowns.succeeds(enterCommand(List.of("sh", "-c", trial)));
+  }
+
+  /** Runs this command of {@code tallow} again in a private network, and returns its exit code. */
+  public static int repeatInside(CommandSpec command) throws IOException, InterruptedException {
+    List<String> again =
+        Programs.tallow(command.root().commandLine().getParseResult().originalArgs());
+    Process inner = new ProcessBuilder(enterCommand(again)).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy));
+    return inner.waitFor();
   }
 
   /** The command line that runs a command in a new, empty network namespace. */
@@ -95,8 +101,8 @@ public final class PrivateNetwork implements AutoCloseable {
     return prefix;
   }
 
-  /** Starts dropping packets, and returns the name by which to heal just these drops. */
-  synchronized String drop(List<Drop> drops) throws IOException {
+  /** Drops packets until the result is closed. */
+  synchronized Closeable drop(List<Drop> drops) throws IOException {
     String table = "fault" + ++lastTable;
     String rules =
         drops.stream()
@@ -105,11 +111,13 @@ public final class PrivateNetwork implements AutoCloseable {
             .collect(Collectors.joining());
     String chain = "chain forward { type filter hook forward priority 0; " + rules + "}";
     Programs.run(List.of("nft", "table bridge " + table + " { " + chain + "; }"));
-    return table;
+    return () -> Programs.run(List.of("nft", "delete table bridge " + table));
   }
 
-  void heal(String table) throws IOException {
-    Programs.run(List.of("nft", "delete table bridge " + table));
+  /** Delays the packets between these nodes and all others, until the result is closed. */
+  synchronized Closeable delay(List<Node> nodes) throws IOException {
+    return SlowLink.insert(
+        "slow" + ++lastTable, nodes.stream().map(node -> "port" + node.slot()).toList());
   }
 
   @Override
@@ -138,7 +146,7 @@ public final class PrivateNetwork implements AutoCloseable {
     return Files.readSymbolicLink(Path.of("/proc", pid, "ns/net"));
   }
 
-  private static void shell(String... commands) throws IOException {
-    Programs.run(List.of("sh", "-ec", String.join("\n", commands)));
+  static String shell(String... commands) throws IOException {
+    return Programs.run(List.of("sh", "-ec", String.join("\n", commands)));
   }
 }

@@ -17,6 +17,7 @@ public record Round(List<Strike> strikes) {
     COORDINATOR,
     GATEWAY,
     HOST,
+    LEADER_HOST,
     /** The other nodes on the leader's host. */
     BESIDE_LEADER,
     ALL_COORDINATORS

@@ -8,6 +8,7 @@ import io.tallow.check.promises.load.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** Carries out the faults of a round, and returns when all are undone. */
@@ -38,7 +39,11 @@ public record RoundPlayer(
 
   private void carryOut(Aimed aimed, boolean holdUntilServed) throws IOException {
     Pause.sleep(aimed.strike().delay());
-    Injector.Active fault = injector.begin(aimed.strike().kind(), aimed.victims());
+    Injector.Active fault =
+        injector.begin(
+            aimed.strike().kind(),
+            aimed.victims(),
+            new SplittableRandom(aimed.strike().length().toMillis()));
     Pause.sleep(aimed.strike().length());
     if (holdUntilServed) {
       workload.awaitService(LONGEST_HOLD);
@@ -65,6 +70,7 @@ public record RoundPlayer(
       case COORDINATOR -> List.of(pick(testbed.nodes(Role.COORDINATOR), strike));
       case GATEWAY -> List.of(pick(testbed.nodes(Role.GATEWAY), strike));
       case HOST -> testbed.onHost(pick(testbed.hosts(), strike));
+      case LEADER_HOST -> testbed.onHost(leader.host());
       case BESIDE_LEADER ->
           testbed.onHost(leader.host()).stream().filter(node -> !node.equals(leader)).toList();
       case ALL_COORDINATORS -> testbed.nodes(Role.COORDINATOR);

@@ -26,9 +26,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Draws rounds of faults from a seed: lone faults, random storms, and aimed combinations. */
 public final class Schedule {
+  private static final FaultKind[] CLEAN_KINDS =
+      Stream.of(FaultKind.values()).filter(kind -> !kind.isGrey()).toArray(FaultKind[]::new);
+
   private final SplittableRandom random;
 
   private Schedule(long seed) {
@@ -47,7 +51,30 @@ public final class Schedule {
         drawn += strikes.size();
       }
     }
+    for (int grey = 0; grey < faults / 4; grey++) {
+      List<Strike> strikes = schedule.greyStrikes();
+      if (strikes.stream().map(Strike::kind).allMatch(possible)) {
+        rounds.add(new Round(strikes));
+      }
+    }
     return rounds;
+  }
+
+  /** A host that is slow or half cut off, and sometimes a second fault while it is. */
+  private List<Strike> greyStrikes() {
+    FaultKind kind =
+        oneOf(
+            FaultKind.PARTIAL_CUT,
+            FaultKind.PARTIAL_CUT,
+            FaultKind.PARTIAL_CUT,
+            FaultKind.SLOW_LINK,
+            FaultKind.SLOW_PROCESS,
+            FaultKind.SLOW_DISK);
+    Strike grey =
+        strike(kind, oneOf(HOST, HOST, Target.LEADER_HOST), 0, random.nextInt(5000, 12_000));
+    return random.nextInt(3) == 0
+        ? List.of(grey, strike(KILL, BUSIEST_STORAGE, random.nextInt(4000), 2000))
+        : List.of(grey);
   }
 
   private List<Strike> nextStrikes() {
@@ -121,7 +148,7 @@ public final class Schedule {
   }
 
   private Strike anyStrike(int delayMillis) {
-    FaultKind kind = random.nextInt(4) == 0 ? oneOf(KILL, PAUSE) : oneOf(FaultKind.values());
+    FaultKind kind = random.nextInt(4) == 0 ? oneOf(KILL, PAUSE) : oneOf(CLEAN_KINDS);
     Target target =
         switch (kind) {
           case CUT_FROM_COORDINATORS -> oneOf(BUSIEST_STORAGE, STORAGE, GATEWAY, LEADER, DISK);

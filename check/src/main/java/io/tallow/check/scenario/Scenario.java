@@ -1,6 +1,5 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.Programs;
 import io.tallow.check.faults.PrivateNetwork;
 import io.tallow.check.promises.history.RunClock;
 import java.io.IOException;
@@ -42,7 +41,7 @@ abstract class Scenario implements Callable<Integer> {
     // A private network also keeps parallel runs from taking each other's ports.
     if (!noNamespaces && !PrivateNetwork.isEntered()) {
       if (PrivateNetwork.isAvailable()) {
-        return repeatInPrivateNetwork();
+        return PrivateNetwork.repeatInside(spec);
       }
       if (dropsPackets()) {
         say("Skipping partitions: they need network namespaces, ip and nft.");
@@ -90,12 +89,5 @@ abstract class Scenario implements Callable<Integer> {
   void say(String text) {
     spec.commandLine().getOut().println(text);
     spec.commandLine().getOut().flush();
-  }
-
-  private int repeatInPrivateNetwork() throws IOException, InterruptedException {
-    List<String> again = Programs.tallow(spec.root().commandLine().getParseResult().originalArgs());
-    Process inner = new ProcessBuilder(PrivateNetwork.enterCommand(again)).inheritIO().start();
-    Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy));
-    return inner.waitFor();
   }
 }

@@ -30,21 +30,27 @@ final class Batches {
   /** Appends a batch: its own second's rows, late rows that are now due, and repeated rows. */
   void append(LineBuffer lines, long batch) {
     byte[] lineEnd = lineEnd(batch);
-    int late = farm.lateTurbine(batch);
-    for (int turbine = 0; turbine < Farm.TURBINES; turbine++) {
-      if (turbine != late) {
+    int late = farm.firstLate(batch);
+    for (int turbine = 0; turbine < farm.turbines(); turbine++) {
+      if (turbine % Farm.ONE_IN != late) {
         appendRows(lines, turbine, batch, lineEnd);
       }
     }
     for (int delay : Farm.DELAYS) {
       long second = batch - delay;
       if (second >= origin && farm.delay(second) == delay) {
-        appendRows(lines, farm.lateTurbine(second), second, lineEnd(second));
+        appendSome(lines, farm.firstLate(second), second);
       }
     }
     long repeated = batch - Farm.REPEAT_AFTER;
     if (repeated >= origin) {
-      appendRows(lines, farm.repeatedTurbine(repeated), repeated, lineEnd(repeated));
+      appendSome(lines, farm.firstRepeated(repeated), repeated);
+    }
+  }
+
+  private void appendSome(LineBuffer lines, int first, long second) {
+    for (int turbine = first; turbine < farm.turbines(); turbine += Farm.ONE_IN) {
+      appendRows(lines, turbine, second, lineEnd(second));
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * behind. How far it has got is all that the check of an answer needs to know.
  */
 final class Collector {
-  /** About 1.3 MB. */
+  /** About 1.3 MB for a farm of the mean size. Larger farms send fewer. */
   static final int MOST_BATCHES_A_REQUEST = 30;
 
   // Shared, because a buffer that has held a backlog is too large to keep for every farm.
@@ -68,10 +68,9 @@ final class Collector {
     return (Clock.now() - dueTime(0)) / Clock.SECOND;
   }
 
-  /** Sends one request of history, as cheaply as it can be sent. */
+  /** Sends history, as cheaply as it can be sent. */
   void preloadUpTo(long batch) throws IOException {
-    long last = lastOfRequest(batch);
-    if (last > acknowledged) {
+    for (long last; (last = lastOfRequest(batch)) > acknowledged; ) {
       LineBuffer lines = render(last);
       send(last, traced(Request.post(target(), lines.array(), lines.length())));
       recycle(lines);
@@ -105,7 +104,8 @@ final class Collector {
   }
 
   private long lastOfRequest(long batch) {
-    return Math.min(batch, acknowledged + MOST_BATCHES_A_REQUEST);
+    int fitting = MOST_BATCHES_A_REQUEST * Farm.MEAN_TURBINES / farm.turbines();
+    return Math.min(batch, acknowledged + Math.min(fitting, MOST_BATCHES_A_REQUEST));
   }
 
   private String target() {

@@ -8,10 +8,14 @@ import java.util.stream.IntStream;
  * One farm, and the pure rules for what it sends. Its collector makes one batch a second, named by
  * that second.
  */
-record Farm(int index, String name, Tenant tenant, long seed) {
-  static final int TURBINES = 50;
+record Farm(int index, String name, Tenant tenant, int turbines, long seed) {
+  static final int MEAN_TURBINES = 50;
+  static final int MOST_TURBINES = 400;
   static final List<String> TURBINE_NAMES =
-      IntStream.range(0, TURBINES).mapToObj("t%02d"::formatted).toList();
+      IntStream.range(0, MOST_TURBINES).mapToObj("t%03d"::formatted).toList();
+
+  /** Of this many rows, one is late and one is sent twice. */
+  static final int ONE_IN = 50;
 
   /** The seconds by which late rows are late. The longest outlasts a flush. */
   static final List<Integer> DELAYS = List.of(3, 20, 90, 400);
@@ -27,14 +31,32 @@ record Farm(int index, String name, Tenant tenant, long seed) {
     return Hashes.below(2, seed, -3) == 0;
   }
 
-  /** The one turbine in fifty whose rows of this second come late. */
-  int lateTurbine(long second) {
-    return Hashes.below(TURBINES, seed, second);
+  /** The first of the turbines, fifty apart, whose rows of this second come late. */
+  int firstLate(long second) {
+    return Hashes.below(ONE_IN, seed, second);
   }
 
-  /** The one turbine in fifty whose rows of this second are sent twice. */
-  int repeatedTurbine(long second) {
-    return (lateTurbine(second) + 1) % TURBINES;
+  /** The first of those whose rows of this second are sent twice. */
+  int firstRepeated(long second) {
+    return (firstLate(second) + 1) % ONE_IN;
+  }
+
+  /** How many of its turbines write to a table. */
+  int turbinesIn(Table table) {
+    return Math.min(turbines, table.turbines());
+  }
+
+  long series(List<Table> tables) {
+    return tables.stream()
+        .mapToLong(table -> (long) turbinesIn(table) * table.fields().size())
+        .sum();
+  }
+
+  /** Repeated rows are not counted. */
+  double samplesPerSecond(List<Table> tables) {
+    return tables.stream()
+        .mapToDouble(table -> (double) series(List.of(table)) / table.period())
+        .sum();
   }
 
   int delay(long second) {
@@ -43,11 +65,11 @@ record Farm(int index, String name, Tenant tenant, long seed) {
 
   /** The batch that first carries a turbine's rows of this second. */
   long batchOf(int turbine, long second) {
-    return turbine == lateTurbine(second) ? second + delay(second) : second;
+    return turbine % ONE_IN == firstLate(second) ? second + delay(second) : second;
   }
 
   boolean hasRow(Table table, int turbine, long second) {
-    return turbine < table.turbines() && (second + turbine + index) % table.period() == 0;
+    return turbine < turbinesIn(table) && (second + turbine + index) % table.period() == 0;
   }
 
   /** The position of the turbine's first row at or after this second. Each row adds one. */

@@ -1,8 +1,5 @@
 package io.tallow.check.bench.fleet;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.tallow.check.bench.fleet.ClusterView.Region;
@@ -10,37 +7,43 @@ import io.tallow.check.bench.fleet.FaultKind.Action;
 import io.tallow.check.bench.fleet.FleetResult.Fault;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Request;
-import io.tallow.check.client.ClusterFile;
+import io.tallow.check.client.ClusterControl;
 import io.tallow.check.client.ClusterFile.Node;
-import io.tallow.check.client.LocalCluster;
 import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Pause;
+import io.tallow.check.faults.SeparateHosts;
+import io.tallow.check.faults.Slowdowns;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 
 /** Injects one fault at a time into a local cluster, probes through it, and heals it. */
 final class FaultInjector {
-  private static final Duration HEALING_LIMIT = Duration.ofMinutes(2);
+  private static final Duration HEALING_LIMIT = Duration.ofMinutes(3);
+  private static final int SERIES_HOSTS = 5;
+  private static final long SERIES_GAP = 5 * Clock.SECOND;
+
+  /** A fault in force. */
+  private record Struck(String detail, Closeable undo) {}
 
   private final Load load;
-  private final LocalCluster cluster;
+  private final ClusterControl cluster;
   private final ClusterView view;
   private final List<TenantProbe> probes;
   private final SchemaLoad schemaChanges;
   private final FleetOptions options;
-  private final SplittableRandom random;
+  private final Victims victims;
 
   FaultInjector(
       Load load,
-      LocalCluster cluster,
+      ClusterControl cluster,
       List<TenantProbe> probes,
       SchemaLoad schemaChanges,
       FleetOptions options) {
@@ -50,70 +53,189 @@ final class FaultInjector {
     this.probes = probes;
     this.schemaChanges = schemaChanges;
     this.options = options;
-    this.random = new SplittableRandom(options.seed);
+    this.victims = new Victims(view, new SplittableRandom(options.seed));
   }
 
-  Fault inject(FaultKind kind) throws IOException {
+  List<Fault> inject(FaultKind kind) throws IOException {
     try {
-      return kind.action() == Action.MOVE ? move(kind) : disrupt(kind);
+      List<Fault> faults =
+          switch (kind.action()) {
+            case MOVE -> List.of(move(kind));
+            case ROLL -> List.of(roll(kind));
+            case COLD_START -> List.of(coldStart(kind));
+            case SERIES -> series(kind);
+            default ->
+                List.of(disrupt(kind, victims.of(kind.target(), cluster.file(), view.regions())));
+          };
+      Pause.until("every node and region to be back", HEALING_LIMIT, view::isHealthy);
+      return faults;
     } finally {
       load.measurements.endPhase();
     }
   }
 
-  private Fault disrupt(FaultKind kind) throws IOException {
-    List<Region> regions = view.regions();
-    List<Node> victims = victims(kind, regions);
-    List<String> names = victims.stream().map(Node::name).toList();
-    String[] targets = names.toArray(String[]::new);
-    List<Region> hit = regions.stream().filter(region -> names.contains(region.node())).toList();
+  private List<Fault> series(FaultKind kind) throws IOException {
+    List<String> hosts = victims.shuffledHosts(cluster.file());
+    var faults = new ArrayList<Fault>();
+    for (int index = 0; index < SERIES_HOSTS; index++) {
+      faults.add(disrupt(kind, cluster.file().onHost(hosts.get(index % hosts.size()))));
+      Clock.sleepUntil(faults.getLast().start() + SERIES_GAP);
+    }
+    return faults;
+  }
+
+  private Fault disrupt(FaultKind kind, List<Node> nodes) throws IOException {
+    Action action = kind.action();
+    List<Node> struckNodes =
+        action.strikesLinks() ? cluster.file().onHost(nodes.getFirst().host()) : nodes;
+    List<String> names = struckNodes.stream().map(Node::name).toList();
+    List<Region> hit =
+        view.regions().stream().filter(region -> names.contains(region.node())).toList();
     beginPhase(hit);
     AtomicInteger unanswered = startSchemaChanges(hit);
+
     long start = Clock.now();
-    cluster.signal(kind.action() == Action.KILL ? "KILL" : "STOP", targets);
+    Struck struck = strike(action, struckNodes);
     int unfinishedChanges = unanswered.get();
-    Future<?> probing =
-        load.start(() -> Parallel.forEach(probes, probes.size(), TenantProbe::round));
-    if (kind.action() != Action.PAUSE) {
-      Parallel.join(probing);
-    }
-    if (kind.action() == Action.KILL) {
-      Parallel.forEach(names, names.size(), cluster::restart);
-    } else {
-      long seconds = kind.action() == Action.PAUSE ? 1 : options.stallSeconds;
-      Clock.sleepUntil(start + seconds * Clock.SECOND);
-      cluster.resume(targets);
+    long plannedEnd = start + lengthOf(action);
+    long end;
+    boolean clean = Set.of(Action.KILL, Action.STALL, Action.PAUSE, Action.SERIES).contains(action);
+    Future<?> probing = load.start(() -> probe(clean ? start : plannedEnd));
+    try (Closeable _ = struck.undo()) {
+      if (action == Action.KILL || action == Action.STALL) {
+        Parallel.join(probing);
+      }
+      Clock.sleepUntil(plannedEnd);
+      end = Clock.now();
     }
     Parallel.join(probing);
-    Pause.until("every node and region to be back", HEALING_LIMIT, view::isHealthy);
+
     long due =
-        kind.action() == Action.PAUSE
+        action == Action.PAUSE
             ? 0
-            : victims.stream().filter(node -> node.role().equals("storage")).count();
-    String victim = victims.size() == 1 ? names.getFirst() : victims.getFirst().host();
-    String detail = "%s, %d regions, %d changes".formatted(victim, hit.size(), unfinishedChanges);
-    return new Fault(kind.toString(), detail, start, Clock.now(), false, (int) due);
+            : struckNodes.stream().filter(node -> node.role().equals("storage")).count();
+    String victim = names.size() == 1 ? names.getFirst() : nodes.getFirst().host();
+    String detail =
+        "%s%s, %d regions, %d changes"
+            .formatted(victim, struck.detail(), hit.size(), unfinishedChanges);
+    return new Fault(kind.toString(), detail, start, end, false, (int) due);
+  }
+
+  private Struck strike(Action action, List<Node> nodes) throws IOException {
+    List<String> names = nodes.stream().map(Node::name).toList();
+    String[] targets = names.toArray(String[]::new);
+    List<Long> pids = nodes.stream().map(Node::pid).toList();
+    return switch (action) {
+      case KILL -> {
+        cluster.signal("KILL", targets);
+        yield new Struck("", () -> Parallel.forEach(names, names.size(), cluster::restart));
+      }
+      case STARVE -> new Struck("", Slowdowns.starve(pids));
+      case SLOW_DISK ->
+          new Struck(
+              "",
+              Slowdowns.slowDisks(
+                  nodes.stream()
+                      .filter(node -> Set.of("disk", "coordinator").contains(node.role()))
+                      .map(Node::pid)
+                      .toList()));
+      case CUT, DELAY, LOSS -> strikeLinks(action, nodes.getFirst().host());
+      default -> {
+        cluster.signal("STOP", targets);
+        yield new Struck("", () -> cluster.signal("CONT", targets));
+      }
+    };
+  }
+
+  private Struck strikeLinks(Action action, String host) throws IOException {
+    var hosts = (SeparateHosts) cluster;
+    List<String> others = victims.shuffledHosts(cluster.file());
+    others.remove(host);
+    if (action != Action.CUT) {
+      return new Struck(
+          "", action == Action.DELAY ? hosts.delay(host) : hosts.cut(host, others, true, true, 10));
+    }
+    List<String> cut = others.subList(0, 1 + victims.random().nextInt(others.size()));
+    String way = victims.pick(List.of("to", "from", "to and from"));
+    return new Struck(
+        " " + way + " " + String.join("+", cut).replace("host-", ""),
+        hosts.cut(host, cut, way.startsWith("to"), way.endsWith("from"), 100));
+  }
+
+  /** A kill, like a stall, also lasts until the cluster serves again. */
+  private long lengthOf(Action action) {
+    return switch (action) {
+      case KILL -> 0;
+      case PAUSE -> options.pauseMillis * 1000L;
+      case STALL -> options.stallSeconds * Clock.SECOND;
+      case SERIES -> SERIES_GAP - Clock.SECOND;
+      default -> options.holdSeconds * Clock.SECOND;
+    };
+  }
+
+  /** A fault that is not clean can blind regions at any time, so the probes go on through it. */
+  private void probe(long until) throws IOException {
+    Parallel.forEach(
+        probes,
+        probes.size(),
+        probe -> {
+          long next;
+          do {
+            next = Clock.now() + options.probeMillis * 1000L;
+            probe.round();
+          } while (next < until && load.awaitUnlessStopping(next));
+        });
   }
 
   /** A move has no moment of failure, so rounds run back to back and the longest one counts. */
   private Fault move(FaultKind kind) throws IOException {
-    Collector farm = pick(load.collectors);
+    Collector farm = victims.pick(load.collectors);
     Region region =
-        pick(view.regions().stream().filter(each -> farm.regions().contains(each.id())).toList());
-    String to = pick(view.storageNodes().stream().filter(n -> !n.equals(region.node())).toList());
+        victims.pick(
+            view.regions().stream().filter(each -> farm.regions().contains(each.id())).toList());
+    String to =
+        victims.pick(view.storageNodes().stream().filter(n -> !n.equals(region.node())).toList());
     TenantProbe probe =
-        pick(probes.stream().filter(each -> each.tenant().equals(farm.farm().tenant())).toList());
+        victims.pick(
+            probes.stream().filter(each -> each.tenant().equals(farm.farm().tenant())).toList());
     beginPhase(List.of(region));
+    var request = Request.post("/admin/regions/move?region=" + region.id() + "&node=" + to, "");
+    return planned(
+        kind,
+        "region %d to %s".formatted(region.id(), to),
+        () -> load.gateways.send(request).orThrow(),
+        probe::round);
+  }
+
+  private Fault roll(FaultKind kind) throws IOException {
+    beginPhase(view.regions());
+    return planned(
+        kind, "every node", () -> cluster.run("roll"), () -> probe(Clock.now() + 3 * Clock.SECOND));
+  }
+
+  private Fault planned(FaultKind kind, String what, Load.Task work, Load.Task probing)
+      throws IOException {
     long retries = load.gateways.retries();
     long start = Clock.now();
-    var request = Request.post("/admin/regions/move?region=" + region.id() + "&node=" + to, "");
-    Future<?> moving = load.start(() -> load.gateways.send(request).orThrow());
+    Future<?> working = load.start(work);
     do {
-      probe.round();
-    } while (!moving.isDone());
-    String detail =
-        "region %d to %s, %d errors".formatted(region.id(), to, load.gateways.retries() - retries);
-    return new Fault(kind.toString(), detail, start, Clock.now(), true, 0);
+      probing.run();
+    } while (!working.isDone());
+    String detail = "%s, %d errors".formatted(what, load.gateways.retries() - retries);
+    int emptyLeases = kind.action() == Action.ROLL ? cluster.file().withRole("storage").size() : 0;
+    return new Fault(kind.toString(), detail, start, Clock.now(), true, emptyLeases);
+  }
+
+  /** The fault's time starts once the nodes serve. */
+  private Fault coldStart(FaultKind kind) throws IOException {
+    beginPhase(view.regions());
+    cluster.run("down");
+    cluster.run("up");
+    long start = Clock.now();
+    probe(start);
+    Clock.sleepUntil(start + options.holdSeconds * Clock.SECOND);
+    int leases = cluster.file().withRole("storage").size();
+    return new Fault(kind.toString(), "every node", start, Clock.now(), false, leases);
   }
 
   private void beginPhase(List<Region> hit) {
@@ -133,29 +255,5 @@ final class FaultInjector {
             .filter(tenant -> databases.isEmpty() || databases.contains(tenant.database()))
             .toList();
     return schemaChanges.burst(tenants.isEmpty() ? 0 : options.changesAtFault, tenants);
-  }
-
-  private List<Node> victims(FaultKind kind, List<Region> regions) throws IOException {
-    ClusterFile file = cluster.file();
-    Map<String, String> hosts = file.nodes().stream().collect(toMap(Node::name, Node::host));
-    return switch (kind.target()) {
-      case STORAGE -> List.of(file.node(busiest(regions, Region::node)));
-      case DISK -> List.of(pick(file.withRole("disk")));
-      case GATEWAY -> List.of(pick(file.withRole("gateway")));
-      case COORDINATOR -> List.of(file.node(view.leader()));
-      case HOST -> file.onHost(busiest(regions, region -> hosts.getOrDefault(region.node(), "")));
-    };
-  }
-
-  private static String busiest(List<Region> regions, Function<Region, String> carrier) {
-    Map<String, Long> counts = regions.stream().collect(groupingBy(carrier, counting()));
-    return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
-  }
-
-  private <T> T pick(List<T> choices) throws IOException {
-    if (choices.isEmpty()) {
-      throw new IOException("the cluster is too small for this fault");
-    }
-    return choices.get(random.nextInt(choices.size()));
   }
 }

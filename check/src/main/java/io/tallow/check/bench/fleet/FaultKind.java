@@ -1,6 +1,8 @@
 package io.tallow.check.bench.fleet;
 
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A fault to inject, written ACTION:TARGET. */
 public record FaultKind(Action action, Target target) {
@@ -9,10 +11,34 @@ public record FaultKind(Action action, Target target) {
     KILL,
     /** SIGSTOP, for longer than any time-out. */
     STALL,
-    /** SIGSTOP for one second, which must cause no failover. */
+    /** SIGSTOP for a moment, which must cause no failover. */
     PAUSE,
+    /** Five hosts stall 5 s apart, each back before the next. */
+    SERIES,
+    /** The target gets a seventh of its processor time. */
+    STARVE,
+    /** Each of the target's syncs takes 300 ms longer. */
+    SLOW_DISK,
     /** A planned move of one region. */
-    MOVE
+    MOVE,
+    /** A rolling restart of every node. */
+    ROLL,
+    /** Every node is stopped and started again, while the load goes on. */
+    COLD_START,
+    /** The target's host is cut from a random set of the others, one way or both. */
+    CUT,
+    /** A round trip to the target's host takes 300 ms longer. */
+    DELAY,
+    /** A tenth of the packets between the target's host and the others are lost. */
+    LOSS;
+
+    boolean strikesLinks() {
+      return this == CUT || this == DELAY || this == LOSS;
+    }
+
+    boolean strikesAll() {
+      return this == MOVE || this == ROLL || this == COLD_START || this == SERIES;
+    }
   }
 
   public enum Target {
@@ -22,25 +48,35 @@ public record FaultKind(Action action, Target target) {
     GATEWAY,
     /** The coordinators' leader. */
     COORDINATOR,
-    /** Every node on one host. */
-    HOST
+    /** Every node on the host with the most regions. */
+    HOST,
+    /** Every node on the leader's host. */
+    LEADER_HOST
   }
 
   static FaultKind parse(String text) {
-    String[] parts = text.toUpperCase(Locale.ROOT).split(":", 2);
+    String[] parts = text.toUpperCase(Locale.ROOT).replace('-', '_').split(":", 2);
     try {
       Target target = parts.length == 1 ? Target.STORAGE : Target.valueOf(parts[1]);
       return new FaultKind(Action.valueOf(parts[0]), target);
     } catch (IllegalArgumentException unknown) {
       throw new IllegalArgumentException(
-          "give move, or kill, stall or pause and then :storage, :disk, :gateway, :coordinator or"
-              + " :host",
+          "give one of %s, and after a colon one of %s"
+              .formatted(labels(Action.values()), labels(Target.values())),
           unknown);
     }
   }
 
   @Override
   public String toString() {
-    return (action == Action.MOVE ? "move" : action + ":" + target).toLowerCase(Locale.ROOT);
+    return label(action) + (action.strikesAll() ? "" : ":" + label(target));
+  }
+
+  private static String labels(Enum<?>[] choices) {
+    return Stream.of(choices).map(FaultKind::label).collect(Collectors.joining(", "));
+  }
+
+  private static String label(Enum<?> choice) {
+    return choice.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -2,7 +2,9 @@ package io.tallow.check.bench.fleet;
 
 import io.tallow.check.bench.data.Hashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -12,6 +14,8 @@ import java.util.stream.IntStream;
 record Fleet(List<Table> tables, List<Tenant> tenants, List<Farm> farms) {
   static final int REFERENCE_FARMS = 1_200;
   static final int REFERENCE_REGIONS = 6_000;
+
+  private static final double SIZE_SPREAD = 1.2;
 
   // With thirty, Zipf's law gives the largest a quarter.
   private static final int TENANT_RANKS = 30;
@@ -37,29 +41,50 @@ record Fleet(List<Table> tables, List<Tenant> tenants, List<Farm> farms) {
             new Tenant(
                 tenants.size(), database, rank, end - farms.size(), (int) Math.max(1, ranges));
         tenants.add(tenant);
-        for (int index = farms.size(); index < end; index++) {
-          farms.add(new Farm(index, "farm%04d".formatted(index), tenant, Hashes.of(seed, index)));
+        for (int turbines : farmSizes(tenant.farms(), Hashes.of(~seed, tenant.index()))) {
+          int index = farms.size();
+          farms.add(
+              new Farm(
+                  index, "farm%04d".formatted(index), tenant, turbines, Hashes.of(seed, index)));
         }
       }
     }
     return new Fleet(tables, List.copyOf(tenants), List.copyOf(farms));
   }
 
-  long seriesPerFarm() {
-    return tables.stream()
-        .mapToLong(table -> (long) table.turbines() * table.fields().size())
-        .sum();
+  long turbines() {
+    return farms.stream().mapToLong(Farm::turbines).sum();
   }
 
-  /** Repeated rows are not counted. */
-  double samplesPerFarmSecond() {
-    return tables.stream()
-        .mapToDouble(table -> (double) table.turbines() * table.fields().size() / table.period())
-        .sum();
+  long series() {
+    return farms.stream().mapToLong(farm -> farm.series(tables)).sum();
+  }
+
+  double samplesPerSecond() {
+    return farms.stream().mapToDouble(farm -> farm.samplesPerSecond(tables)).sum();
   }
 
   int regions() {
     return tables.size() * tenants.stream().mapToInt(Tenant::regionsPerTable).sum();
+  }
+
+  /** Deals a tenant's turbines out by log-normal weights: from one turbine to hundreds. */
+  private static int[] farmSizes(int farms, long seed) {
+    var random = new SplittableRandom(seed);
+    double[] weights = new double[farms];
+    Arrays.setAll(weights, _ -> Math.exp(SIZE_SPREAD * random.nextGaussian()));
+    Arrays.parallelPrefix(weights, Double::sum);
+    int[] sizes = new int[farms];
+    Arrays.fill(sizes, 1);
+    for (int left = farms * (Farm.MEAN_TURBINES - 1); left > 0; ) {
+      int found = Arrays.binarySearch(weights, random.nextDouble(weights[farms - 1]));
+      int farm = found < 0 ? -found - 1 : found;
+      if (sizes[farm] < Farm.MOST_TURBINES) {
+        sizes[farm]++;
+        left--;
+      }
+    }
+    return sizes;
   }
 
   private static double harmonic(int terms) {

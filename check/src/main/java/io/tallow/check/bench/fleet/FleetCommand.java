@@ -2,13 +2,19 @@ package io.tallow.check.bench.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tallow.check.bench.load.Endpoint;
 import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.client.ClusterControl;
 import io.tallow.check.client.ClusterShape;
 import io.tallow.check.client.GatewayOptions;
 import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.ScratchFolder;
+import io.tallow.check.faults.PrivateNetwork;
+import io.tallow.check.faults.SeparateHosts;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +24,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs the reference load. */
 @Command(
@@ -64,8 +72,16 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--hosts", description = "Host labels to use. By default one for each disk node.")
   private @Nullable Integer hosts;
 
+  @Option(
+      names = "--build",
+      paramLabel = "LAUNCHER",
+      description = "Start the cluster with another build's bin/tallow.")
+  private @Nullable Path build;
+
+  @Spec private @Nullable CommandSpec spec;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     options.fleet(); // Refuses bad options before anything starts.
     if (!urls.isEmpty() && !options.faults.isEmpty()) {
       throw new IllegalArgumentException(
@@ -75,12 +91,24 @@ public final class FleetCommand implements Callable<Integer> {
     if (!urls.isEmpty()) {
       return run(urls, null);
     }
-    try (LocalCluster cluster = cluster()) {
+    boolean separate = options.faults.stream().anyMatch(fault -> fault.action().strikesLinks());
+    if (separate && !PrivateNetwork.isEntered()) {
+      if (running != null || !PrivateNetwork.isAvailable()) {
+        throw new IllegalArgumentException(
+            "faults of links need a cluster of their own, network namespaces, ip and nft");
+      }
+      return PrivateNetwork.repeatInside(Objects.requireNonNull(spec));
+    }
+    if (build != null) {
+      System.setProperty("tallow.launcher", build.toAbsolutePath().toString());
+    }
+    try (var scratch = new ScratchFolder("tallow-hosts");
+        ClusterControl cluster = separate ? separateHosts(scratch.path()) : cluster()) {
       return run(cluster.file().http(), cluster);
     }
   }
 
-  private int run(List<URI> addresses, @Nullable LocalCluster cluster) throws IOException {
+  private int run(List<URI> addresses, @Nullable ClusterControl cluster) throws IOException {
     var out = new PrintWriter(System.out, true, UTF_8);
     var endpoints = new ArrayList<Endpoint>();
     for (URI url : addresses) {
@@ -107,15 +135,23 @@ public final class FleetCommand implements Callable<Integer> {
     if (running != null) {
       return LocalCluster.attach(running);
     }
+    return folder == null ? LocalCluster.start(shape()) : LocalCluster.start(shape(), folder, port);
+  }
+
+  private SeparateHosts separateHosts(Path scratch) throws IOException {
+    long megabytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return new SeparateHosts(shape(), Objects.requireNonNullElse(folder, scratch), megabytes / 2);
+  }
+
+  private ClusterShape shape() {
     int diskNodes = scaled(disks, 8, 4);
-    var shape =
-        new ClusterShape(
-            3,
-            diskNodes,
-            scaled(storage, 80, 3),
-            scaled(gateways, 8, 2),
-            Objects.requireNonNullElse(hosts, diskNodes));
-    return folder == null ? LocalCluster.start(shape) : LocalCluster.start(shape, folder, port);
+    return new ClusterShape(
+        3,
+        diskNodes,
+        scaled(storage, 80, 3),
+        scaled(gateways, 8, 2),
+        Objects.requireNonNullElse(hosts, diskNodes));
   }
 
   private int scaled(@Nullable Integer given, int atScaleOne, int least) {

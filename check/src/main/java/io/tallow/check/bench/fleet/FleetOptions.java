@@ -12,7 +12,7 @@ public final class FleetOptions {
   @Option(names = "--scale", description = "1 is 60,000 turbines and 2 million samples/s.")
   public double scale = 1;
 
-  @Option(names = "--seed", description = "Decides values, queries and victims.")
+  @Option(names = "--seed", description = "Decides farms' sizes, values, queries and victims.")
   public long seed = 1;
 
   @Option(names = "--stored", paramLabel = "SECONDS", description = "History to load first.")
@@ -39,8 +39,8 @@ public final class FleetOptions {
       paramLabel = "ACTION:TARGET",
       converter = FaultConverter.class,
       description =
-          "Faults to inject after the steady load: move, or kill, stall or pause (for 1 s) with"
-              + " :storage, :disk, :gateway, :coordinator or :host.")
+          "Faults to inject after the steady load: move, roll, cold-start or series; or kill, stall,"
+              + " pause, starve, slow-disk, cut, delay or loss with :storage, :disk, :gateway, :coordinator, :host or :leader-host.")
   public List<FaultKind> faults = new ArrayList<>();
 
   @Option(names = "--repeat", description = "How often to inject each kind of fault.")
@@ -51,6 +51,15 @@ public final class FleetOptions {
 
   @Option(names = "--stall", paramLabel = "SECONDS", description = "How long a stall lasts.")
   public int stallSeconds = 20;
+
+  @Option(names = "--pause", paramLabel = "MS", description = "How long a pause lasts.")
+  public int pauseMillis = 250;
+
+  @Option(
+      names = "--hold",
+      paramLabel = "SECONDS",
+      description = "How long a host stays slow or cut.")
+  public int holdSeconds = 25;
 
   @Option(names = "--changes-at-fault", description = "Schema changes to start as a fault strikes.")
   public int changesAtFault;

@@ -136,7 +136,16 @@ public final class FleetReport {
   }
 
   private TextTable blindTimes() {
-    var table = new TextTable("Blind time in s", "Faults", "Best", "Median", "Worst", "Worst was");
+    var table =
+        new TextTable(
+            "Blind time in s",
+            "Faults",
+            "Best",
+            "Median",
+            "Worst",
+            "Worst p99, ms",
+            "Calm after, s",
+            "Worst was");
     faults.stream()
         .sorted(Comparator.comparingDouble(fault -> BlindTime.of(fault, rounds)))
         .collect(groupingBy(Fault::kind, TreeMap::new, Collectors.toList()))
@@ -147,6 +156,8 @@ public final class FleetReport {
                 BlindTime.of(sorted.getFirst(), rounds),
                 BlindTime.of(sorted.get(sorted.size() / 2), rounds),
                 BlindTime.of(sorted.getLast(), rounds),
+                sorted.stream().mapToDouble(Fault::p99Millis).max().orElseThrow(),
+                sorted.stream().mapToDouble(Fault::calmSeconds).max().orElseThrow(),
                 sorted.getLast().detail()));
     return table;
   }

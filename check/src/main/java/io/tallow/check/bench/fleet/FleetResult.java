@@ -55,9 +55,38 @@ public record FleetResult(
   /** From the start of a probe until all regions of its tenant had taken a write and answered. */
   public record Round(String tenant, long start, long end) {}
 
-  /** A fault. {@code failovers} is how many node failovers it justifies. */
+  /**
+   * A fault.
+   *
+   * @param failovers how many node failovers it justifies
+   * @param p99Millis of all requests that were due while it lasted
+   * @param calmSeconds until that p99 stayed under 100 ms in each second
+   */
   public record Fault(
-      String kind, String detail, long start, long end, boolean planned, int failovers) {}
+      String kind,
+      String detail,
+      long start,
+      long end,
+      boolean planned,
+      int failovers,
+      double p99Millis,
+      double calmSeconds) {
+    Fault(String kind, String detail, long start, long end, boolean planned, int failovers) {
+      this(kind, detail, start, end, planned, failovers, 0, 0);
+    }
+
+    Fault measuredBy(Turmoil turmoil) {
+      return new Fault(
+          kind,
+          detail,
+          start,
+          end,
+          planned,
+          failovers,
+          turmoil.p99Millis(start, end),
+          turmoil.secondsUntilCalm(start, end));
+    }
+  }
 
   static FleetResult read(Path file) throws IOException {
     return Json.MAPPER.readValue(Files.readAllBytes(file), FleetResult.class);

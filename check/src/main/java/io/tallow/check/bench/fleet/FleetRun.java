@@ -13,7 +13,7 @@ import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.bench.load.ProcessUsage;
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.TextTable;
-import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.ClusterControl;
 import io.tallow.check.client.Parallel;
 import io.tallow.check.client.Pause;
 import io.tallow.check.client.Rows;
@@ -36,7 +36,7 @@ public final class FleetRun implements AutoCloseable {
   public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(5);
 
   private final FleetOptions options;
-  private final @Nullable LocalCluster cluster;
+  private final @Nullable ClusterControl cluster;
   private final PrintWriter out;
   private final Load load;
   private final ClusterView view;
@@ -52,7 +52,7 @@ public final class FleetRun implements AutoCloseable {
 
   /** Without a local cluster there are no faults, and no figures for cores, memory and disk. */
   public FleetRun(
-      FleetOptions options, Gateways gateways, @Nullable LocalCluster cluster, PrintWriter out)
+      FleetOptions options, Gateways gateways, @Nullable ClusterControl cluster, PrintWriter out)
       throws IOException {
     this.options = options;
     this.cluster = cluster;
@@ -78,11 +78,11 @@ public final class FleetRun implements AutoCloseable {
     Fleet fleet = load.fleet;
     say(
         "%s turbines of %d tenants: %s series in %s regions, %s samples/s",
-        format(fleet.farms().size() * Farm.TURBINES),
+        format(fleet.turbines()),
         fleet.tenants().size(),
-        format(fleet.farms().size() * fleet.seriesPerFarm()),
+        format(fleet.series()),
         format(fleet.regions()),
-        format(fleet.farms().size() * fleet.samplesPerFarmSecond()));
+        format(fleet.samplesPerSecond()));
     createTables();
     Parallel.forEach(
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
@@ -139,10 +139,19 @@ public final class FleetRun implements AutoCloseable {
     var injector = new FaultInjector(load, cluster, probes, schemaChanges, options);
     for (int round = 0; round < options.repeat; round++) {
       for (FaultKind kind : options.faults) {
-        Fault fault = injector.inject(kind);
-        faults.add(fault);
-        say("%s (%s): blind for %s s", kind, fault.detail(), format(BlindTime.of(fault, rounds())));
+        List<Fault> injected = injector.inject(kind);
         Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
+        for (Fault fault : injected) {
+          faults.add(fault.measuredBy(load.measurements.turmoil));
+          say(
+              "%s (%s) at %s: blind for %s s, p99 %s ms, calm after %s s",
+              kind,
+              fault.detail(),
+              Instant.ofEpochMilli(fault.start() / 1000),
+              format(BlindTime.of(fault, rounds())),
+              format(faults.getLast().p99Millis()),
+              format(faults.getLast().calmSeconds()));
+        }
       }
     }
   }

@@ -25,6 +25,8 @@ final class Measurements {
       long start, long end, Predicate<Collector> isHit, String hit, String spared) {}
 
   private final Map<String, Histogram> latencies = new ConcurrentHashMap<>();
+  final Turmoil turmoil = new Turmoil();
+
   private final LongAdder checkedAnswers = new LongAdder();
   private final Map<Problem, Long> problemCounts = new ConcurrentHashMap<>();
   private final Map<Problem, List<String>> problems = new ConcurrentHashMap<>();
@@ -50,6 +52,7 @@ final class Measurements {
     if (due < recordFrom) {
       return;
     }
+    turmoil.record(due, answered);
     Phase current = phase;
     String name = kind;
     if (answered >= current.start && due < current.end) {

@@ -47,7 +47,11 @@ final class QueryLoad {
                     new TotalsQuery(
                         table, farm, TotalsQuery.ALL, Grouping.BY_TURBINE, Window.HOUR, history),
                     new RawQuery(
-                        table, table.fields(), farm, farm.index() % table.turbines(), recent))) {
+                        table,
+                        table.fields(),
+                        farm,
+                        farm.index() % farm.turbinesIn(table),
+                        recent))) {
               new Question(load, query, farm.tenant(), List.of(collector)).ask();
             }
           }
@@ -60,7 +64,9 @@ final class QueryLoad {
     Window hour = load.lastHour();
     int percentile = random.nextInt(100);
     if (percentile < 2) {
-      var query = new TotalsQuery(live, null, TotalsQuery.ALL, Grouping.BY_FARM, 5 * MINUTE, hour);
+      var query =
+          new TotalsQuery(
+              live, anyField(), null, TotalsQuery.ALL, Grouping.BY_FARM, 5 * MINUTE, hour);
       return task(tenant.rank() == 1 ? LARGEST_TENANT : OTHER_TENANT, query, farms, due);
     }
     // A rank whose logarithm is uniform follows Zipf's law.
@@ -73,20 +79,35 @@ final class QueryLoad {
   private Query farmQuery(int percentile, Farm farm, Window hour) {
     if (percentile < 22) {
       Table table = random.nextBoolean() ? live : slowTable();
-      return new LatestQuery(table, someFields(table, 1).getFirst(), farm, hour);
+      return new LatestQuery(table, someFields(table, percentile < 17 ? 1 : 10), farm, hour);
     }
-    Grouping grouping = percentile < 40 ? Grouping.BY_FARM : Grouping.BY_TURBINE;
-    return new TotalsQuery(live, farm, TotalsQuery.ALL, grouping, MINUTE, hour);
+    return percentile < 40
+        ? new TotalsQuery(
+            live, anyField(), farm, TotalsQuery.ALL, Grouping.BY_FARM, anyInterval(), hour)
+        : new TotalsQuery(
+            live, anyField(), farm, TotalsQuery.ALL, Grouping.BY_TURBINE, anyInterval(), hour);
   }
 
   private Query turbineQuery(int percentile, Farm farm, Window hour) {
     if (percentile < 70) {
-      int turbine = random.nextInt(Farm.TURBINES);
-      return new TotalsQuery(live, farm, turbine, Grouping.BY_TURBINE, MINUTE, hour);
+      int turbine = random.nextInt(farm.turbines());
+      return new TotalsQuery(
+          live, anyField(), farm, turbine, Grouping.BY_TURBINE, anyInterval(), hour);
     }
-    Table table = percentile < 75 ? live : slowTable();
-    List<Field> fields = someFields(table, table.equals(live) ? 1 : 5);
-    return new RawQuery(table, fields, farm, random.nextInt(table.turbines()), hour);
+    Table table = percentile < 78 ? live : slowTable();
+    // One in five asks for every field.
+    int most = random.nextInt(5) == 0 ? table.fields().size() : 1;
+    return new RawQuery(
+        table, someFields(table, most), farm, random.nextInt(farm.turbinesIn(table)), hour);
+  }
+
+  /** Power is asked for half of the time. */
+  private Field anyField() {
+    return random.nextBoolean() ? live.headline() : someFields(live, 1).getFirst();
+  }
+
+  private int anyInterval() {
+    return MINUTE * List.of(1, 1, 5, 10).get(random.nextInt(4));
   }
 
   private Table slowTable() {

@@ -17,7 +17,7 @@ import java.util.List;
  * A table that every tenant has.
  *
  * @param period the seconds between two rows of one turbine
- * @param turbines how many of a farm's turbines write to it
+ * @param turbines how many of a farm's turbines write to it, at most
  */
 record Table(int index, String name, int period, int turbines, List<Field> fields) {
   private record Kind(String name, Signal signal) {}
@@ -33,7 +33,7 @@ record Table(int index, String name, int period, int turbines, List<Field> field
     var state = walk(seed, "state", new Shape(INTEGER, 0, 0, 12, 6, 0.99));
     var limit = walk(seed, "limit", new Shape(DECIMAL, 0, 0, 2_000, 1_000, 0.9999));
     var total = new Kind("total", new Counter(seed, INTEGER));
-    int all = Farm.TURBINES;
+    int all = Farm.MOST_TURBINES;
     return List.of(
         new Table(0, "turbines", 1, all, fields(10, power, wind, speed, angle, volts)),
         new Table(1, "drivetrain", 5, all, fields(60, speed, heat, angle, wind, heat, state)),

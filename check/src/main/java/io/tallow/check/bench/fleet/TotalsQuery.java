@@ -11,16 +11,31 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The count and average of a table's headline field, for each interval of time and each farm or
- * turbine.
+ * The count and average of a field, for each interval of time and each farm or turbine.
  *
  * @param farm the only farm to read, or null for the whole tenant
  * @param turbine the only turbine to read in each farm, or {@link #ALL}
  */
 record TotalsQuery(
-    Table table, @Nullable Farm farm, int turbine, Grouping grouping, int interval, Window window)
+    Table table,
+    Field field,
+    @Nullable Farm farm,
+    int turbine,
+    Grouping grouping,
+    int interval,
+    Window window)
     implements Query {
   static final int ALL = -1;
+
+  TotalsQuery(
+      Table table,
+      @Nullable Farm farm,
+      int turbine,
+      Grouping grouping,
+      int interval,
+      Window window) {
+    this(table, table.headline(), farm, turbine, grouping, interval, window);
+  }
 
   enum Grouping {
     BY_FARM,
@@ -35,7 +50,7 @@ record TotalsQuery(
         .formatted(
             grouping == Grouping.BY_FARM ? "farm" : "turbine",
             interval / 60,
-            table.headline().name(),
+            field.name(),
             table.name(),
             farm == null ? "" : "farm = '" + farm.name() + "' AND ",
             turbine == ALL ? "" : "turbine = '" + Farm.TURBINE_NAMES.get(turbine) + "' AND ",
@@ -62,8 +77,7 @@ record TotalsQuery(
       long count = answer.integer(row, 2);
       if (seenSlots[slot]
           || !(answer.cell(row, 3) instanceof Number average)
-          || !tallies[slot].allows(
-              count, count * average.doubleValue(), table.headline().tolerance())) {
+          || !tallies[slot].allows(count, count * average.doubleValue(), field.tolerance())) {
         throw new WrongAnswerException(answer.rows().get(row) + " should be once " + tallies[slot]);
       }
       seenSlots[slot] = true;
@@ -88,9 +102,8 @@ record TotalsQuery(
   /** Sums whole stretches first, and then corrects for the few rows that are late or in flight. */
   private void expect(Delivery delivery, Map<String, Tally[]> expected) {
     Farm source = delivery.farm();
-    Field field = table.headline();
     long settled = Math.min(window.to(), delivery.acknowledged() + 1);
-    var byTurbine = new Tally[table.turbines()][];
+    var byTurbine = new Tally[source.turbinesIn(table)][];
     for (int each = 0; each < byTurbine.length; each++) {
       if (!reads(each)) {
         continue;
@@ -108,9 +121,9 @@ record TotalsQuery(
     long oldestLate = Math.max(window.from(), settled - Farm.DELAYS.getLast());
     long unsent = Math.min(window.to(), delivery.sent() + 1);
     for (long second = oldestLate; second < unsent; second++) {
-      int first = second < settled ? source.lateTurbine(second) : 0;
-      int last = second < settled ? first : Farm.TURBINES - 1;
-      for (int each = first; each <= last; each++) {
+      int first = second < settled ? source.firstLate(second) : 0;
+      int step = second < settled ? Farm.ONE_IN : 1;
+      for (int each = first; each < byTurbine.length; each += step) {
         if (reads(each) && source.hasRow(table, each, second) && !delivery.mustHold(each, second)) {
           double value = field.value(source.position(table, each, second));
           Tally tally = byTurbine[each][slot(second)];

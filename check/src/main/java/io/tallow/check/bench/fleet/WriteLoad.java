@@ -38,8 +38,11 @@ final class WriteLoad {
 
   /** Samples in acknowledged batches. Repeated rows are not counted. */
   double acknowledgedSamples() {
-    return load.fleet.samplesPerFarmSecond()
-        * load.collectors.stream().mapToLong(each -> each.acknowledged() + 1 - load.origin).sum();
+    return load.collectors.stream()
+        .mapToDouble(each ->
+            each.farm().samplesPerSecond(load.fleet.tables())
+                * (each.acknowledged() + 1 - load.origin))
+        .sum();
   }
 
   /** Sends the history in slices of time, until it has caught up with the clock. */

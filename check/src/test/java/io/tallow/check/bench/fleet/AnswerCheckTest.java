@@ -27,7 +27,7 @@ class AnswerCheckTest {
   private static final long ACKNOWLEDGED = ORIGIN + 500;
   private static final long SENT = ACKNOWLEDGED + 5;
   private static final Fleet FLEET = Fleet.of(7, 0.004, 28, "test");
-  private static final Farm FARM = FLEET.farms().get(1);
+  private static final Farm FARM = new Farm(1, "farm0001", FLEET.tenants().getFirst(), 70, 7);
   private static final Window WINDOW = new Window(ORIGIN + 33, SENT + 10);
   private static final List<Delivery> DELIVERY = List.of(new Delivery(FARM, ACKNOWLEDGED, SENT));
 
@@ -60,13 +60,13 @@ class AnswerCheckTest {
     List<Sample> samples = samples(table, ACKNOWLEDGED);
     Sample newest =
         samples.stream()
-            .filter(sample -> sample.turbine().equals("t00"))
+            .filter(sample -> sample.turbine().equals("t000"))
             .max(Comparator.comparingLong(Sample::millis))
             .orElseThrow();
     var lost = new ArrayList<>(samples);
     lost.remove(newest);
     var changed = new ArrayList<>(lost);
-    changed.add(new Sample("t00", newest.millis(), newest.value() + 0.1));
+    changed.add(new Sample("t000", newest.millis(), newest.value() + 0.1));
     for (Query query : queries(table)) {
       assertWrong(query, answer(query, lost));
       assertWrong(query, answer(query, changed));
@@ -89,9 +89,10 @@ class AnswerCheckTest {
   @Test
   void scaleOneIsTheReferenceLoad() {
     Fleet fleet = Fleet.of(1, 1, Fleet.REFERENCE_REGIONS, "fleet");
-    assertThat(fleet.farms().size() * Farm.TURBINES).isEqualTo(60_000);
-    assertThat(fleet.farms().size() * fleet.seriesPerFarm()).isEqualTo(14_100_000);
-    assertThat(fleet.farms().size() * fleet.samplesPerFarmSecond()).isCloseTo(2e6, within(1.0));
+    assertThat(fleet.turbines()).isEqualTo(60_000);
+    assertThat(fleet.series()).isEqualTo(14_100_000);
+    assertThat(fleet.samplesPerSecond()).isCloseTo(2e6, within(1.0));
+    assertThat(fleet.farms()).extracting(Farm::turbines).contains(1, Farm.MOST_TURBINES);
     assertThat(fleet.regions()).isCloseTo(6_000, within(7));
     assertThat(fleet.tenants().getFirst().farms()).isCloseTo(300, within(1));
   }
@@ -104,7 +105,7 @@ class AnswerCheckTest {
   private static List<Query> queries(Table table) {
     return List.of(
         new RawQuery(table, List.of(table.headline()), FARM, 0, WINDOW),
-        new LatestQuery(table, table.headline(), FARM, WINDOW),
+        new LatestQuery(table, List.of(table.headline()), FARM, WINDOW),
         new TotalsQuery(table, FARM, TotalsQuery.ALL, Grouping.BY_TURBINE, 60, WINDOW),
         new TotalsQuery(table, null, TotalsQuery.ALL, Grouping.BY_FARM, 300, WINDOW),
         new TotalsQuery(table, null, 0, Grouping.BY_FARM, 3600, WINDOW));
@@ -136,7 +137,7 @@ class AnswerCheckTest {
     Map<Object, DoubleSummaryStatistics> totals = new HashMap<>();
     for (Sample sample : sorted) {
       String time = Instant.ofEpochMilli(sample.millis()).toString();
-      boolean first = sample.turbine().equals("t00");
+      boolean first = sample.turbine().equals("t000");
       if (query instanceof RawQuery && first) {
         rows.put(time, List.of(time, sample.value()));
       } else if (query instanceof LatestQuery) {

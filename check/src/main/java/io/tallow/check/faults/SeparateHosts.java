@@ -1,0 +1,153 @@
+package io.tallow.check.faults;
+
+import io.tallow.check.client.ClusterControl;
+import io.tallow.check.client.ClusterFile;
+import io.tallow.check.client.ClusterShape;
+import io.tallow.check.client.LocalCluster;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.Programs;
+import io.tallow.check.client.TallowClient;
+import io.tallow.check.faults.PrivateNetwork.Drop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Runs {@code tallow host} in a network namespace for each host, so that links can fail. */
+public final class SeparateHosts implements ClusterControl {
+  private static final int COORDINATOR_PORT = 4100;
+
+  private record Host(Node link, Path folder, List<String> inside, Process supervisor) {}
+
+  private final PrivateNetwork network = new PrivateNetwork();
+  private final List<Host> hosts = new ArrayList<>();
+  private final Thread cleanUp =
+      new Thread(() -> hosts.forEach(host -> host.supervisor().destroy()));
+
+  /** This process must be in a {@link PrivateNetwork}. It returns once every node is up. */
+  public SeparateHosts(ClusterShape shape, Path folder, long memoryMegabytes) throws IOException {
+    Runtime.getRuntime().addShutdownHook(cleanUp);
+    List<Node> links =
+        IntStream.range(0, shape.hosts())
+            .mapToObj(slot -> new Node("link", Node.Role.GATEWAY, "host-" + (slot + 1), slot))
+            .toList();
+    String coordinators =
+        links.stream()
+            .limit(shape.coordinators())
+            .map(link -> PrivateNetwork.address(link) + ":" + COORDINATOR_PORT)
+            .collect(Collectors.joining(","));
+    for (Node link : links) {
+      start(
+          link,
+          Files.createDirectories(folder.resolve(link.host())),
+          Math.max(2, Runtime.getRuntime().availableProcessors() / shape.hosts()),
+          List.of(
+              "--coordinators=" + coordinators,
+              "--memory=" + memoryMegabytes / shape.hosts() + "m",
+              "--storage=" + share(shape.storage(), link, shape),
+              "--disk=" + share(shape.disks(), link, shape),
+              "--gateways=" + share(shape.gateways(), link, shape)));
+    }
+    Pause.until("every node to be up", Duration.ofMinutes(5), () -> nodesUp() == shape.nodes());
+  }
+
+  @Override
+  public ClusterFile file() throws IOException {
+    var all = new ClusterFile(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (Host host : hosts) {
+      ClusterFile own = ClusterFile.read(host.folder());
+      all.http().addAll(own.http());
+      all.postgres().addAll(own.postgres());
+      all.nodes().addAll(own.nodes());
+    }
+    return all;
+  }
+
+  /** The nodes must be on one host. */
+  @Override
+  public void signal(String signal, String... names) throws IOException {
+    LocalCluster.attach(host(file().node(names[0]).host()).folder()).signal(signal, names);
+  }
+
+  /** Its host's supervisor does that. */
+  @Override
+  public void restart(String name) {}
+
+  @Override
+  public String run(String... arguments) throws IOException {
+    var printed = new StringBuilder();
+    for (Host host : hosts) {
+      var command = new ArrayList<>(host.inside());
+      command.addAll(Programs.tallow(List.of("cluster")));
+      command.addAll(List.of(arguments));
+      command.add("--dir=" + host.folder());
+      printed.append(Programs.run(command));
+    }
+    return printed.toString();
+  }
+
+  /** Drops this share of the packets between a host and some others, one way or both. */
+  public Closeable cut(String host, List<String> others, boolean out, boolean in, int percent)
+      throws IOException {
+    List<Node> one = List.of(host(host).link());
+    List<Node> rest = others.stream().map(name -> host(name).link()).toList();
+    return network.drop(
+        List.of(
+            new Drop(one, out ? rest : List.of(), percent),
+            new Drop(in ? rest : List.of(), one, percent)));
+  }
+
+  public Closeable delay(String host) throws IOException {
+    return network.delay(List.of(host(host).link()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    hosts.forEach(host -> host.supervisor().destroy());
+    hosts.forEach(host -> host.supervisor().onExit().join());
+    Runtime.getRuntime().removeShutdownHook(cleanUp);
+    network.close();
+  }
+
+  private void start(Node link, Path folder, int cores, List<String> options) throws IOException {
+    var inside = new ArrayList<>(network.attach(link));
+    // The supervisor sizes its nodes for the cores that it sees.
+    inside.addAll(List.of("env", "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=" + cores));
+    var command = new ArrayList<>(inside);
+    command.addAll(
+        Programs.tallow(
+            List.of(
+                "host",
+                "--insecure",
+                "--dir=" + folder,
+                "--host=" + link.host(),
+                "--address=" + PrivateNetwork.address(link))));
+    command.addAll(options);
+    var supervisor = new ProcessBuilder(command).redirectErrorStream(true);
+    supervisor.redirectOutput(folder.resolve("host.log").toFile());
+    hosts.add(new Host(link, folder, inside, supervisor.start()));
+  }
+
+  private long nodesUp() {
+    try {
+      return new TallowClient(file().http().getFirst())
+          .execute(null, "SELECT count(*) FROM system.nodes WHERE state = 'up'")
+          .integer(0, 0);
+    } catch (IOException starting) {
+      return 0;
+    }
+  }
+
+  private Host host(String name) {
+    return hosts.stream().filter(host -> host.link().host().equals(name)).findAny().orElseThrow();
+  }
+
+  private static int share(int nodes, Node link, ClusterShape shape) {
+    return Math.ceilDiv(nodes - link.slot(), shape.hosts());
+  }
+}

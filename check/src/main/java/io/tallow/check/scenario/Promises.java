@@ -10,6 +10,8 @@ import io.tallow.check.faults.Parallel;
 import io.tallow.check.faults.Round;
 import io.tallow.check.faults.RoundPlayer;
 import io.tallow.check.faults.Schedule;
+import io.tallow.check.faults.SlowLink;
+import io.tallow.check.faults.Slowdowns;
 import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.history.Fault;
 import io.tallow.check.promises.history.FaultFile;
@@ -123,10 +125,18 @@ final class Promises extends Scenario {
     for (Node node : testbed.nodes()) {
       testbed.process(node).copyDisk();
     }
+    boolean slowLinks = SlowLink.isAvailable();
+    boolean slowDisks = Slowdowns.canSlowDisks();
+    if (!slowLinks || !slowDisks) {
+      run.say(
+          "Skipping slow links or slow disks: they need VDE's switch and wirefilter, and strace.");
+    }
     Predicate<FaultKind> possible =
         kind ->
             (testbed.canDropPackets() || !kind.dropsPackets())
-                && (FakeClock.isAvailable() || !kind.shiftsClock());
+                && (FakeClock.isAvailable() || !kind.shiftsClock())
+                && (slowLinks || kind != FaultKind.SLOW_LINK)
+                && (slowDisks || kind != FaultKind.SLOW_DISK);
     var player =
         new RoundPlayer(testbed, run.faults(), run.admin(), run.workload(), run.progress());
     // The recorded load is light. Every third seed adds volume, for large log entries and objects.

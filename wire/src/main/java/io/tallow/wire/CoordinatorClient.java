@@ -5,6 +5,8 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,13 +30,17 @@ public final class CoordinatorClient {
   public CoordinatorClient(Loop loop, Network network, List<Address> coordinators) {
     this.loop = loop;
     this.network = network;
-    this.coordinators = List.copyOf(coordinators);
+    this.coordinators = new ArrayList<>(coordinators);
   }
 
   /** Learns the leader from its probe, and turns calls that wait on another to it. */
   public void heardFrom(Address leader) {
+    if (!coordinators.contains(leader)) {
+      // A coordinator has moved, and this node's settings do not say so yet.
+      coordinators.add(leader);
+    }
     int index = coordinators.indexOf(leader);
-    if (index >= 0 && index != favourite) {
+    if (index != favourite) {
       favourite = index;
       List.copyOf(unanswered).forEach(Call::send);
     }
@@ -54,7 +60,7 @@ public final class CoordinatorClient {
     final CoordinatorRequest<R> request;
     final Duration limit;
     final CompletableFuture<R> reply = new CompletableFuture<>();
-    final boolean[] outstanding = new boolean[coordinators.size()];
+    final BitSet outstanding = new BitSet();
     Loop.@Nullable Timer next;
     int refusals;
 
@@ -78,10 +84,10 @@ public final class CoordinatorClient {
     }
 
     void sendFrom(int first) {
-      for (int i = 0; i < outstanding.length; i++) {
-        int target = (first + i) % outstanding.length;
-        if (!outstanding[target]) {
-          outstanding[target] = true;
+      for (int i = 0; i < coordinators.size(); i++) {
+        int target = (first + i) % coordinators.size();
+        if (!outstanding.get(target)) {
+          outstanding.set(target);
           sendLater(PATIENCE, target + 1);
           network
               .call(coordinators.get(target), request, limit)
@@ -92,7 +98,7 @@ public final class CoordinatorClient {
     }
 
     void answered(int target, @Nullable R value, @Nullable Throwable failure) {
-      outstanding[target] = false;
+      outstanding.clear(target);
       if (reply.isDone()) {
         return;
       }
@@ -105,7 +111,7 @@ public final class CoordinatorClient {
       } else {
         refusals++;
         // After one quick round, back off, so that an election does not start a stampede.
-        int rounds = Math.min(refusals / outstanding.length, 8);
+        int rounds = Math.min(refusals / coordinators.size(), 8);
         sendLater(RETRY_PAUSE.multipliedBy(rounds), target + 1);
       }
     }

@@ -1,5 +1,8 @@
 package io.tallow.wire;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Requests between coordinators, on a port of their own. */
 public sealed interface RaftRequest<R> extends Request<R> {
   /**
@@ -7,8 +10,11 @@ public sealed interface RaftRequest<R> extends Request<R> {
    *
    * @param senderAdmitted whether the sender's disk is known to be current (S15)
    */
-  record Deliver(Kind kind, byte[] message, boolean senderAdmitted)
+  record Deliver(Sender sender, Kind kind, byte[] message, boolean senderAdmitted)
       implements RaftRequest<Delivered> {}
+
+  /** The life of a member that sends a request, and where it answers. */
+  record Sender(String name, Address address, long bootId) {}
 
   /** Which of the library's messages a delivery holds. */
   enum Kind {
@@ -21,7 +27,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
   record Delivered(byte[] reply) {}
 
   /** Asks where a member stands. It answers even while it takes no part in the log. */
-  record AskStanding() implements RaftRequest<Standing> {}
+  record AskStanding(@Nullable Sender sender) implements RaftRequest<Standing> {}
 
   /**
    * A member's place in the log.
@@ -29,6 +35,9 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param term the highest that it has seen
    * @param admitted whether it has applied an entry proposed after it started (S15)
    * @param leaderLost whether the leader that it follows has stopped answering it
+   * @param pact the one that it holds
+   * @param promise the id of the peer's pact that it keeps, or 0
+   * @param reaches the peers that answer it
    */
   record Standing(
       long bootId,
@@ -38,7 +47,17 @@ public sealed interface RaftRequest<R> extends Request<R> {
       long appliedIndex,
       boolean admitted,
       boolean leading,
-      boolean leaderLost) {}
+      boolean leaderLost,
+      @Nullable Pact pact,
+      long promise,
+      List<String> reaches) {}
+
+  /**
+   * A member's request that its partner have no dealings with the third (S15).
+   *
+   * @param vouches whether the partner has promised that, and the holder has all that was decided
+   */
+  record Pact(String leftOut, long id, boolean vouches) {}
 
   /** The operator's order to stop waiting for absent members, at the risk of losing entries. */
   record ForceStart() implements RaftRequest<Done> {}

@@ -131,7 +131,7 @@ public final class CoordinatorsCommand {
   private static Optional<Standing> standing(NodeClient client, Address address) {
     try {
       return Optional.of(
-          client.ask(NodeKind.raftAddress(address), new RaftRequest.AskStanding(), PATIENCE));
+          client.ask(NodeKind.raftAddress(address), new RaftRequest.AskStanding(null), PATIENCE));
     } catch (IOException absent) {
       return Optional.empty();
     }

@@ -6,6 +6,7 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
@@ -15,9 +16,11 @@ import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 
@@ -40,6 +43,20 @@ final class Health implements AutoCloseable {
 
   List<Reports.Node> nodes() throws IOException {
     return client.askLeader(new AdminRequest.ListNodes(), PATIENCE).nodes();
+  }
+
+  /** Says why no further node should be stopped now, if there is a reason. */
+  List<String> unsettled() throws IOException {
+    List<Reports.Node> nodes = nodes();
+    List<String> reasons = new ArrayList<>();
+    nodes.stream()
+        .filter(node -> !Set.of("up", "drained").contains(node.state()))
+        .forEach(node -> reasons.add(node.node() + " is " + node.state()));
+    if (nodes.stream().filter(node -> node.role() == Role.COORDINATOR).count()
+        < layout.coordinators().size()) {
+      reasons.add("one of the coordinators is missing");
+    }
+    return reasons;
   }
 
   List<Reports.Region> regions() throws IOException {

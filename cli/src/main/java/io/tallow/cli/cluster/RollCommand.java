@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,6 @@ import picocli.CommandLine.Option;
 final class RollCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration HEALING_LIMIT = Duration.ofMinutes(10);
-  private static final Set<String> SETTLED = Set.of("up", "drained");
 
   @Mixin ClusterFolder folder = new ClusterFolder();
 
@@ -95,11 +93,7 @@ final class RollCommand implements Callable<Integer> {
   private static void awaitWhole(Health health) throws IOException {
     long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
     for (int round = 1; ; round++) {
-      List<String> unsettled =
-          health.nodes().stream()
-              .filter(node -> !SETTLED.contains(node.state()))
-              .map(node -> node.node() + " is " + node.state())
-              .toList();
+      List<String> unsettled = health.unsettled();
       if (unsettled.isEmpty()) {
         return;
       }

@@ -6,6 +6,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.Role;
 import java.util.List;
 
 /** Forgets a node that is down for good, once its regions and copies are elsewhere. */
@@ -19,6 +20,12 @@ public sealed interface RemoveNode extends Task {
     public Outcome<Task, Change> run(Context context) {
       if (context.state().findNode(name) == null) {
         throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "no node is named \"" + name + "\"");
+      }
+      if (context.state().node(name).role() == Role.COORDINATOR) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            name
+                + " is a coordinator, and the others count on its vote; start it on another host instead");
       }
       requireDown(context, name);
       return context.after(List.of(Drain.of(name)), new Forget(name));

@@ -1,9 +1,13 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -20,6 +24,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The running Ratis server of this process. The methods that throw IOException may block. */
 final class LocalMember {
@@ -53,11 +58,15 @@ final class LocalMember {
     return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
   }
 
+  ReplicaFeed feed() {
+    return feed;
+  }
+
   boolean isAdmitted() {
     return feed.isAdmitted();
   }
 
-  Standing standing(boolean leaderLost) {
+  Standing standing(boolean leaderLost, @Nullable Pact pact, long promise, List<String> reaches) {
     TermIndex last = lastEntry();
     return new Standing(
         feed.bootId(),
@@ -68,7 +77,10 @@ final class LocalMember {
         feed.getLastAppliedTermIndex().getIndex(),
         isAdmitted(),
         info().isLeader(),
-        leaderLost);
+        leaderLost,
+        pact,
+        promise,
+        reaches);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */
@@ -99,6 +111,14 @@ final class LocalMember {
             CallId.getAndIncrement(),
             RaftPeerId.valueOf(member),
             HAND_OVER_MILLIS));
+  }
+
+  /** Ratis gives each attempt a temporary folder, and leaves those of failed attempts behind. */
+  InstallSnapshotReplyProto receive(InstallSnapshotRequestProto chunk) throws IOException {
+    if (chunk.getSnapshotChunk().getRequestIndex() == 0) {
+      feed.snapshots().dropReceived();
+    }
+    return server.installSnapshot(chunk);
   }
 
   /** Stands for election at once, as if the leader had asked for that. */

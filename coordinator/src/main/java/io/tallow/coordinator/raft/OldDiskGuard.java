@@ -1,68 +1,139 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rule S15. A member that has just started may have an old or empty disk, and so may have forgotten
  * a vote that it cast or an entry that it acknowledged. Its peers' disks are intact.
+ *
+ * <p>It needs the word of both peers, or of one that vouches for the other. A member vouches for a
+ * third that is absent once its partner has promised to have no dealings with that third, and it
+ * has caught up with the partner. From then on nothing can be decided without it.
  */
 final class OldDiskGuard {
   static final Comparator<TermIndex> LOG_ORDER = Comparator.naturalOrder();
+  private static final long UNKNOWN = -1;
+
+  /**
+   * All that the guard knows, none of which is stored.
+   *
+   * @param floor no term in which this member took part before it started is higher
+   * @param honoured the pacts that peers held when they last answered
+   */
+  record Memory(
+      Map<String, Long> reportedTerms, long floor, @Nullable Pact own, Map<String, Pact> honoured) {
+    static final Memory AT_START = new Memory(Map.of(), UNKNOWN, null, Map.of());
+  }
 
   private final int peers;
-  private final Map<String, Long> reportedTerms = new HashMap<>();
-
-  /** No term in which this member took part before it started is higher. */
-  private OptionalLong floor = OptionalLong.empty();
-
+  private Map<String, Long> reportedTerms;
+  private long floor;
+  private @Nullable Pact own;
+  private final Map<String, Pact> honoured;
   private boolean forced;
 
   OldDiskGuard(int peers) {
+    this(peers, Memory.AT_START);
+  }
+
+  OldDiskGuard(int peers, Memory memory) {
     this.peers = peers;
+    reportedTerms = new HashMap<>(memory.reportedTerms());
+    floor = memory.floor();
+    own = memory.own();
+    honoured = new HashMap<>(memory.honoured());
   }
 
   static TermIndex lastEntry(Standing standing) {
     return TermIndex.valueOf(standing.lastTerm(), standing.lastIndex());
   }
 
-  /** Takes a peer's answer to a question asked since this start. */
-  void reported(String peer, long term, long ownTerm) {
-    reportedTerms.putIfAbsent(peer, term);
-    if (floor.isEmpty() && (reportedTerms.size() == peers || forced)) {
-      floor = OptionalLong.of(reportedTerms.values().stream().reduce(ownTerm, Math::max));
+  Memory memory() {
+    return new Memory(Map.copyOf(reportedTerms), floor, own, Map.copyOf(honoured));
+  }
+
+  /** Takes a peer's answers, in the order given, to questions asked since this start. */
+  void reported(String peer, Standing theirs, Standing self) {
+    honoured.compute(peer, (_, _) -> theirs.pact());
+    if (floor == UNKNOWN) {
+      reportedTerms.putIfAbsent(peer, theirs.term());
+      if (reportedTerms.size() == peers || vouches(theirs.pact()) || forced) {
+        floor =
+            reportedTerms.values().stream().reduce(Math.max(self.term(), theirs.term()), Math::max);
+        reportedTerms = Map.of();
+      }
     }
+    if (own != null
+        && !peer.equals(own.leftOut())
+        && theirs.promise() == own.id()
+        && self.term() >= theirs.term()
+        && LOG_ORDER.compare(lastEntry(self), lastEntry(theirs)) >= 0) {
+      own = new Pact(own.leftOut(), own.id(), true);
+    }
+  }
+
+  /** Asks the other peer to leave this one out. Only an admitted member may, with a fresh id. */
+  void leaveOut(String absent, long id) {
+    own = new Pact(absent, id, false);
+  }
+
+  void leaveNobodyOut() {
+    own = null;
+  }
+
+  @Nullable Pact pact() {
+    return own;
+  }
+
+  /** The pact that this member may confirm. Two at once would let each holder miss entries. */
+  @Nullable Pact promise(boolean admitted) {
+    return admitted && honoured.size() == 1 ? honoured.values().iterator().next() : null;
+  }
+
+  /** Whether no vote, entry or acknowledgement may pass between this member and a peer. */
+  boolean shuns(String peer) {
+    return honoured.values().stream().anyMatch(pact -> pact.leftOut().equals(peer));
   }
 
   /** While this is on, absent members are taken to hold nothing that the present ones lack. */
   void force(boolean on) {
     forced = on;
+    if (on) {
+      honoured.clear();
+    }
   }
 
   /** A leader below the floor may have been deposed by a vote that this member has forgotten. */
   boolean mayFollow(long leaderTerm) {
-    return floor.isPresent() && leaderTerm >= floor.getAsLong();
+    return floor != UNKNOWN && leaderTerm >= floor;
   }
 
   /** This covers a candidate's vote for itself too. A pre-vote binds nobody. */
   boolean mayVoteIn(long term, boolean preVote) {
-    return floor.isPresent() && (preVote || term > floor.getAsLong());
+    return floor != UNKNOWN && (preVote || term > floor);
   }
 
   /**
    * Decides a vote when the voter or the candidate is not yet admitted. The two of them may both
-   * lack a committed entry, so every member has to show its log.
+   * lack a committed entry, so every member has to show its log, or be vouched for.
    *
    * @param answers those of the peers, to questions asked after the vote was requested
    */
   boolean isBestOfAll(TermIndex candidateLastEntry, Collection<Standing> answers) {
-    return (answers.size() == peers || forced)
+    boolean vouchedFor = vouches(own) || answers.stream().anyMatch(peer -> vouches(peer.pact()));
+    return (answers.size() == peers || vouchedFor || forced)
         && answers.stream()
             .allMatch(peer -> LOG_ORDER.compare(lastEntry(peer), candidateLastEntry) <= 0);
+  }
+
+  private static boolean vouches(@Nullable Pact pact) {
+    return pact != null && pact.vouches();
   }
 }

@@ -1,8 +1,6 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Consensus.Member;
-import io.tallow.coordinator.raft.RaftConfig.Peer;
-import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Deliver;
 import io.tallow.wire.RaftRequest.Delivered;
 import io.tallow.wire.RaftRequest.Kind;
@@ -11,12 +9,9 @@ import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +30,6 @@ final class PeerLink {
   private final RaftConfig config;
   private final Loop loop;
   private final Network network;
-  private final Map<String, Address> addresses;
   private final OldDiskGuard guard;
   private volatile @Nullable PeerWatch peers;
   private volatile boolean closed;
@@ -46,8 +40,7 @@ final class PeerLink {
     this.config = config;
     this.loop = loop;
     this.network = network;
-    this.addresses = config.others().stream().collect(Collectors.toMap(Peer::name, Peer::address));
-    this.guard = new OldDiskGuard(addresses.size());
+    this.guard = new OldDiskGuard(config.others().size());
   }
 
   void open(LocalMember member) {
@@ -96,11 +89,13 @@ final class PeerLink {
     return CompletableFuture.completedFuture(peer)
         .thenComposeAsync(
             _ -> {
-              if (self == null || diskStalled || !allowed.getAsBoolean()) {
+              PeerWatch watch = peers;
+              if (self == null || watch == null || diskStalled || !allowed.getAsBoolean()) {
                 return CompletableFuture.failedFuture(new IOException("this member holds back"));
               }
-              var delivery = new Deliver(kind, message, self.isAdmitted());
-              return network.call(Objects.requireNonNull(addresses.get(peer)), delivery, TIMEOUT);
+              var delivery = new Deliver(watch.sender(), kind, message, self.isAdmitted());
+              return watch.exchange(
+                  peer, () -> network.call(watch.addresses().of(peer), delivery, TIMEOUT));
             },
             loop);
   }

@@ -2,7 +2,10 @@ package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.RaftRequest.AskStanding;
+import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,9 @@ final class PeerWatch {
   private final Network network;
   private final OldDiskGuard guard;
   private final LocalMember self;
+  private final Sender sender;
+  private final PeerAddresses addresses;
+  private final Absences absences;
 
   /** The peers that answered the last time that they were asked. Read on any thread. */
   private final Map<String, Standing> present = new ConcurrentHashMap<>();
@@ -48,6 +55,9 @@ final class PeerWatch {
     this.network = network;
     this.guard = guard;
     this.self = self;
+    sender = new Sender(config.name(), config.address(), self.feed().bootId());
+    addresses = new PeerAddresses(config);
+    absences = new Absences(config, loop, guard);
   }
 
   void start() {
@@ -59,15 +69,34 @@ final class PeerWatch {
     return present.containsKey(peer);
   }
 
+  Sender sender() {
+    return sender;
+  }
+
+  PeerAddresses addresses() {
+    return addresses;
+  }
+
+  /** Runs an exchange of Raft messages, unless this member has promised to shun that peer. */
+  <T> CompletableFuture<T> exchange(String peer, Supplier<CompletableFuture<T>> exchange) {
+    return guard.shuns(peer)
+        ? CompletableFuture.failedFuture(
+            new TallowException(ErrorCode.UNAVAILABLE, peer + " is left out (S15)"))
+        : absences.during(peer, exchange);
+  }
+
   Standing ownStanding() {
-    return self.standing(
+    // The promise is read first, so that the log that is reported has all that came before it.
+    long promise = absences.promise(self.isAdmitted());
+    boolean leaderLost =
         self.leader()
             .filter(leader -> !leader.equals(config.name()) && !isPresent(leader))
-            .isPresent());
+            .isPresent();
+    return self.standing(leaderLost, guard.pact(), promise, List.copyOf(present.keySet()));
   }
 
   List<Member> members() {
-    Standing own = ownStanding();
+    Standing own = self.standing(false, null, 0, List.of());
     List<Member> members = new ArrayList<>();
     for (Peer member : config.members()) {
       Standing standing = member.name().equals(config.name()) ? own : present.get(member.name());
@@ -93,7 +122,7 @@ final class PeerWatch {
   }
 
   private CompletableFuture<Standing> ask(Peer peer, Duration patience) {
-    return network.call(peer.address(), new AskStanding(), patience);
+    return network.call(addresses.of(peer.name()), new AskStanding(sender), patience);
   }
 
   private void poll(Peer peer) {
@@ -102,7 +131,8 @@ final class PeerWatch {
           loop.schedule(PERIOD, () -> poll(peer));
           if (failure == null) {
             present.put(peer.name(), standing);
-            guard.reported(peer.name(), standing.term(), ownStanding().term());
+            guard.reported(peer.name(), standing, ownStanding());
+            absences.answered(peer.name(), standing, self.isAdmitted());
             admitNewcomers();
             considerSucceeding(standing);
           } else {
@@ -120,7 +150,8 @@ final class PeerWatch {
     everyone.add(ownStanding());
     List<Long> newcomers =
         everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
-    if (!newcomers.isEmpty()) {
+    // Ratis takes a snapshot only after an entry.
+    if (!newcomers.isEmpty() || self.feed().needsSnapshot()) {
       admitting = true;
       loop.offload(() -> self.submit(Entries.admission(newcomers)))
           .thenCompose(loop::adopt)

@@ -133,7 +133,7 @@ public final class RatisConsensus implements Consensus {
             .setServerId(RaftPeerId.valueOf(config.name()))
             .setGroup(RatisSettings.group(config))
             .setProperties(RatisSettings.properties(config))
-            .setParameters(RatisRpcType.parameters(new RatisSender(link)))
+            .setParameters(RatisRpcType.parameters(new RatisSender(link, feed)))
             .setStateMachine(feed)
             .setOption(StartupOption.RECOVER)
             .build();

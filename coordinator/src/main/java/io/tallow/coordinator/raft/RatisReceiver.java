@@ -9,6 +9,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.RaftRequest;
 import io.tallow.wire.RaftRequest.Deliver;
 import io.tallow.wire.RaftRequest.Delivered;
+import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -31,6 +32,9 @@ final class RatisReceiver implements Network.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(RatisReceiver.class);
   private static final Duration FORCE_PERIOD = Duration.ofSeconds(20);
 
+  private static final String REPLACED =
+      "this coordinator has been replaced by one at another address";
+
   /** Only a hung disk holds this many, and it must not take every thread of the process. */
   private static final int MAX_IN_RATIS = 16;
 
@@ -52,12 +56,22 @@ final class RatisReceiver implements Network.Handler {
     if (!(request instanceof RaftRequest<?> raft)) {
       return refuse("this port serves coordinators only; other nodes use the one below it");
     }
+    return switch (raft) {
+      case RaftRequest.AskStanding(Sender sender) ->
+          sender == null || peers.addresses().accept(sender)
+              ? completedFuture(peers.ownStanding())
+              : refuse(REPLACED);
+      case RaftRequest.ForceStart _ -> forceStart();
+      case Deliver delivery ->
+          peers.addresses().accept(delivery.sender())
+              ? peers.exchange(delivery.sender().name(), () -> tryToDeliver(delivery))
+              : refuse(REPLACED);
+    };
+  }
+
+  private CompletableFuture<Delivered> tryToDeliver(Deliver delivery) {
     try {
-      return switch (raft) {
-        case RaftRequest.AskStanding _ -> completedFuture(peers.ownStanding());
-        case RaftRequest.ForceStart _ -> forceStart();
-        case Deliver delivery -> deliver(delivery);
-      };
+      return deliver(delivery);
     } catch (InvalidProtocolBufferException unreadable) {
       return failedFuture(unreadable);
     }
@@ -74,7 +88,7 @@ final class RatisReceiver implements Network.Handler {
       }
       case SNAPSHOT -> {
         var chunk = InstallSnapshotRequestProto.parseFrom(delivery.message());
-        yield passIf(guard.mayFollow(chunk.getLeaderTerm()), () -> server.installSnapshot(chunk));
+        yield passIf(guard.mayFollow(chunk.getLeaderTerm()), () -> self.receive(chunk));
       }
       case CAMPAIGN -> {
         var handOver = StartLeaderElectionRequestProto.parseFrom(delivery.message());

@@ -7,12 +7,14 @@ import io.tallow.wire.RaftRequest.Kind;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -34,15 +36,21 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The transport that Ratis calls, on its own threads, to reach the other members. */
 final class RatisSender implements RaftServerRpc, ServerFactory {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisSender.class);
+  private static final Duration SNAPSHOT_PAUSE = Duration.ofMillis(300);
   private static final long KEEP_ALIVE_MILLIS = 100;
 
   private final PeerLink link;
+  private final ReplicaFeed feed;
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-  RatisSender(PeerLink link) {
+  RatisSender(PeerLink link, ReplicaFeed feed) {
+    this.feed = feed;
     this.link = link;
   }
 
@@ -72,7 +80,19 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     String peer = recipient(request.getServerRequest());
-    return InstallSnapshotReplyProto.parseFrom(send(peer, Kind.SNAPSHOT, request));
+    try {
+      if (request.getSnapshotChunk().getRequestIndex() == 0) {
+        feed.checkSnapshot();
+      }
+      return InstallSnapshotReplyProto.parseFrom(send(peer, Kind.SNAPSHOT, request));
+    } catch (IOException failure) {
+      if (link.isPresent(peer)) {
+        LOG.warn("cannot send a snapshot to {} yet: {}", peer, failure.getMessage());
+      }
+      // Ratis would begin again at once.
+      LockSupport.parkNanos(SNAPSHOT_PAUSE.toNanos());
+      throw failure;
+    }
   }
 
   @Override

@@ -43,6 +43,7 @@ final class ReplicaFeed extends BaseStateMachine {
   private final long bootId = new SecureRandom().nextLong();
   private volatile boolean admitted;
   private volatile boolean stopped;
+  private volatile boolean snapshotIsDamaged;
 
   // These belong to Ratis's applying thread.
   private final Parts parts = new Parts();
@@ -71,6 +72,24 @@ final class ReplicaFeed extends BaseStateMachine {
   /** Whether this member has applied an entry that was proposed after it started (S15). */
   boolean isAdmitted() {
     return admitted;
+  }
+
+  Snapshots snapshots() {
+    return snapshots;
+  }
+
+  /** Throws if the snapshot that would be sent is damaged, and has a new one made from memory. */
+  void checkSnapshot() throws IOException {
+    try {
+      snapshots.read(snapshots.getLatestSnapshot());
+    } catch (IOException damaged) {
+      snapshotIsDamaged = true;
+      throw damaged;
+    }
+  }
+
+  boolean needsSnapshot() {
+    return snapshotIsDamaged;
   }
 
   /** Makes sure that the replica hears nothing more. */
@@ -133,7 +152,8 @@ final class ReplicaFeed extends BaseStateMachine {
     CompletableFuture<Snapshots.Draft> written = draft;
     if (written == null) {
       boolean due =
-          entriesSinceSnapshot >= config.snapshotEntries()
+          snapshotIsDamaged
+              || entriesSinceSnapshot >= config.snapshotEntries()
               || bytesSinceSnapshot >= bytesWorthASnapshot();
       if (due && !parts.isMidway()) {
         beginSnapshot();
@@ -141,6 +161,7 @@ final class ReplicaFeed extends BaseStateMachine {
     } else if (written.isDone()) {
       draft = null;
       if (snapshots.publish(written.join())) {
+        snapshotIsDamaged = false;
         return written.join().last().getIndex();
       }
     }

@@ -41,7 +41,7 @@ final class Snapshots extends SimpleStateMachineStorage {
   @Override
   public void init(RaftStorage storage) throws IOException {
     folders = storage.getStorageDir();
-    FileUtils.deleteFully(folders.getTmpDir());
+    dropReceived();
     super.init(storage);
   }
 
@@ -83,6 +83,10 @@ final class Snapshots extends SimpleStateMachineStorage {
       throw new IOException("the snapshot " + file.getPath() + " fails its checksum");
     }
     return state;
+  }
+
+  void dropReceived() throws IOException {
+    FileUtils.deleteFully(folders.getTmpDir());
   }
 
   /** Syncs a snapshot from the leader, before Ratis deletes the log that it replaces. */

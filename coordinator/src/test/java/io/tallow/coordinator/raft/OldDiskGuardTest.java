@@ -12,8 +12,8 @@ class OldDiskGuardTest {
 
   @Test
   void takesNoPartUntilBothPeersHaveReported() {
-    guard.reported("a", 4, 1);
-    guard.reported("a", 4, 1);
+    guard.reported("a", inTerm(4), inTerm(1));
+    guard.reported("a", inTerm(4), inTerm(1));
 
     assertThat(guard.mayFollow(9)).isFalse();
     assertThat(guard.mayVoteIn(9, true)).isFalse();
@@ -21,8 +21,8 @@ class OldDiskGuardTest {
 
   @Test
   void refusesADeposedLeaderAndASecondVote() {
-    guard.reported("deposed", 4, 1);
-    guard.reported("leader", 5, 1);
+    guard.reported("deposed", inTerm(4), inTerm(1));
+    guard.reported("leader", inTerm(5), inTerm(1));
 
     assertThat(guard.mayFollow(4)).isFalse();
     assertThat(guard.mayFollow(5)).isTrue();
@@ -40,7 +40,12 @@ class OldDiskGuardTest {
     assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(2, 99)))).isTrue();
   }
 
+  private static Standing inTerm(long term) {
+    return log(term, 1);
+  }
+
   private static Standing log(long lastTerm, long lastIndex) {
-    return new Standing(0, lastTerm, lastTerm, lastIndex, 0, true, false, false);
+    return new Standing(
+        0, lastTerm, lastTerm, lastIndex, 0, true, false, false, null, 0, List.of());
   }
 }

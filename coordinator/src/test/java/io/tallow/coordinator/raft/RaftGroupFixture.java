@@ -32,10 +32,17 @@ final class RaftGroupFixture implements AutoCloseable {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
+    this(folder, size, snapshotEntries, Duration.ofHours(1));
+  }
+
+  RaftGroupFixture(Path folder, int size, int snapshotEntries, Duration leaveOutAfter)
+      throws IOException {
     List<Peer> peers =
         IntStream.range(0, size).mapToObj(i -> new Peer("c" + i, FreePorts.next())).toList();
     for (Peer peer : peers) {
-      var config = new RaftConfig(peer.name(), peers, folder.resolve(peer.name()), snapshotEntries);
+      var config =
+          new RaftConfig(
+              peer.name(), peers, folder.resolve(peer.name()), snapshotEntries, leaveOutAfter);
       nodes.add(new Node(config, peer));
       nodes.getLast().start();
     }
@@ -98,8 +105,8 @@ final class RaftGroupFixture implements AutoCloseable {
     final List<String> words = new CopyOnWriteArrayList<>();
     volatile boolean leading;
     volatile boolean restored;
-    private final RaftConfig config;
-    private final Peer peer;
+    private RaftConfig config;
+    private Peer peer;
     private NettyLoop loop;
     private NettyLoop peerLoop;
     private NettyNetwork network;
@@ -155,6 +162,35 @@ final class RaftGroupFixture implements AutoCloseable {
     void rollBackTo(Path backup) throws IOException {
       wipe();
       Files.move(backup, config.folder());
+    }
+
+    /** Only the stopped member itself is told. */
+    void moveToANewAddress() {
+      Peer old = peer;
+      peer = new Peer(old.name(), FreePorts.next());
+      List<Peer> members =
+          config.members().stream().map(each -> each.equals(old) ? peer : each).toList();
+      config =
+          new RaftConfig(
+              peer.name(),
+              members,
+              config.folder(),
+              config.snapshotEntries(),
+              config.leaveOutAfter());
+    }
+
+    boolean vouches() {
+      var ask = new RaftRequest.AskStanding(null);
+      return CompletableFuture.supplyAsync(
+              () -> network.call(peer.address(), ask, Duration.ofSeconds(5)), peerLoop)
+          .thenCompose(reply -> reply)
+          .handle((standing, _) ->
+              standing != null && standing.pact() != null && standing.pact().vouches())
+          .join();
+    }
+
+    Path folder() {
+      return config.folder();
     }
 
     void forceStart() throws InterruptedException {

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -202,6 +205,99 @@ class RatisConsensusTest {
       deposed.start();
 
       await(() -> deposed.words.equals(words));
+    }
+  }
+
+  @Test
+  void twoMembersRestartInTurnWithEmptyDisksWhileTheThirdIsLongAbsent() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS, Duration.ofMillis(500))) {
+      Node absent = group.followersOf(group.settle()).getFirst();
+      absent.stop();
+      List<Node> pair = group.followersOf(absent);
+      List<String> words = new ArrayList<>();
+      for (int round = 0; round < 3; round++) {
+        words.addAll(group.commit("round" + round + "-", 10));
+        await(() -> pair.stream().allMatch(Node::vouches));
+        Node restarted = pair.get(round % 2);
+        restarted.stop();
+        restarted.wipe();
+        restarted.start();
+        await(() -> restarted.words.equals(words));
+        group.settle();
+      }
+      absent.start();
+      group.settle().stop();
+      words.addAll(group.commit("last", 1));
+      await(() -> absent.words.equals(words));
+    }
+  }
+
+  /** The third was left out, came back, and then held entries that the first lacks. */
+  @Test
+  void nobodyVouchesForAMemberThatHasComeBack() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS, Duration.ofMillis(500))) {
+      Node c = group.followersOf(group.settle()).getFirst();
+      Node a = group.followersOf(c).getFirst();
+      Node b = group.followersOf(c).getLast();
+      c.stop();
+      await(() -> a.vouches() && b.vouches());
+      c.start();
+      group.settle();
+      assertThat(a.vouches()).isFalse();
+      a.stop();
+      List<String> words = group.commit("word", 20);
+      c.stop();
+      b.stop();
+      b.wipe();
+      a.start();
+      b.start();
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.leaderNow()).isEmpty();
+      c.start();
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  @Test
+  void aMemberMovesWithoutTheOthersBeingTold() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 20);
+      Node moved = group.settle();
+      moved.stop();
+      moved.wipe();
+      moved.moveToANewAddress();
+      moved.start();
+      await(() -> moved.words.equals(words));
+      group.settle();
+      group.followersOf(moved).getFirst().stop();
+      group.commit("after", 1);
+      await(() -> moved.words.contains("after0"));
+    }
+  }
+
+  @Test
+  void aLeaderReplacesItsDamagedSnapshotForAnEmptyMember() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      // Their bytes alone cause snapshots, and enough follow for the log's start to be purged.
+      group.commit("x".repeat(100_000), 120);
+      Node leader = group.settle();
+      Node wiped = group.followersOf(leader).getFirst();
+      wiped.stop();
+      wiped.wipe();
+      List<String> words = List.copyOf(leader.words);
+      for (Node holder : group.followersOf(wiped)) {
+        try (Stream<Path> files = Files.walk(holder.folder())) {
+          for (Path file :
+              files.filter(path -> path.toString().matches(".*snapshot.\\d+_\\d+")).toList()) {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
+          }
+        }
+      }
+      wiped.start();
+      await(() -> wiped.words.equals(words));
+      assertThat(wiped.restored).isTrue();
     }
   }
 

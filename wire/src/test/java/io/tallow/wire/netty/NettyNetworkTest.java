@@ -65,7 +65,7 @@ class NettyNetworkTest {
     }
 
     CompletableFuture<Delivered> send(Address to, byte[] bytes, Duration timeout) {
-      var request = new Deliver(RaftRequest.Kind.APPEND, bytes, true);
+      var request = new Deliver(null, RaftRequest.Kind.APPEND, bytes, true);
       return completedFuture(0).thenComposeAsync(_ -> network.call(to, request, timeout), loop);
     }
   }

@@ -1,0 +1,46 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.wire.Address;
+import io.tallow.wire.RaftRequest.Sender;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Where the other members are. A member that has moved is followed once it calls. */
+final class PeerAddresses {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
+
+  private final Map<String, Address> addresses = new HashMap<>();
+  private final Map<String, Long> bootIds = new HashMap<>();
+  private final Set<Long> replaced = new HashSet<>();
+
+  PeerAddresses(RaftConfig config) {
+    for (Peer peer : config.others()) {
+      addresses.put(peer.name(), peer.address());
+    }
+  }
+
+  Address of(String peer) {
+    return Objects.requireNonNull(addresses.get(peer));
+  }
+
+  /** Returns false for a process whose member has moved on, since it would have a second vote. */
+  boolean accept(Sender sender) {
+    if (!addresses.containsKey(sender.name()) || replaced.contains(sender.bootId())) {
+      return false;
+    }
+    Long earlier = bootIds.put(sender.name(), sender.bootId());
+    if (!sender.address().equals(addresses.put(sender.name(), sender.address()))) {
+      LOG.warn("{} is now at {}; put that in --coordinators", sender.name(), sender.address());
+      if (earlier != null) {
+        replaced.add(earlier);
+      }
+    }
+    return true;
+  }
+}

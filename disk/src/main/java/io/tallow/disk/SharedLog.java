@@ -3,6 +3,7 @@ package io.tallow.disk;
 import io.tallow.wire.LogSpan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The storage nodes' logs. Call it on the loop; its futures complete there. */
 public interface SharedLog {
@@ -10,8 +11,12 @@ public interface SharedLog {
   LogWriter openWriter(long lease);
 
   /**
-   * Returns the payloads that a region logged in the span, in order and each once. Fails within a
-   * few seconds if no replica can vouch for some part; the caller then tries a fresh span.
+   * Returns the first payloads that a region logged in the span, in order and each once, up to the
+   * entry that passes so many bytes. Fails within a few seconds if no replica can vouch for some
+   * part; the caller then tries a fresh span.
    */
-  CompletableFuture<List<byte[]>> read(long regionId, LogSpan span);
+  CompletableFuture<Page> read(long regionId, LogSpan span, int bytes);
+
+  /** Some payloads, and the span that follows them, or null at the end. */
+  record Page(List<byte[]> payloads, @Nullable LogSpan rest) {}
 }

@@ -217,7 +217,13 @@ final class DiskCluster {
 
   List<String> replay(long regionId, long epoch, long firstEntry, long endEntry) {
     LogSpan span = new LogSpan(epoch, firstEntry, endEntry, List.copyOf(log().segments));
-    return world.await(reader.read(regionId, span)).stream().map(DiskCluster::text).toList();
+    List<String> texts = new ArrayList<>();
+    for (LogSpan rest = span; rest != null; ) {
+      SharedLog.Page page = world.await(reader.read(regionId, rest, 1 << 20));
+      page.payloads().forEach(payload -> texts.add(text(payload)));
+      rest = page.rest();
+    }
+    return texts;
   }
 
   static byte[] bytes(String text) {

@@ -5,6 +5,7 @@ import io.tallow.disk.client.LogSealer;
 import io.tallow.disk.client.QuorumLog;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
@@ -201,10 +202,7 @@ final class LogBenchmark {
         () ->
             CompletableFuture.allOf(
                 LongStream.range(0, REGIONS)
-                    .mapToObj(region ->
-                        reader
-                            .read(region, span)
-                            .thenAccept(read -> records.addAndGet(read.size())))
+                    .mapToObj(region -> count(reader, region, span, records))
                     .toArray(CompletableFuture<?>[]::new)));
     System.out.printf(
         "segment %d sealed in %.1f ms; %d records of %d regions read in %.1f ms%n",
@@ -213,6 +211,18 @@ final class LogBenchmark {
         records.get(),
         REGIONS,
         (System.nanoTime() - sealedAt) / 1e6);
+  }
+
+  private static CompletableFuture<Done> count(
+      SharedLog reader, long region, LogSpan span, AtomicLong records) {
+    return reader
+        .read(region, span, 2 << 20)
+        .thenCompose(page -> {
+          records.addAndGet(page.payloads().size());
+          return page.rest() == null
+              ? CompletableFuture.completedFuture(Done.DONE)
+              : count(reader, region, page.rest(), records);
+        });
   }
 
   private double syncs() {

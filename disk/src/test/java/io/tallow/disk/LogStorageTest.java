@@ -159,7 +159,7 @@ class LogStorageTest {
     cluster.write(cluster.openWriter(), "first", "second", "third");
     cluster.run(100);
     cluster.damage(0, "second");
-    assertThatThrownBy(() -> cluster.ask(0, new ReadRecords(LEASE, REGION, 1, 1, 3)))
+    assertThatThrownBy(() -> cluster.ask(0, new ReadRecords(LEASE, REGION, 1, 1, 3, 1 << 20)))
         .hasMessageContaining("damaged");
     assertThat(cluster.replay(REGION, 1, 0, 3)).containsExactly("first", "second", "third");
 

@@ -45,6 +45,7 @@ public final class ColumnarEngine implements Engine {
       PageCache cache,
       PagePool pages,
       MemoryBudget rewriteMemory,
+      MemtableMemory memtables,
       LongSupplier nanoClock,
       int objectBytes) {
     /** Spare pages of memtables may take a sixteenth of the cache's size, on top. */
@@ -57,6 +58,7 @@ public final class ColumnarEngine implements Engine {
               "a storage node's memory for flushes and compactions",
               Math.max(LEAST_REWRITE_BYTES, cacheBytes / 2),
               ErrorCode.LIMIT_EXCEEDED),
+          new MemtableMemory(cacheBytes / 4),
           nanoClock,
           objectBytes);
     }
@@ -108,6 +110,11 @@ public final class ColumnarEngine implements Engine {
       region.prefetchIndexes();
       return region;
     });
+  }
+
+  @Override
+  public long unflushedBytes() {
+    return resources.memtables().unflushedBytes();
   }
 
   @Override

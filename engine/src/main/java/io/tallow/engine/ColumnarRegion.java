@@ -34,6 +34,7 @@ final class ColumnarRegion implements RegionStore {
   private final RegionObjects folder;
   private final Versions versions;
   private final List<Memtable> frozen = new ArrayList<>();
+  private final MemtableMemory.Share memory;
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
@@ -53,6 +54,7 @@ final class ColumnarRegion implements RegionStore {
     this.resources = resources;
     this.number = number;
     this.range = range;
+    memory = resources.memtables().new Share();
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
@@ -80,6 +82,7 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public void apply(byte[] batch) {
     active.apply(batch);
+    memory.setUnflushed(unflushedBytes());
   }
 
   @Override
@@ -147,7 +150,7 @@ final class ColumnarRegion implements RegionStore {
   public Rewrite flush(TableSchema schema, long nowNanos) {
     if (!active.isEmpty()) {
       frozen.add(active);
-      active = active.successor();
+      replaceActive();
     }
     Manifest contents = versions.current().manifest;
     int end = contents.runs().size();
@@ -162,7 +165,16 @@ final class ColumnarRegion implements RegionStore {
     RewritePlan plan =
         new CompactionPolicy(range, versions.current().manifest, schema, nowNanos, mostRuns)
             .plan(full);
+    if (active.isEmpty() && active.knownSeries() > 0) {
+      // Nothing was written since the last flush, so other regions need the room more.
+      replaceActive();
+    }
     return plan == null ? null : new Replacement(plan);
+  }
+
+  private void replaceActive() {
+    active = active.successor(memory.roomToKeep());
+    memory.setKept(active.keptBytes());
   }
 
   @Override
@@ -194,6 +206,8 @@ final class ColumnarRegion implements RegionStore {
     }
     frozen.clear();
     active = newMemtable();
+    memory.setUnflushed(0);
+    memory.setKept(0);
     // A flush may still read the memtables.
     versions.install(Manifest.EMPTY, List.of());
   }
@@ -270,6 +284,7 @@ final class ColumnarRegion implements RegionStore {
       List<Memtable> flushed = frozen.subList(0, plan.memtables().size());
       versions.install(outcome.contents(), List.copyOf(flushed));
       flushed.clear();
+      memory.setUnflushed(unflushedBytes());
     }
 
     @Override

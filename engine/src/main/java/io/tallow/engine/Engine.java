@@ -17,6 +17,9 @@ public interface Engine {
   CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
 
+  /** Returns the memory that the unflushed rows of all open regions hold. */
+  long unflushedBytes();
+
   /** Returns the memory that all running scans share. */
   MemoryBudget scanMemory();
 

@@ -1,5 +1,7 @@
 package io.tallow.storage;
 
+import io.tallow.engine.Engine;
+
 /** Weighs large blocks, which need late flushes, against memory, log space and replay time. */
 final class FlushPolicy {
   /** A log that is longer than this makes its regions flush sooner, to keep failovers short. */
@@ -13,23 +15,18 @@ final class FlushPolicy {
 
   private final StorageConfig config;
   private final Regions regions;
-  private long unflushedBytes;
+  private final Engine engine;
   private double shareOfAge = 1;
 
-  FlushPolicy(StorageConfig config, Regions regions) {
-    this.config = config;
+  FlushPolicy(Services services, Regions regions) {
+    this.config = services.config();
+    this.engine = services.engine();
     this.regions = regions;
   }
 
-  void recount() {
-    unflushedBytes = regions.all().stream().mapToLong(Region::unflushedBytes).sum();
-    double logBytes = (double) (regions.logEnd().offset() - regions.firstNeeded().offset());
+  void logIsNeededFrom(LogPosition first) {
+    double logBytes = (double) (regions.logEnd().offset() - first.offset());
     shareOfAge = Math.clamp(Math.pow(SHORT_LOG_BYTES / logBytes, 2), LEAST_SHARE_OF_AGE, 1);
-  }
-
-  /** Keeps the count roughly right between recounts. */
-  void grew(int bytes) {
-    unflushedBytes += bytes;
   }
 
   /**
@@ -37,6 +34,7 @@ final class FlushPolicy {
    */
   boolean hasRoomFor(Region region) {
     long limit = config.unflushedLimit();
+    long unflushedBytes = engine.unflushedBytes();
     return unflushedBytes < limit * 3 / 4
         || (unflushedBytes < limit && region.unflushedBytes() < limit / regions.all().size());
   }
@@ -46,7 +44,7 @@ final class FlushPolicy {
     LogTail tail = region.tail();
     long budget = config.unflushedLimit() / 2;
     LogPosition first = tail.firstNeeded();
-    return unflushedBytes > budget
+    return engine.unflushedBytes() > budget
         || (tail.bytes() > config.flushBytes()
             && tail.bytes() > region.store().activeSeries() * LOG_BYTES_PER_SERIES)
         || (first != null && regions.logEnd().offset() - first.offset() > budget);

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,17 @@ final class Regions {
   private final Standbys standbys;
   private final Map<Long, Region> held = new LinkedHashMap<>();
   private final Map<Long, Long> closedAtIndex = new HashMap<>();
+  private Consumer<Region> listener = _ -> {};
   private LogPosition logEnd = LogPosition.START;
 
   Regions(Services services, Standbys standbys) {
     this.standbys = standbys;
     this.services = services;
+  }
+
+  /** Names who is told when a region has opened, has closed or has new orders. */
+  void tell(Consumer<Region> ofChanges) {
+    listener = ofChanges;
   }
 
   Collection<Region> all() {
@@ -50,18 +57,6 @@ final class Regions {
     LogPosition start = new LogPosition(entry, logEnd.offset());
     logEnd = new LogPosition(entry + 1, start.offset() + bytes);
     return start;
-  }
-
-  /** Released regions count too, until the coordinator has recorded their tails and closed them. */
-  LogPosition firstNeeded() {
-    LogPosition needed = logEnd;
-    for (Region region : held.values()) {
-      LogPosition first = region.tail().firstNeeded();
-      if (first != null && first.entry() < needed.entry()) {
-        needed = first;
-      }
-    }
-    return needed;
   }
 
   /** Returns the region, if it serves the target's epoch right now (S9). */
@@ -109,7 +104,7 @@ final class Regions {
   void closeAll() {
     List<Region> dropped = List.copyOf(held.values());
     held.clear();
-    dropped.forEach(Region::close);
+    dropped.forEach(this::close);
   }
 
   private boolean isOutdated(long regionId, long index) {
@@ -124,9 +119,14 @@ final class Regions {
       closedAtIndex.put(closure.regionId(), closure.index());
       Region region = held.remove(closure.regionId());
       if (region != null) {
-        region.close();
+        close(region);
       }
     }
+  }
+
+  private void close(Region region) {
+    region.close();
+    listener.accept(region);
   }
 
   private void adopt(RegionSpec spec) {
@@ -136,6 +136,7 @@ final class Regions {
     Region earlier = held.get(spec.regionId());
     if (earlier != null && earlier.spec().epoch() == spec.epoch()) {
       earlier.adopt(spec);
+      listener.accept(earlier);
       return;
     }
     Standby standby = standbys.take(spec);
@@ -144,9 +145,10 @@ final class Regions {
     held.put(spec.regionId(), region);
     closedAtIndex.remove(spec.regionId());
     if (earlier != null) {
-      earlier.close();
+      close(earlier);
     }
     region.adopt(spec);
+    region.settled().thenRun(() -> listener.accept(region));
     new Opening(services, region).start(standby);
   }
 

@@ -1,15 +1,32 @@
 package io.tallow.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.engine.RegionStore;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/** Applies earlier owners' logs to a region's store. */
+/** Applies earlier owners' logs to a region's store, a page at a time. */
 final class Replay {
-  private Replay() {}
+  private final Services services;
+  private final CompletableFuture<RegionStore> store;
+  private final long regionId;
+  private final Deque<LogSpan> spans;
+  private final ReplayMemory.Share memory;
+  private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
+
+  private Replay(
+      Services services, CompletableFuture<RegionStore> store, long regionId, List<LogSpan> spans) {
+    this.services = services;
+    this.store = store;
+    this.regionId = regionId;
+    this.spans = new ArrayDeque<>(spans);
+    memory = services.replays().open();
+  }
 
   /** Opens the spec's manifest, and replays its logs. */
   static CompletableFuture<RegionStore> whole(
@@ -19,42 +36,53 @@ final class Replay {
     return onto(services, flushed, spec.regionId(), spec.replay());
   }
 
-  /** Reads the logs while the store is still opening. If that fails, it closes the store. */
+  /** Reads the first page while the store is still opening. If that fails, it closes the store. */
   static CompletableFuture<RegionStore> onto(
       Services services, CompletableFuture<RegionStore> store, long regionId, List<LogSpan> spans) {
-    CompletableFuture<List<byte[]>> batches = read(services, regionId, spans);
-    return store
-        .thenCompose(opened -> batches.thenCompose(logged -> apply(services, opened, logged)))
-        .whenComplete((_, failure) -> {
+    if (spans.isEmpty()) {
+      return store;
+    }
+    Replay replay = new Replay(services, store, regionId, spans);
+    replay.takePage();
+    return replay.replayed;
+  }
+
+  private void takePage() {
+    LogSpan span = spans.remove();
+    memory
+        .nextPage()
+        .thenCompose(bytes -> services.log().read(regionId, span, bytes))
+        .thenCompose(page -> {
+          if (page.rest() != null) {
+            spans.push(page.rest());
+          }
+          return store.thenCompose(opened -> apply(opened, page.payloads()));
+        })
+        .whenComplete((opened, failure) -> {
           if (failure != null) {
             store.thenAccept(RegionStore::close);
+            memory.close();
+            replayed.completeExceptionally(failure);
+          } else if (spans.isEmpty()) {
+            memory.close();
+            replayed.complete(opened);
+          } else {
+            memory.applied(opened.unflushedBytes());
+            takePage();
           }
         });
   }
 
-  private static CompletableFuture<List<byte[]>> read(
-      Services services, long regionId, List<LogSpan> spans) {
-    CompletableFuture<List<byte[]>> all = CompletableFuture.completedFuture(List.of());
-    for (LogSpan span : spans) {
-      all =
-          all.thenCombine(
-              services.log().read(regionId, span),
-              (older, newer) -> Stream.concat(older.stream(), newer.stream()).toList());
-    }
-    return all;
-  }
-
   /** Not on the workers, where it could wait behind long scans and compactions. */
-  private static CompletableFuture<RegionStore> apply(
-      Services services, RegionStore store, List<byte[]> batches) {
+  private CompletableFuture<RegionStore> apply(RegionStore opened, List<byte[]> batches) {
     if (batches.isEmpty()) {
-      return CompletableFuture.completedFuture(store);
+      return completedFuture(opened);
     }
     return services
         .loop()
         .offload(() -> {
-          batches.forEach(store::apply);
-          return store;
+          batches.forEach(opened::apply);
+          return opened;
         });
   }
 }

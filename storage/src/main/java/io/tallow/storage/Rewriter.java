@@ -22,9 +22,11 @@ final class Rewriter {
   private final long lease;
   private final Regions regions;
   private final Region region;
+  private final Runnable installed;
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
 
-  Rewriter(Services services, long lease, Regions regions, Region region) {
+  Rewriter(Services services, long lease, Regions regions, Region region, Runnable installed) {
+    this.installed = installed;
     this.services = services;
     this.lease = lease;
     this.regions = regions;
@@ -105,6 +107,7 @@ final class Rewriter {
           if (failure == null && committed) {
             rewrite.install();
             folder.collectGarbage(region.store().liveObjects());
+            installed.run();
           } else {
             rewrite.abandon();
           }

@@ -17,4 +17,5 @@ record Services(
     ObjectStore objects,
     Engine engine,
     SharedWorkers workers,
+    ReplayMemory replays,
     WitnessedClock clock) {}

@@ -57,6 +57,7 @@ public final class StorageNode {
             objects,
             engine,
             workers,
+            new ReplayMemory(environment.loop(), engine::unflushedBytes, config.unflushedLimit()),
             new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
   }

@@ -198,8 +198,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   @Override
-  public CompletableFuture<List<byte[]>> read(long regionId, LogSpan span) {
-    return CompletableFuture.completedFuture(List.of());
+  public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
+    return CompletableFuture.completedFuture(new Page(List.of(), null));
   }
 
   @Override

@@ -59,8 +59,12 @@ public sealed interface DiskRequest<R> extends Request<R> {
    */
   record Tail(long bootId, long intactEnd, long endEntry) {}
 
-  /** Reads the payloads that one region logged under one epoch. */
-  record ReadRecords(long lease, long regionId, long epoch, long firstEntry, long endEntry)
+  /**
+   * Reads the payloads that one region logged under one epoch, up to the entry that passes so many
+   * bytes.
+   */
+  record ReadRecords(
+      long lease, long regionId, long epoch, long firstEntry, long endEntry, int bytes)
       implements DiskRequest<Page> {}
 
   /** Reads whole entries, for another replica. */

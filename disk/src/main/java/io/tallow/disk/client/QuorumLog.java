@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Logs on disk nodes, each entry on at least two. */
 public final class QuorumLog implements SharedLog {
@@ -41,54 +42,36 @@ public final class QuorumLog implements SharedLog {
   }
 
   @Override
-  public CompletableFuture<List<byte[]>> read(long regionId, LogSpan span) {
-    CompletableFuture<List<byte[]>> payloads = CompletableFuture.completedFuture(new ArrayList<>());
-    long covered = span.firstEntry();
+  public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
+    long first = span.firstEntry();
+    if (first >= span.endEntry()) {
+      return CompletableFuture.completedFuture(new Page(List.of(), null));
+    }
     for (Segment segment : span.segments()) {
       long end = Math.min(span.endEntry(), segment.endEntry());
-      if (segment.firstEntry() <= covered && covered < end) {
-        ReadRecords request =
-            new ReadRecords(segment.lease(), regionId, span.epoch(), covered, end);
-        CompletableFuture<List<byte[]>> part = readPages(segment, request, new ArrayList<>());
-        payloads = payloads.thenCombine(part, QuorumLog::appended);
-        covered = end;
+      if (segment.firstEntry() <= first && first < end) {
+        var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
+        return reads
+            .read(sourcesOf(segment, regionId), request, READ_TIMEOUT)
+            .thenApply(page -> new Page(page.items(), from(page.endEntry(), span)));
       }
     }
-    if (covered < span.endEntry()) {
-      return CompletableFuture.failedFuture(
-          new TallowException(
-              ErrorCode.INTERNAL, "no segment holds entry " + covered + " of " + span));
-    }
-    return payloads;
+    return CompletableFuture.failedFuture(
+        new TallowException(ErrorCode.INTERNAL, "no segment holds entry " + first + " of " + span));
   }
 
-  private CompletableFuture<List<byte[]>> readPages(
-      Segment segment, ReadRecords request, List<byte[]> payloads) {
+  private static List<Address> sourcesOf(Segment segment, long regionId) {
     List<Address> sources = new ArrayList<>(Replicas.addresses(segment.replicas()));
-    if (sources.size() > 1 && request.regionId() % 2 == 1) {
+    if (sources.size() > 1 && regionId % 2 == 1) {
       // A seal puts two whole copies first, and a failover's regions share them.
       Collections.swap(sources, 0, 1);
     }
-    return reads
-        .read(sources, request, READ_TIMEOUT)
-        .thenCompose(page -> {
-          payloads.addAll(page.items());
-          if (page.endEntry() == request.endEntry()) {
-            return CompletableFuture.completedFuture(payloads);
-          }
-          ReadRecords rest =
-              new ReadRecords(
-                  request.lease(),
-                  request.regionId(),
-                  request.epoch(),
-                  page.endEntry(),
-                  request.endEntry());
-          return readPages(segment, rest, payloads);
-        });
+    return sources;
   }
 
-  private static List<byte[]> appended(List<byte[]> earlier, List<byte[]> later) {
-    earlier.addAll(later);
-    return earlier;
+  private static @Nullable LogSpan from(long entry, LogSpan span) {
+    return entry == span.endEntry()
+        ? null
+        : new LogSpan(span.epoch(), entry, span.endEntry(), span.segments());
   }
 }

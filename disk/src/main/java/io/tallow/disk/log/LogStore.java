@@ -122,6 +122,7 @@ public final class LogStore {
           copy(lease).entriesOf(request.regionId(), request.firstEntry(), end).iterator(),
           request.firstEntry(),
           end,
+          Math.clamp(request.bytes(), 1, PAGE_BYTES),
           (entry, location) ->
               EntryReader.payloads(lease, entry, location, request.regionId(), request.epoch()));
     });
@@ -136,6 +137,7 @@ public final class LogStore {
           LongStream.range(request.firstEntry(), end).iterator(),
           request.firstEntry(),
           end,
+          PAGE_BYTES,
           (entry, location) -> List.of(EntryReader.entry(lease, entry, location)));
     });
   }
@@ -151,7 +153,12 @@ public final class LogStore {
   }
 
   private CompletableFuture<Page> readPage(
-      long lease, PrimitiveIterator.OfLong entries, long first, long end, Extractor extractor) {
+      long lease,
+      PrimitiveIterator.OfLong entries,
+      long first,
+      long end,
+      int mostBytes,
+      Extractor extractor) {
     LogCopy copy = copy(lease);
     List<Wanted> wanted = new ArrayList<>();
     while (entries.hasNext() && wanted.size() < PAGE_ENTRIES) {
@@ -162,7 +169,7 @@ public final class LogStore {
       return CompletableFuture.completedFuture(new Page(List.of(), end));
     }
     long pageEnd = entries.hasNext() ? entries.nextLong() : end;
-    return loop.offload(() -> extractAll(wanted, pageEnd, extractor))
+    return loop.offload(() -> extractAll(wanted, pageEnd, mostBytes, extractor))
         .thenApply(reading -> {
           Wanted damaged = reading.damaged();
           if (damaged != null && copy.markDamaged(damaged.entry(), damaged.location())) {
@@ -176,11 +183,12 @@ public final class LogStore {
         });
   }
 
-  private static Reading extractAll(List<Wanted> wanted, long end, Extractor extractor) {
+  private static Reading extractAll(
+      List<Wanted> wanted, long end, int mostBytes, Extractor extractor) {
     List<byte[]> items = new ArrayList<>();
     long bytes = 0;
     for (Wanted next : wanted) {
-      if (bytes >= PAGE_BYTES) {
+      if (bytes >= mostBytes) {
         return new Reading(new Page(items, next.entry()), null);
       }
       try {

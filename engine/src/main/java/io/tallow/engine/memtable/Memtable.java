@@ -50,8 +50,9 @@ public final class Memtable {
   }
 
   /** Returns an empty memtable to take this one's place. This one must take no more rows. */
-  public Memtable successor() {
-    boolean seriesRecur = seriesCount * 2L > dictionary.size();
+  public Memtable successor(long mostKeptBytes) {
+    boolean seriesRecur =
+        seriesCount * 2L > dictionary.size() && dictionary.heapBytes() <= mostKeptBytes;
     return new Memtable(
         seed, pool, generation + 1, seriesRecur ? dictionary : new SeriesDictionary(seed));
   }
@@ -121,6 +122,11 @@ public final class Memtable {
 
   public boolean isEmpty() {
     return rowCount == 0;
+  }
+
+  /** Returns the memory of the series that it took over from its predecessor. */
+  public long keptBytes() {
+    return inheritedBytes;
   }
 
   /** Returns the memory that these rows have added. */

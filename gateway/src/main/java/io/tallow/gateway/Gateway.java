@@ -19,21 +19,26 @@ import io.tallow.gateway.http.WarmUp;
 import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.postgres.PostgresServer;
 import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.query.Latencies;
+import io.tallow.gateway.query.Resources;
+import io.tallow.gateway.query.Statements;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.Address;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.fair.SharedLoop;
-import io.tallow.wire.fair.SharedWindow;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Sockets;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,19 +48,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * large sorts go to the loop's workers. Closing the loop stops it.
  */
 public final class Gateway {
-  /** A body is in memory beside its batches and their encoded copies. */
-  private static final int HEAP_PER_BODY_BYTE = 4;
-
-  private static final int HEAP_PER_QUERY_BYTE = 3;
-
-  /** A tenant gets half: for each core, one large write being parsed and one being stored. */
-  private static final int WRITES_PER_CORE = 4;
-
-  private static final int WARM_UP_BODY_BYTES = 1 << 20;
+  /** Requests' bodies and batches get a third of the heap, and so do queries. */
+  private static final int HEAP_PER_BUDGET = 3;
 
   private final NettyLoop loop;
   private final GatewayConfig config;
-  private final SharedLoop turns;
+  private final Resources resources;
+  private final Latencies latencies;
   private final Router router;
   private final Writer writer;
   private final Backends backends;
@@ -73,22 +72,22 @@ public final class Gateway {
     this.loop = loop;
     this.config = config;
     router = new Router(loop, network, self, coordinators);
-    writer = new Writer(router);
     int cores = Runtime.getRuntime().availableProcessors();
+    writer = new Writer(router, cores);
+    latencies = new Latencies(loop);
     var workers = new SharedWorkers(loop, cores);
-    turns = new SharedLoop(loop);
+    var turns = new SharedLoop(loop);
     var authenticator = new Authenticator(router.mirror(), config.rootToken());
-    backends =
-        new Backends(
-            router,
-            writer,
-            authenticator,
-            turns,
-            workers,
-            config.memoryBytes() / HEAP_PER_QUERY_BYTE);
+    long budget = config.memoryBytes() / HEAP_PER_BUDGET;
+    var bodies =
+        new MemoryBudget("a gateway's memory for request bodies", budget, ErrorCode.TOO_LARGE);
+    var queries =
+        new MemoryBudget("a gateway's memory for queries", budget, ErrorCode.LIMIT_EXCEEDED);
+    resources = new Resources(turns, workers, bodies, queries);
+    var statements = new Statements(router, latencies, config.slowQuery());
+    backends = new Backends(router, writer, authenticator, resources, statements);
 
-    new WriteEndpoints(writer, workers, new SharedWindow(loop, WRITES_PER_CORE * cores))
-        .addTo(endpoints);
+    new WriteEndpoints(writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(router, this::wantsClients).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);
@@ -97,7 +96,7 @@ public final class Gateway {
     new ConsoleEndpoints(router.mirror()).addTo(endpoints);
     boolean localOnly =
         !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
-    long bodyBytes = config.memoryBytes() / HEAP_PER_BODY_BYTE;
+
     http =
         new HttpServer(
             loop,
@@ -105,7 +104,7 @@ public final class Gateway {
             endpoints,
             new BrowserGuard(localOnly),
             authenticator,
-            bodyBytes,
+            bodies,
             config.clientTls());
     http.keepClientsWhile(router::isFit);
   }
@@ -145,7 +144,10 @@ public final class Gateway {
 
   /** Call it on the loop. */
   public List<Metric> metrics() {
-    return writer.counts().metrics();
+    List<Metric> metrics = new ArrayList<>(writer.counts().metrics());
+    metrics.addAll(latencies.metrics());
+    metrics.addAll(resources.metrics());
+    return metrics;
   }
 
   /** The server here is on no port, and its statement reads no table. */
@@ -160,7 +162,7 @@ public final class Gateway {
             onlySql,
             new BrowserGuard(true),
             anyone,
-            WARM_UP_BODY_BYTES,
+            resources.bodies(),
             null));
   }
 

@@ -2,6 +2,7 @@ package io.tallow.gateway;
 
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param rootToken has every right; without one, clients need no credentials
  * @param clientTls without it, clients connect in plain text
  * @param memoryBytes the heap that the gateway may assume is its own
+ * @param slowQuery a statement that works for longer is logged
  */
 public record GatewayConfig(
     InetSocketAddress http,
     InetSocketAddress postgres,
     @Nullable String rootToken,
     @Nullable SslContext clientTls,
-    long memoryBytes) {
+    long memoryBytes,
+    Duration slowQuery) {
+  public static final Duration DEFAULT_SLOW_QUERY = Duration.ofSeconds(1);
+
   @Override
   public String toString() {
     return "GatewayConfig[http=" + http + ", postgres=" + postgres + "]";

@@ -79,7 +79,8 @@ class GatewayHttpTest {
             new InetSocketAddress(loopback, FreePorts.next().port()),
             rootToken,
             null,
-            memoryBytes);
+            memoryBytes,
+            GatewayConfig.DEFAULT_SLOW_QUERY);
     gateway =
         new Gateway(
             loop,
@@ -231,11 +232,11 @@ class GatewayHttpTest {
 
   @Test
   void overloadSlowsOnlyTheTenantThatCausesItAndPasses() throws Exception {
-    start(null, 16 * MEBIBYTE);
+    start(null, 32 * MEBIBYTE);
     String lines = "m v=1 1\n".repeat(MEBIBYTE / 8);
     try (Socket unfinished = new Socket(InetAddress.getLoopbackAddress(), port)) {
       String head =
-          "POST /write?db=north HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2000000\r\n\r\n";
+          "POST /write?db=north HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 4000000\r\n\r\n";
       unfinished.getOutputStream().write(head.getBytes(UTF_8));
       assertThat(unfinished.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
 

@@ -14,6 +14,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
@@ -49,7 +50,7 @@ public final class SimulatedGateway {
             own.network(),
             identity("gateway", Role.GATEWAY),
             List.of(coordinatorMachine.address()));
-    writer = new Writer(router);
+    writer = new Writer(router, 2);
     world.await(router.start());
   }
 
@@ -59,7 +60,7 @@ public final class SimulatedGateway {
 
   public CompletableFuture<WriteOutcome> send(String database, String lines) {
     var rows = LineEncoder.of(Body.copyOf(lines.getBytes(UTF_8)), Precision.NANOSECONDS);
-    return writer.write(database, rows, router.loop());
+    return writer.write(Job.unmetered(router.loop(), database), database, rows, router.loop());
   }
 
   public WriteOutcome write(String lines) {

@@ -12,6 +12,7 @@ public record Database(long id, String name, Options options) {
    * @param ttlNanos the TTL of tables that writes create, or 0 for none
    * @param regions the region count of tables that do not state one, or 0 for the cluster's default
    * @param maxFutureNanos how far ahead of the clock a row's time may be, or 0 for any time
+   * @param statementTimeoutNanos how long a query of its tables may work, or 0 for no such limit
    */
   public record Options(
       boolean autoCreate,
@@ -20,8 +21,9 @@ public record Database(long id, String name, Options options) {
       long maxSeries,
       long maxSamplesPerSecond,
       int maxConcurrentQueries,
-      long maxFutureNanos) {
-    public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0, 0);
+      long maxFutureNanos,
+      long statementTimeoutNanos) {
+    public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0, 0, 0);
   }
 
   /** The options that a statement names. A null leaves one as the statement finds it. */
@@ -32,7 +34,8 @@ public record Database(long id, String name, Options options) {
       @Nullable Long maxSeries,
       @Nullable Long maxSamplesPerSecond,
       @Nullable Integer maxConcurrentQueries,
-      @Nullable Long maxFutureNanos) {
+      @Nullable Long maxFutureNanos,
+      @Nullable Long statementTimeoutNanos) {
     public Options applyTo(Options old) {
       return new Options(
           requireNonNullElse(autoCreate, old.autoCreate()),
@@ -41,7 +44,8 @@ public record Database(long id, String name, Options options) {
           requireNonNullElse(maxSeries, old.maxSeries()),
           requireNonNullElse(maxSamplesPerSecond, old.maxSamplesPerSecond()),
           requireNonNullElse(maxConcurrentQueries, old.maxConcurrentQueries()),
-          requireNonNullElse(maxFutureNanos, old.maxFutureNanos()));
+          requireNonNullElse(maxFutureNanos, old.maxFutureNanos()),
+          requireNonNullElse(statementTimeoutNanos, old.statementTimeoutNanos()));
     }
   }
 }

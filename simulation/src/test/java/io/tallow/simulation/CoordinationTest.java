@@ -21,6 +21,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,7 +65,7 @@ final class CoordinationTest {
     stage.await(
         stage.change(
             new SchemaChange.CreateDatabase(
-                "hot", new Database.Options(true, 0, 1, 0, 0, 0, 0), false)));
+                "hot", new Database.Options(true, 0, 1, 0, 0, 0, 0, 0), false)));
     var columns =
         List.of(
             new ColumnDefinition("farm", ColumnType.TEXT, ColumnRole.TAG),
@@ -99,7 +100,9 @@ final class CoordinationTest {
           .append(row, 1);
     }
     router.write(
-        RowClient.batches(schema, writers), Deadline.after(router.loop(), Router.PATIENCE));
+        Job.unmetered(router.loop(), "hot"),
+        RowClient.batches(schema, writers),
+        Deadline.after(router.loop(), Router.PATIENCE));
   }
 
   @Test
@@ -127,14 +130,14 @@ final class CoordinationTest {
   @Test
   void changesToDifferentOptionsOfADatabaseAllHold() {
     Stream.of(
-            new Database.OptionChanges(false, null, null, null, null, null, null),
-            new Database.OptionChanges(null, null, null, 5L, null, null, null))
+            new Database.OptionChanges(false, null, null, null, null, null, null, null),
+            new Database.OptionChanges(null, null, null, 5L, null, null, null, null))
         .map(changes -> stage.change(new SchemaChange.AlterDatabase(DATABASE, changes)))
         .toList()
         .forEach(stage::await);
 
     assertThat(stage.state().catalog().database(DATABASE).options())
-        .isEqualTo(new Database.Options(false, 0, 0, 5, 0, 0, 0));
+        .isEqualTo(new Database.Options(false, 0, 0, 5, 0, 0, 0, 0));
   }
 
   @Test

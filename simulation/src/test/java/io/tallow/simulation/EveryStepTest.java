@@ -50,7 +50,7 @@ final class EveryStepTest {
         stage -> stage.state().catalog().findDatabase("south") != null),
     ALTER_DATABASE(
         new SchemaChange.AlterDatabase(
-            DATABASE, new Database.OptionChanges(false, null, null, null, null, null, null)),
+            DATABASE, new Database.OptionChanges(false, null, null, null, null, null, null, null)),
         "plan",
         stage -> !stage.state().catalog().database(DATABASE).options().autoCreate()),
     DROP_DATABASE(

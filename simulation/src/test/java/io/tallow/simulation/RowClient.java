@@ -19,6 +19,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import io.tallow.simulation.RowHistory.Cell;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.World;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -63,7 +64,10 @@ final class RowClient {
             .toList();
     RowHistory.Write write = history.begin(schema, cells);
     return router
-        .write(batches(table, cells, write.value), Deadline.after(router.loop(), Router.PATIENCE))
+        .write(
+            Job.unmetered(router.loop(), ""),
+            batches(table, cells, write.value),
+            Deadline.after(router.loop(), Router.PATIENCE))
         .thenApply(delivered -> {
           if (!delivered.stale()) {
             history.acknowledge(schema, write, delivered.stored());

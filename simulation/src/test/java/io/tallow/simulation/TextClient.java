@@ -11,17 +11,24 @@ import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.query.Latencies;
+import io.tallow.gateway.query.Resources;
+import io.tallow.gateway.query.Statements;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +69,7 @@ final class TextClient {
     return send(router ->
         frontOf(router)
             .writer()
-            .write(database, rows, router.loop())
+            .write(Job.unmetered(router.loop(), database), database, rows, router.loop())
             .thenApply(outcome ->
                 outcome.refusals().count() == 0
                     ? withoutRows(204, "")
@@ -151,13 +158,14 @@ final class TextClient {
     return fronts.computeIfAbsent(
         router,
         _ -> {
-          var writer = new Writer(router);
+          var writer = new Writer(router, 2);
           var anyone = new Authenticator(router.mirror(), null);
-          var workers = new SharedWorkers(router.loop(), 2);
-          return new Front(
-              writer,
-              new Backends(
-                  router, writer, anyone, new SharedLoop(router.loop()), workers, 1 << 30));
+          Loop loop = router.loop();
+          var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
+          var resources =
+              new Resources(new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
+          var statements = new Statements(router, new Latencies(loop), Duration.ofDays(1));
+          return new Front(writer, new Backends(router, writer, anyone, resources, statements));
         });
   }
 }

@@ -30,7 +30,7 @@ final class Tenure {
     housekeeper = new Housekeeper(services, lease.id(), regions);
     procedureWork = new ProcedureWork(services, regions, housekeeper);
     VersionCheck versions = new VersionCheck(services.coordinator());
-    writes = new Writes(log, regions, versions, housekeeper);
+    writes = new Writes(services, log, regions, versions, housekeeper);
     scans = new Scans(services, log, regions, versions);
     log.ended()
         .thenRun(() -> {

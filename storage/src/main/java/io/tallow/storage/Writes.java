@@ -1,15 +1,23 @@
 package io.tallow.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWindow;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,17 +26,34 @@ import org.slf4j.LoggerFactory;
 
 /** Takes a write through its checks, the log and the memtables. */
 final class Writes {
-  private static final long MAX_BYTES_IN_FLIGHT = 64 << 20;
+  /** A tenant gets half, so a small write finds at most 8 MiB of its backlog ahead in the log. */
+  private static final int PLACES = 16;
+
+  private static final long LEAST_MEMORY_BYTES = 32 << 20;
 
   private final LogWriter log;
   private final Regions regions;
   private final VersionCheck versions;
   private final Housekeeper housekeeper;
-  private long bytesInFlight;
+  private final Loop loop;
+  private final SharedWindow window;
+  private final MemoryBudget memory;
 
   private record Admitted(int position, Region region, byte[] rows) {}
 
-  Writes(LogWriter log, Regions regions, VersionCheck versions, Housekeeper housekeeper) {
+  Writes(
+      Services services,
+      LogWriter log,
+      Regions regions,
+      VersionCheck versions,
+      Housekeeper housekeeper) {
+    this.loop = services.loop();
+    this.window = new SharedWindow(loop, PLACES);
+    this.memory =
+        new MemoryBudget(
+            "a storage node's memory for writes",
+            Math.max(LEAST_MEMORY_BYTES, services.config().unflushedLimit() / 2),
+            ErrorCode.OVERLOADED);
     this.log = log;
     this.regions = regions;
     this.versions = versions;
@@ -37,24 +62,50 @@ final class Writes {
 
   CompletableFuture<Written> write(Write request) {
     List<Batch> batches = request.batches();
-    if (bytesInFlight > MAX_BYTES_IN_FLIGHT) {
-      return CompletableFuture.completedFuture(
-          new Written(Collections.nCopies(batches.size(), Outcome.BUSY)));
-    }
+
     long bytes = 0;
     List<StorageRequest.Target> targets = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
       bytes += batch.rows().length;
       targets.add(batch.target());
     }
-    long charged = bytes;
-    bytesInFlight += charged;
-    Outcome[] outcomes = new Outcome[batches.size()];
+    Job job = new Job(loop, request.caller().tenant(), request.caller().id(), memory);
+    job.received(bytes);
+    try {
+      window.admit(job);
+      job.memory().charge(Math.min(bytes, memory.largest()));
+    } catch (TallowException _) {
+      return completedFuture(busy(request));
+    }
     return regions
         .opened(targets)
-        .thenCompose(_ -> checkVersions(targets, outcomes))
-        .thenCompose(_ -> append(admit(batches, outcomes), outcomes))
-        .whenComplete((_, _) -> bytesInFlight -= charged);
+        .thenCompose(_ ->
+            window.run(
+                job,
+                () ->
+                    isLate(job, request)
+                        ? completedFuture(busy(request))
+                        : store(batches, targets)))
+        // Only a write that has not begun can be shed, so the refusal is definite (S9).
+        .exceptionallyCompose(
+            failure -> job.isStopped() ? completedFuture(busy(request)) : failedFuture(failure))
+        .whenComplete((_, _) -> job.close());
+  }
+
+  private boolean isLate(Job job, Write request) {
+    return Duration.ofNanos(loop.nanoTime() - job.arrival()).toMillis()
+        > request.caller().millisLeft();
+  }
+
+  private static Written busy(Write request) {
+    return new Written(Collections.nCopies(request.batches().size(), Outcome.BUSY));
+  }
+
+  private CompletableFuture<Written> store(
+      List<Batch> batches, List<StorageRequest.Target> targets) {
+    Outcome[] outcomes = new Outcome[batches.size()];
+    return checkVersions(targets, outcomes)
+        .thenCompose(_ -> append(admit(batches, outcomes), outcomes));
   }
 
   private CompletableFuture<?> checkVersions(

@@ -59,7 +59,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
   }
 
   /** Writes row batches, in one log append. A region that is still opening holds the request. */
-  record Write(List<Batch> batches) implements StorageRequest<Written> {}
+  record Write(List<Batch> batches, Caller caller) implements StorageRequest<Written> {}
 
   record Batch(Target target, byte[] rows) {}
 

@@ -8,10 +8,13 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -50,6 +53,11 @@ final class PrometheusText {
 
   private static MetricSnapshot snapshot(List<Metric> family) {
     Metric first = family.getFirst();
+    if (!first.buckets().isEmpty()) {
+      var histogram = HistogramSnapshot.builder().name(first.name()).help(first.help());
+      family.forEach(reading -> histogram.dataPoint(histogramPoint(reading)));
+      return histogram.build();
+    }
     if (first.isCounter()) {
       var counter =
           CounterSnapshot.builder().name(first.name().replaceAll("_total$", "")).help(first.help());
@@ -69,6 +77,16 @@ final class PrometheusText {
                 .value(reading.value())
                 .build()));
     return gauge.build();
+  }
+
+  private static HistogramDataPointSnapshot histogramPoint(Metric reading) {
+    var buckets = ClassicHistogramBuckets.builder();
+    reading.buckets().forEach(bucket -> buckets.bucket(bucket.upperBound(), bucket.count()));
+    return HistogramDataPointSnapshot.builder()
+        .labels(labels(reading))
+        .sum(reading.value())
+        .classicHistogramBuckets(buckets.build())
+        .build();
   }
 
   private static Labels labels(Metric reading) {

@@ -37,6 +37,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -175,7 +176,8 @@ final class Roles {
             new InetSocketAddress(options.network.listen(), options.network.port() + 1),
             rootToken(),
             clientTls(),
-            whole ? heap() / 4 : heap());
+            whole ? heap() / 4 : heap(),
+            Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY));
     var node = new Gateway(loop, network, self, coordinators, config);
     node.start();
     // Requests in flight are answered first, so that a planned restart fails none.

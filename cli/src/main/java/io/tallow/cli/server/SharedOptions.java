@@ -96,6 +96,13 @@ public final class SharedOptions {
       description = "About how long rows stay in the log before they are compressed. Default: 3m.")
   @Nullable Duration flushAge;
 
+  @Option(
+      names = "--slow-query",
+      paramLabel = "TIME",
+      converter = Units.ToDuration.class,
+      description = "Gateways log each statement that works for longer. Default: 1s.")
+  @Nullable Duration slowQuery;
+
   public static Set<String> names() {
     return CommandSpec.forAnnotatedObject(new SharedOptions()).optionsMap().keySet();
   }

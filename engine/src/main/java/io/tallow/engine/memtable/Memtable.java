@@ -65,13 +65,15 @@ public final class Memtable {
   public void apply(byte[] batch) {
     RowBatchReader rows = new RowBatchReader(batch);
     int batchShapes = 0;
+    int series = 0;
     while (rows.next()) {
       if (rows.shape() == batchShapes) {
         shapeOfBatchShape = IntArrays.grow(shapeOfBatchShape, batchShapes + 1);
         shapeOfBatchShape[batchShapes++] =
             shapes.intern(batch, rows.shapeOffset(), rows.shapeLength());
       }
-      append(dictionary.numberOf(batch, rows), batch, rows);
+      series = rows.repeatsTags() ? series : dictionary.numberOf(batch, rows);
+      append(series, batch, rows);
     }
   }
 

@@ -14,12 +14,11 @@ import io.tallow.gateway.ingest.WritePlan;
 import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.gateway.query.Latencies;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
-import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.fair.SharedWindow;
 import io.tallow.wire.fair.SharedWorkers;
 import java.util.Locale;
 import java.util.Objects;
@@ -40,10 +39,10 @@ public final class WriteEndpoints {
 
   private final Writer writer;
   private final SharedWorkers workers;
-  private final SharedWindow window;
+  private final Latencies latencies;
 
-  public WriteEndpoints(Writer writer, SharedWorkers workers, SharedWindow window) {
-    this.window = window;
+  public WriteEndpoints(Writer writer, SharedWorkers workers, Latencies latencies) {
+    this.latencies = latencies;
     this.writer = writer;
     this.workers = workers;
   }
@@ -65,10 +64,15 @@ public final class WriteEndpoints {
       throw new TallowException(
           ErrorCode.INVALID_VALUE, "a write needs Content-Length or Transfer-Encoding: chunked");
     }
-    if (call.header("Content-Encoding") != null) {
-      call.job().received((USUAL_COMPRESSION - 1L) * call.declaredLength());
-    }
-    window.admit(call.job());
+    countBody(call, call.declaredLength());
+    writer.admit(call.job());
+  }
+
+  private static void countBody(HttpCall call, long length) {
+    long bytes =
+        Math.min(length, MAX_BODY_BYTES)
+            * (call.header("Content-Encoding") == null ? 1 : USUAL_COMPRESSION);
+    call.job().received(Math.max(0, bytes - call.job().receivedBytes()));
   }
 
   private static String databaseOf(HttpCall call) {
@@ -149,28 +153,15 @@ public final class WriteEndpoints {
     String database = databaseOf(call);
     Job job = call.job();
     Executor encoder = inPlace ? Runnable::run : workers.of(job);
-    long bytes =
-        (long) call.body().length()
-            * (call.header("Content-Encoding") == null ? 1 : USUAL_COMPRESSION);
+    countBody(call, call.body().length());
     // Asked again at each plan, since the name may by then be another tenant's.
     RowSource permitted =
         plan -> {
-          job.check();
           call.principal().require(database, Access.WRITE);
           rows.encode(plan);
         };
-    // The writer starts at once, since the wait for a turn counts toward its deadline.
-    CompletableFuture<Done> turn = new CompletableFuture<>();
-    CompletableFuture<WriteOutcome> write =
-        writer.write(database, permitted, task -> turn.thenRun(() -> encoder.execute(task)));
-    return window
-        .run(
-            job,
-            bytes,
-            () -> {
-              turn.complete(Done.DONE);
-              return write;
-            })
+    return latencies
+        .time(Latencies.Kind.WRITE, () -> writer.write(job, database, permitted, encoder))
         .thenApply(outcome -> reply(call, outcome));
   }
 

@@ -169,6 +169,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void reply(Response response, State next) {
     state = State.BUSY;
+    keepAlive &= !response.headers().containsKey(Response.CONNECTION);
     keepAlive &= server.keepsClients() && (readsChunks || response.rest() == null);
     sender.send(response, keepAlive, readsChunks, () -> enter(next));
   }

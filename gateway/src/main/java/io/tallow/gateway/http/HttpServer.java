@@ -63,16 +63,15 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       Endpoints endpoints,
       BrowserGuard guard,
       Authenticator authenticator,
-      long bodyBytes,
+      MemoryBudget bodies,
       @Nullable SslContext tls) {
     this.loop = loop;
     this.turns = turns;
     this.endpoints = endpoints;
     this.guard = guard;
     this.authenticator = authenticator;
-    this.bodies =
-        new MemoryBudget("a gateway's memory for request bodies", bodyBytes, ErrorCode.TOO_LARGE);
-    this.spare = new SpareArrays(Math.min(bodyBytes / 8, MAX_SPARE_BYTES));
+    this.bodies = bodies;
+    this.spare = new SpareArrays(Math.min(bodies.largest() / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
 
@@ -162,7 +161,12 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     var body = new BodyBuffer(job.memory(), spare, endpoint.maxBodyBytes());
     call.receiveInto(job, body);
     endpoint.permission().accept(call);
-    turns.admit(job);
+    try {
+      turns.admit(job);
+    } catch (TallowException overloaded) {
+      // The trouble is this gateway's own, and a new connection may reach another.
+      throw new HttpRefusal(Response.of(overloaded, false).with(Response.CONNECTION, "close"));
+    }
     body.reserve(call.declaredLength());
     return new Admitted(endpoint, call);
   }

@@ -19,6 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** A reply. If {@code rest} is there, the content is only its beginning. */
 public record Response(
     int status, Map<String, String> headers, ByteBuffer content, @Nullable Rest rest) {
+  static final String CONNECTION = "Connection";
+
   private static final Logger LOG = LoggerFactory.getLogger(Response.class);
   private static final Map<String, String> JSON_TYPE = Map.of("Content-Type", "application/json");
   private static final JsonMapper JSON =

@@ -7,14 +7,15 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.wire.fair.Job;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Writes the rows of an INSERT. If one of them is refused, none is stored. */
 public record InsertEncoder(TableSchema planned, InsertedRows rows) implements RowSource {
-  public CompletableFuture<?> writeTo(Writer writer, String database, Executor encoder) {
+  public CompletableFuture<?> writeTo(Writer writer, Job job, String database, Executor encoder) {
     return writer
-        .write(database, this, encoder)
+        .write(job, database, this, encoder)
         .thenAccept(outcome -> {
           if (outcome.refusals().count() > 0) {
             throw new TallowException(

@@ -150,7 +150,9 @@ public final class TablePlan {
       writer = new RowBatchWriter(firstTagId, plan.newSink());
       writers[region] = writer;
     }
+    int before = writer.size();
     writer.append(row, time);
+    plan.encoded(writer.size() - before);
   }
 
   /** Makes the error for a row that this version of the schema rules out. */

@@ -11,6 +11,7 @@ import io.tallow.model.Database;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class WritePlan {
   /** Further new columns wait for the next attempt, which bounds the memory of this one. */
   private static final int MAX_WANTED_COLUMNS = 20_000;
+
+  /** A batch is in a buffer of up to twice its size, and is then copied out. */
+  private static final int PEAK_PER_BYTE = 3;
+
+  private static final int BYTES_PER_BATCH = 512;
+  private static final int CHARGED_AHEAD_BYTES = 16 << 10;
 
   private final DatabaseView database;
   private final long nowNanos;
@@ -37,6 +44,9 @@ public final class WritePlan {
   private final Map<String, Long> settled = new HashMap<>();
 
   private long expiryNanos;
+  private @Nullable Reservation memory;
+  private long encodedBytes;
+  private long chargedBytes;
   private long samples;
   private int wantedColumns;
 
@@ -61,7 +71,30 @@ public final class WritePlan {
         name, _ -> new TablePlan(this, name, database.tables().get(name)));
   }
 
+  void chargeTo(Reservation reservation) {
+    memory = reservation;
+  }
+
+  /** Keeps the charge ahead of the batches, or throws. */
+  void encoded(int bytes) {
+    encodedBytes += bytes;
+    if (PEAK_PER_BYTE * encodedBytes > chargedBytes && memory != null) {
+      long total = PEAK_PER_BYTE * (encodedBytes + CHARGED_AHEAD_BYTES);
+      memory.charge(total - chargedBytes);
+      chargedBytes = total;
+    }
+  }
+
+  /** Gives back all of the charge but so much. */
+  void keepCharged(long bytes) {
+    if (memory != null && chargedBytes > bytes) {
+      memory.release(chargedBytes - bytes);
+      chargedBytes = bytes;
+    }
+  }
+
   ByteSink newSink() {
+    encoded(BYTES_PER_BATCH);
     sinks.add(SpareSinks.ofThisThread().take());
     return sinks.getLast();
   }
@@ -149,6 +182,7 @@ public final class WritePlan {
     }
     sinks.forEach(SpareSinks.ofThisThread()::giveBack);
     sinks.clear();
+    keepCharged(encodedBytes);
     return this;
   }
 

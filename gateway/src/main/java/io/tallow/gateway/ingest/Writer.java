@@ -1,7 +1,5 @@
 package io.tallow.gateway.ingest;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.RegionBatch;
@@ -11,6 +9,8 @@ import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWindow;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,29 +29,40 @@ public final class Writer {
 
   private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(5);
 
+  /** A tenant gets half: for each core, one large write being parsed and one being stored. */
+  private static final int PLACES_PER_CORE = 4;
+
   private final Router router;
+  private final SharedWindow window;
   private final Loop loop;
   private final Quotas quotas;
   private final Backfills backfills;
   private final IngestCounts counts = new IngestCounts();
   private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
-  public Writer(Router router) {
+  public Writer(Router router, int cores) {
+    this.window = new SharedWindow(router.loop(), PLACES_PER_CORE * cores);
     this.router = router;
     this.loop = router.loop();
     this.quotas = new Quotas(loop);
     this.backfills = new Backfills(router);
   }
 
+  /** Throws OVERLOADED if the write would only wait. Call it before the body is read. */
+  public void admit(Job job) {
+    window.admit(job);
+  }
+
   /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */
-  public CompletableFuture<WriteOutcome> write(String database, RowSource rows, Executor encoder) {
-    Write write = new Write(database, rows, encoder);
+  public CompletableFuture<WriteOutcome> write(
+      Job job, String database, RowSource rows, Executor encoder) {
+    Write write = new Write(job, database, rows, encoder);
     Loop.Timer expiry = loop.schedule(Router.PATIENCE, write::expire);
     write.result.whenComplete((outcome, _) -> {
       expiry.cancel();
       counts.count(router.mirror().current(), database, outcome);
     });
-    write.then(completedFuture(router.mirror().current()), _ -> write.plan());
+    write.then(window.run(job, write::begin), _ -> {});
     return write.result;
   }
 
@@ -74,6 +85,7 @@ public final class Writer {
 
   /** One request. Each of its steps starts the next through {@link #then}. */
   private final class Write {
+    final Job job;
     final String database;
     final RowSource rows;
     final Executor encoder;
@@ -86,12 +98,21 @@ public final class Writer {
     @Nullable Shipment shipped;
     boolean confirmed;
     boolean charged;
-    @Nullable String waitingFor;
+    @Nullable String waitingFor = "the database's earlier writes";
+    @Nullable WritePlan latest;
 
-    Write(String database, RowSource rows, Executor encoder) {
+    Write(Job job, String database, RowSource rows, Executor encoder) {
+      this.job = job;
       this.database = database;
       this.rows = rows;
       this.encoder = encoder;
+    }
+
+    CompletableFuture<WriteOutcome> begin() {
+      if (!result.isDone()) {
+        plan();
+      }
+      return result;
     }
 
     void plan() {
@@ -101,6 +122,11 @@ public final class Writer {
         return;
       }
       WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
+      if (latest != null) {
+        latest.keepCharged(0);
+      }
+      latest = plan;
+      plan.chargeTo(job.memory());
       plan.expireBy(expiryNanos);
       if (shipped != null) {
         plan.follow(shipped);
@@ -113,6 +139,7 @@ public final class Writer {
     }
 
     WritePlan fillUnlessLate(WritePlan plan) {
+      job.check();
       return result.isDone() ? plan : plan.fill(rows);
     }
 
@@ -163,7 +190,7 @@ public final class Writer {
     void ship(Shipment shipment, List<RegionBatch> batches) {
       waitingFor = null;
       then(
-          router.write(batches, deadline),
+          router.write(job, batches, deadline),
           delivered -> {
             stored.addAll(delivered.stored());
             if (delivered.stale()) {

@@ -14,12 +14,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int BYTES_TO_HOLD_A_MESSAGE = 96;
 
   private final Channel channel;
+  private final MessageDecoder decoder;
   private final Deque<Message> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private Stage stage;
   private boolean busy;
 
-  Connection(Channel channel, Stage first) {
+  Connection(Channel channel, MessageDecoder decoder, Stage first) {
+    this.decoder = decoder;
     this.channel = channel;
     this.stage = first;
   }
@@ -60,6 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
           new Replies(channel).fatal(TallowException.of(failure));
           return;
         }
+        decoder.handled(message);
         stage = next;
         busy = false;
         if (later) {

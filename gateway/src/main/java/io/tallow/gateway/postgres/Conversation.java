@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
@@ -38,6 +39,7 @@ final class Conversation implements Stage {
   private final Session session;
   private final Transaction transaction;
   private final Replies replies;
+  private final KeptMemory kept;
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
   private @Nullable Portal current;
@@ -46,7 +48,8 @@ final class Conversation implements Stage {
   private boolean busy;
   private boolean disconnected;
 
-  Conversation(SqlEngine engine, Session session, Replies replies) {
+  Conversation(SqlEngine engine, Session session, Replies replies, Reservation memory) {
+    this.kept = new KeptMemory(memory);
     this.engine = engine;
     this.session = session;
     this.transaction = session.transaction();
@@ -69,6 +72,11 @@ final class Conversation implements Stage {
           if (failure != null) {
             fail(failure);
             skippingToSync = type != 'Q';
+          }
+          if (type == 'Q' || type == 'S' || kept.isWorthCounting()) {
+            kept.settle(
+                registry.statementBytes(),
+                registry.argumentBytes() + (batch == null ? 0 : batch.bytes()));
           }
           current = null;
           busy = false;
@@ -193,6 +201,7 @@ final class Conversation implements Stage {
   }
 
   private CompletableFuture<?> parse(Message message) {
+    kept.addStatement(message.length());
     String name = message.text();
     String sql = message.text();
     List<Integer> types = new ArrayList<>();
@@ -213,6 +222,7 @@ final class Conversation implements Stage {
   }
 
   private void bind(Message message) {
+    kept.addArguments(message.length());
     String portalName = message.text();
     Prepared prepared = registry.statement(message.text());
     transaction.requireUsableFor(prepared.statement());

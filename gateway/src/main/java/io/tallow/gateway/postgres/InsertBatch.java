@@ -48,6 +48,10 @@ final class InsertBatch {
     prepared.add(name);
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean isFull() {
     return bytes + replies.heldBytes() > MOST_BYTES;
   }

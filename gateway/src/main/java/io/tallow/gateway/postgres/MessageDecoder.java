@@ -1,10 +1,12 @@
 package io.tallow.gateway.postgres;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +19,16 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private static final int LONGEST_BEFORE_LOGIN = 10_000;
   private static final int LONGEST = 4 << 20;
 
+  /** A message's bytes, and the text that they become. */
+  private static final int HELD_PER_BYTE = 3;
+
   private final @Nullable SslContext tls;
+  private @Nullable Reservation memory;
+
+  /** A long message that has begun to arrive. */
+  private @Nullable ByteBuf unfinished;
+
+  private char unfinishedType;
   private final Set<Integer> answered = new HashSet<>();
   private int longest = LONGEST_BEFORE_LOGIN;
   private boolean started;
@@ -31,14 +42,30 @@ final class MessageDecoder extends ByteToMessageDecoder {
     return tls != null && !answered.contains(TLS_REQUEST);
   }
 
-  void loggedIn() {
+  /** Long messages are charged from their first byte until {@link #handled}. */
+  void loggedIn(Reservation reservation) {
+    memory = reservation;
     longest = LONGEST;
+  }
+
+  void handled(Message message) {
+    if (memory != null && message.length() + Integer.BYTES > LONGEST_BEFORE_LOGIN) {
+      memory.release((long) HELD_PER_BYTE * message.length());
+    }
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (failed) {
       input.skipBytes(input.readableBytes());
+      return;
+    }
+    if (unfinished != null) {
+      unfinished.writeBytes(input, Math.min(input.readableBytes(), unfinished.writableBytes()));
+      if (!unfinished.isWritable()) {
+        output.add(new Message(unfinishedType, unfinished.array()));
+        unfinished = null;
+      }
       return;
     }
     int typeLength = started ? 1 : 0;
@@ -48,6 +75,13 @@ final class MessageDecoder extends ByteToMessageDecoder {
     int length = input.getInt(input.readerIndex() + typeLength);
     if (length < (started ? 4 : 8) || length > longest) {
       throw fail("invalid message length: the limit is " + longest + " bytes");
+    }
+    if (memory != null && length > LONGEST_BEFORE_LOGIN) {
+      charge(memory, length - Integer.BYTES);
+      unfinishedType = (char) input.readUnsignedByte();
+      input.skipBytes(Integer.BYTES);
+      unfinished = Unpooled.wrappedBuffer(new byte[length - Integer.BYTES]).clear();
+      return;
     }
     if (input.readableBytes() < typeLength + length) {
       return;
@@ -71,6 +105,15 @@ final class MessageDecoder extends ByteToMessageDecoder {
     context.writeAndFlush(context.alloc().buffer(1).writeByte(offered == null ? 'N' : 'S'));
     if (offered != null) {
       context.pipeline().addFirst(offered.newHandler(context.alloc()));
+    }
+  }
+
+  private void charge(Reservation reservation, int length) {
+    try {
+      reservation.charge((long) HELD_PER_BYTE * length);
+    } catch (TallowException full) {
+      failed = true;
+      throw full;
     }
   }
 

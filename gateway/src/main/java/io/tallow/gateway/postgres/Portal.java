@@ -96,11 +96,15 @@ final class Portal {
 
   /** Hands an INSERT over, in place of running it. */
   CompletableFuture<?> executeIn(InsertBatch batch, Statement.Insert insert) {
-    long length = prepared.length();
+    return finish(batch.add(insert, arguments, prepared.length() + argumentBytes()));
+  }
+
+  long argumentBytes() {
+    long length = 0;
     for (Argument argument : arguments) {
       length += Long.BYTES + (argument.text() == null ? 0 : argument.text().length());
     }
-    return finish(batch.add(insert, arguments, length));
+    return length;
   }
 
   void cancel() {

@@ -52,7 +52,9 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
     MessageDecoder decoder = new MessageDecoder(tls);
-    channel.pipeline().addLast(decoder, new Connection(channel, new Login(this, decoder, channel)));
+    channel
+        .pipeline()
+        .addLast(decoder, new Connection(channel, decoder, new Login(this, decoder, channel)));
   }
 
   /** Returns the secret by which the action can be run, for as long as the channel is open. */

@@ -53,6 +53,14 @@ final class Registry {
     portals.put(name, portal);
   }
 
+  long statementBytes() {
+    return statementBytes;
+  }
+
+  long argumentBytes() {
+    return portals.values().stream().mapToLong(Portal::argumentBytes).sum();
+  }
+
   Prepared statement(String name) {
     Prepared statement = statements.get(name);
     if (statement == null) {

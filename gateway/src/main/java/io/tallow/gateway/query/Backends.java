@@ -4,11 +4,7 @@ import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.api.Backend;
-import io.tallow.wire.fair.SharedLoop;
-import io.tallow.wire.fair.SharedWorkers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,30 +14,25 @@ import org.jspecify.annotations.Nullable;
 public final class Backends {
   final Router router;
   final Writer writer;
-  final SharedLoop loop;
-  final SharedWorkers workers;
-  final MemoryBudget memory;
+  final Resources resources;
+  final Statements statements;
 
   /** By database: the scans that wait for storage nodes. */
   final Map<Long, Integer> scans = new HashMap<>();
 
   private final Authenticator authenticator;
-  private long statements;
 
   public Backends(
       Router router,
       Writer writer,
       Authenticator authenticator,
-      SharedLoop loop,
-      SharedWorkers workers,
-      long memoryBytes) {
-    this.memory =
-        new MemoryBudget("a gateway's memory for queries", memoryBytes, ErrorCode.LIMIT_EXCEEDED);
-    this.loop = loop;
+      Resources resources,
+      Statements statements) {
+    this.resources = resources;
+    this.statements = statements;
     this.router = router;
     this.writer = writer;
     this.authenticator = authenticator;
-    this.workers = workers;
   }
 
   public boolean needsToken() {
@@ -55,9 +46,5 @@ public final class Backends {
 
   public Backend of(Principal principal) {
     return new ClusterBackend(this, principal);
-  }
-
-  long nextId() {
-    return ++statements;
   }
 }

@@ -12,7 +12,7 @@ import io.tallow.gateway.security.Principal;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
-import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves one client's statements from the catalog mirror and the router. */
 final class ClusterBackend implements Backend {
 
-  /** A value, its copy while it is sorted, and its encoded form. */
-  private static final int BYTES_PER_VALUE = 32;
-
   private final Backends shared;
   private final Router router;
   private final Principal principal;
@@ -48,7 +45,8 @@ final class ClusterBackend implements Backend {
 
   @Override
   public void begin(@Nullable String database, String text, Duration timeout) {
-    statement = new RunningStatement(shared, principal.tenant(database), text, timeout);
+    statement = new RunningStatement(shared, new Origin(principal, database, text), timeout);
+    shared.statements.add(statement);
     lasting = true;
   }
 
@@ -63,7 +61,7 @@ final class ClusterBackend implements Backend {
       if (statement != null) {
         statement.close();
       }
-      statement = new RunningStatement(shared, principal.tenant(null), "", Duration.ZERO);
+      statement = new RunningStatement(shared, new Origin(principal, null, ""), Duration.ZERO);
     }
     return statement;
   }
@@ -120,26 +118,22 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
-    return new StatementScan(shared, statement(), table, plan).start().thenApply(this::held);
-  }
-
-  private List<ScanResult> held(List<ScanResult> results) {
-    hold(results.stream().mapToLong(ClusterBackend::valuesIn).sum());
-    return results;
-  }
-
-  private static long valuesIn(ScanResult result) {
-    return switch (result) {
-      case ScanResult.Page page -> page.columns().stream().mapToLong(Vector::weight).sum();
-      case ScanResult.Partial partial ->
-          (long) partial.keyCount() * partial.keys().size()
-              + partial.states().stream().mapToLong(state -> state.cells().length).sum();
-    };
+    return new StatementScan(shared, statement(), table, plan).start();
   }
 
   @Override
   public void hold(long values) {
-    statement().hold(values * BYTES_PER_VALUE);
+    statement().hold(values);
+  }
+
+  @Override
+  public Reservation reserve(@Nullable String database) {
+    return shared.resources.bodies().open(principal.tenant(database));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> cancel(long id) {
+    return statement().await(shared.statements.cancel(principal, id));
   }
 
   @Override
@@ -152,6 +146,7 @@ final class ClusterBackend implements Backend {
     lasting = true;
     if (statement != null) {
       statement.close();
+      shared.statements.remove(statement);
     }
   }
 
@@ -161,7 +156,11 @@ final class ClusterBackend implements Backend {
       return failedFuture(new StaleSchemaException());
     }
     return new InsertEncoder(table, rows)
-        .writeTo(shared.writer, databaseOf(table).name(), router.loop());
+        .writeTo(
+            shared.writer,
+            statement().changing(Latencies.Kind.INSERT),
+            databaseOf(table).name(),
+            router.loop());
   }
 
   private Database databaseOf(TableSchema table) {
@@ -172,13 +171,14 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
+    statement().changing(Latencies.Kind.SCHEMA_CHANGE);
     String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
     return router.changeSchema(change, key, Router.PATIENCE);
   }
 
   @Override
   public CompletableFuture<SystemTable> systemTable(String name) {
-    return statement().await(new SystemTables(router, principal).read(name));
+    return statement().await(new SystemTables(router, principal, shared.statements).read(name));
   }
 
   @Override

@@ -12,6 +12,8 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -25,6 +27,9 @@ final class RunningStatement {
   /** The statement's tokens, tree and plan, for each character of its text. */
   private static final long BYTES_PER_CHARACTER = 24;
 
+  /** A value, its copy while it is sorted, and its encoded form. */
+  private static final long BYTES_PER_VALUE = 32;
+
   private static final long BYTES_PER_STATEMENT = 16 << 10;
   private static final long NO_LIMIT = Long.MAX_VALUE;
   private static final Duration LONGEST_STEP = SqlLimits.DEFAULT.time();
@@ -34,7 +39,10 @@ final class RunningStatement {
 
   private final Loop loop;
   private final Job job;
-  private final String text;
+  private final Origin origin;
+  private final Set<String> nodes = new TreeSet<>();
+  private Latencies.Kind kind = Latencies.Kind.QUERY;
+  private boolean failed;
   private final Executor turns;
   private final Executor workers;
   private long heldBytes;
@@ -46,12 +54,14 @@ final class RunningStatement {
   /** It is set while a step runs. */
   private Loop.@Nullable Timer timer;
 
-  RunningStatement(Backends shared, String tenant, String text, Duration timeout) {
+  RunningStatement(Backends shared, Origin origin, Duration timeout) {
+    Resources resources = shared.resources;
     this.loop = shared.router.loop();
-    this.job = new Job(loop, tenant, shared.nextId(), shared.memory);
-    this.text = text;
-    this.turns = shared.loop.of(job);
-    this.workers = shared.workers.of(job);
+    this.origin = origin;
+    this.job = new Job(loop, origin.tenant(), shared.statements.nextId(), resources.queries());
+    job.received(origin.text().length());
+    this.turns = resources.loop().of(job);
+    this.workers = resources.workers().of(job);
     this.limitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
     this.stepStart = loop.nanoTime();
     this.patience = Deadline.after(loop, Router.PATIENCE);
@@ -59,6 +69,38 @@ final class RunningStatement {
 
   Job job() {
     return job;
+  }
+
+  Origin origin() {
+    return origin;
+  }
+
+  Latencies.Kind kind() {
+    return kind;
+  }
+
+  /** Notes that the statement changes something, and so is beyond cancelling. */
+  Job changing(Latencies.Kind change) {
+    kind = change;
+    return job;
+  }
+
+  /** The storage nodes that it waits for. */
+  Set<String> nodes() {
+    return nodes;
+  }
+
+  boolean isWorking() {
+    return timer != null;
+  }
+
+  /** Whether it has done all that was asked of it, without an error. */
+  boolean hasSucceeded() {
+    return !failed && !isWorking();
+  }
+
+  long workedNanos() {
+    return workedNanos + (isWorking() ? loop.nanoTime() - stepStart : 0);
   }
 
   /** Works for one page. The time that the client takes between pages is not the statement's. */
@@ -74,6 +116,7 @@ final class RunningStatement {
         })
         .whenComplete((value, failure) -> {
           stopTimer();
+          failed |= failure != null;
           workedNanos += loop.nanoTime() - stepStart;
           // In a turn of its own, so that what the client does next is not charged to this one.
           turns.execute(() -> complete(done, value, failure));
@@ -117,9 +160,9 @@ final class RunningStatement {
         loop, stepStart + Math.min(limitNanos - workedNanos, LONGEST_STEP.toNanos()));
   }
 
-  Errand errand() {
+  Errand errand(Errand.Observer observer) {
     Duration left = timer == null ? LONGEST_STEP : deadline().remaining().plus(SLACK);
-    return new Errand(job, Deadline.after(loop, left), patience(), Errand.Observer.NONE);
+    return new Errand(job, Deadline.after(loop, left), patience(), observer);
   }
 
   /** All waits since the statement last got anywhere share one limit. */
@@ -165,9 +208,12 @@ final class RunningStatement {
     return failure == null ? future.complete(value) : future.completeExceptionally(failure);
   }
 
-  /** Reserves this much for rows, unless it already has more. Any thread may call it. */
-  synchronized void hold(long bytes) {
-    long total = BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * text.length() + bytes;
+  /** Reserves memory for this many values, unless it already has. Any thread may call it. */
+  synchronized void hold(long values) {
+    long total =
+        BYTES_PER_STATEMENT
+            + BYTES_PER_CHARACTER * origin.text().length()
+            + BYTES_PER_VALUE * values;
     if (total > heldBytes) {
       job.memory().charge(total - heldBytes);
       heldBytes = total;
@@ -175,7 +221,6 @@ final class RunningStatement {
   }
 
   void close() {
-    stopTimer();
     job.close();
   }
 }

@@ -13,13 +13,18 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.CallFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One round of a statement's scan, over the regions that its table has now. */
@@ -32,6 +37,7 @@ final class StatementScan {
   private final TableSchema table;
   private final ScanPlan plan;
   private @Nullable Deadline retrying;
+  private long values;
 
   StatementScan(Backends shared, RunningStatement statement, TableSchema table, ScanPlan plan) {
     this.shared = shared;
@@ -61,8 +67,11 @@ final class StatementScan {
     List<Route> touched = view.routesOf(plan.keyRanges(KeyRange.ALL));
     // Even an answer without rows needs one region's word for its version (S5).
     List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
+    statement.limitTo(Duration.ofNanos(database.options().statementTimeoutNanos()));
+    shared.statements.backstop().check(statement);
+    values = 0;
     count(1);
-    var scanned = router.scan(table, regions, plan, statement.errand());
+    var scanned = router.scan(table, regions, plan, statement.errand(this::sent));
     return statement
         .resume(scanned.whenComplete((_, _) -> count(-1)))
         .thenCompose(results -> {
@@ -72,6 +81,37 @@ final class StatementScan {
           statement.renewPatience();
           return completedFuture(results.get());
         });
+  }
+
+  private BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node) {
+    statement.nodes().add(node.name());
+    long sentAt = router.loop().nanoTime();
+    return (answer, failure) -> {
+      statement.nodes().remove(node.name());
+      if (answer instanceof StorageRequest.Scanned(_, ScanResult result) && result != null) {
+        charge(result);
+      } else if (failure != null
+          && TallowException.unwrap(failure) instanceof CallFailure lost
+          && lost.kind() == CallFailure.Kind.LOST) {
+        shared.statements.backstop().lost(statement, node, sentAt);
+      }
+    };
+  }
+
+  /** As each node's part arrives, so that a full gateway holds one part too many at most. */
+  private void charge(ScanResult result) {
+    values +=
+        switch (result) {
+          case ScanResult.Page page -> page.columns().stream().mapToLong(Vector::weight).sum();
+          case ScanResult.Partial partial ->
+              (long) partial.keyCount() * partial.keys().size()
+                  + partial.states().stream().mapToLong(state -> state.cells().length).sum();
+        };
+    try {
+      statement.hold(values);
+    } catch (TallowException full) {
+      statement.job().stop(full);
+    }
   }
 
   private void count(int more) {

@@ -13,6 +13,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.wire.GatewayRequest.Query;
 import io.tallow.wire.Reports.Lock;
 import io.tallow.wire.Reports.Node;
 import io.tallow.wire.Reports.Procedure;
@@ -79,9 +80,25 @@ final class SystemTables {
           new Field<>("procedure_id", BIGINT, Lock::procedureId),
           new Field<>("granted", BOOLEAN, Lock::granted));
 
-  private final VisibleReports reports;
+  private static final List<Field<Query>> QUERIES =
+      List.of(
+          new Field<>("id", BIGINT, Query::id),
+          new Field<>("database", TEXT, Query::database),
+          new Field<>("statement", TEXT, Query::statement),
+          new Field<>("seconds", ValueType.DOUBLE, query -> query.ageNanos() / 1e9),
+          new Field<>("state", TEXT, query -> query.working() ? "running" : "sending"),
+          new Field<>("gateway", TEXT, Query::gateway),
+          new Field<>("token", TEXT, Query::token),
+          new Field<>("nodes", TEXT, query -> String.join(",", query.nodes())),
+          new Field<>("memory_bytes", BIGINT, Query::memoryBytes));
 
-  SystemTables(Router router, Principal principal) {
+  private final VisibleReports reports;
+  private final Principal principal;
+  private final Statements statements;
+
+  SystemTables(Router router, Principal principal, Statements statements) {
+    this.principal = principal;
+    this.statements = statements;
     reports = new VisibleReports(router, principal);
   }
 
@@ -92,13 +109,14 @@ final class SystemTables {
       case "procedures" ->
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
+      case "queries" -> statements.list(principal).thenApply(rows -> tabulate(QUERIES, rows));
       default ->
           failedFuture(
               new TallowException(
                   ErrorCode.UNKNOWN_TABLE,
                   "system."
                       + name
-                      + " does not exist; there are nodes, regions, procedures and locks"));
+                      + " does not exist; there are nodes, regions, procedures, locks and queries"));
     };
   }
 

@@ -5,7 +5,8 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request takes along to the storage nodes.
@@ -19,17 +20,17 @@ public record Errand(Job job, Deadline deadline, Deadline patience, Observer obs
 
   /** Hears where a read runs. */
   public interface Observer {
-    Observer NONE = (_, _) -> {};
+    Observer NONE = _ -> (_, _) -> {};
 
-    /** The reply is cancelled once it is no longer wanted. */
-    void sent(NodeIdentity node, CompletableFuture<?> reply);
+    /** Returns who is to hear of the call's reply or failure, before the router acts on it. */
+    BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node);
   }
 
   /** An errand that no client can stop. */
   public static Errand of(Loop loop, String tenant, Duration limit) {
     Duration patience = limit.compareTo(Router.PATIENCE) < 0 ? limit : Router.PATIENCE;
     return new Errand(
-        Job.withoutMemory(loop, tenant),
+        Job.unmetered(loop, tenant),
         Deadline.after(loop, limit),
         Deadline.after(loop, patience),
         Observer.NONE);

@@ -79,8 +79,11 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
     CompletableFuture<R> reply =
         nodes.call(call.node, request.apply(call.targets()), deadline.remaining());
     call.reply = reply;
-    reply.whenComplete((value, failure) -> answered(call, value, failure));
-    errand.observer().sent(call.node, reply);
+    var observer = errand.observer().sent(call.node);
+    reply.whenComplete((value, failure) -> {
+      observer.accept(value, failure);
+      answered(call, value, failure);
+    });
   }
 
   private void answered(Call call, @Nullable R reply, @Nullable Throwable failure) {

@@ -12,6 +12,7 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
@@ -22,6 +23,7 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.WitnessedClock;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's link to the rest of the cluster. Use it on its loop. */
 public final class Router {
@@ -55,6 +58,7 @@ public final class Router {
   private final Fitness fitness;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
+  private Network.@Nullable Handler peers;
 
   public Router(Loop loop, Network network, NodeIdentity self, List<Address> coordinators) {
     this.loop = loop;
@@ -85,6 +89,9 @@ public final class Router {
       fitness.probed(probe);
       return presence.answer(probe);
     }
+    if (request instanceof GatewayRequest<?> && peers != null) {
+      return peers.handle(request);
+    }
     return CompletableFuture.failedFuture(
         new TallowException(ErrorCode.UNAVAILABLE, self.name() + " is a gateway"));
   }
@@ -92,6 +99,20 @@ public final class Router {
   /** False while clients would be better off with another gateway. */
   public boolean isFit() {
     return fitness.isFit();
+  }
+
+  /** Says who answers other gateways. */
+  public void serveGateways(Network.Handler handler) {
+    peers = handler;
+  }
+
+  /** Calls one node, once. */
+  public <R> CompletableFuture<R> call(Address node, Request<R> request, Duration limit) {
+    return network.call(node, request, limit);
+  }
+
+  public NodeIdentity self() {
+    return self;
   }
 
   public Loop loop() {
@@ -108,8 +129,8 @@ public final class Router {
   }
 
   /** Stores batches. It fails with UNAVAILABLE at the deadline, when any may yet be stored. */
-  public CompletableFuture<Delivered> write(List<RegionBatch> batches, Deadline deadline) {
-    return run(new WriteDelivery(mirror, nodes, batches, deadline));
+  public CompletableFuture<Delivered> write(Job job, List<RegionBatch> batches, Deadline deadline) {
+    return run(new WriteDelivery(mirror, nodes, job, batches, deadline));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tallow.gateway.routing;
 
 import io.tallow.model.TallowException;
+import io.tallow.wire.Caller;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
@@ -22,7 +23,7 @@ final class StorageNodes {
   private static final long UNREACHABLE_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration PING_LIMIT = Duration.ofSeconds(2);
   private static final long FORGET_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final StorageRequest.Write PING = new StorageRequest.Write(List.of());
+  private static final StorageRequest.Write PING = new StorageRequest.Write(List.of(), Caller.NONE);
 
   /** A node that owes an answer. */
   private static final class Contact {

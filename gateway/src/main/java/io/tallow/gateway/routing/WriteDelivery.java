@@ -2,11 +2,13 @@ package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Caller;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.CallFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ final class WriteDelivery extends Delivery<Delivered> {
 
   private final CatalogMirror mirror;
   private final StorageNodes nodes;
+  private final Job job;
   private final List<RegionBatch> batches;
   private final List<Target> stored = new ArrayList<>();
   private final List<Delivered.Refused> refused = new ArrayList<>();
@@ -28,8 +31,13 @@ final class WriteDelivery extends Delivery<Delivered> {
   private final BitSet awaitingLastWord = new BitSet(0);
 
   WriteDelivery(
-      CatalogMirror mirror, StorageNodes nodes, List<RegionBatch> batches, Deadline deadline) {
+      CatalogMirror mirror,
+      StorageNodes nodes,
+      Job job,
+      List<RegionBatch> batches,
+      Deadline deadline) {
     super(mirror, partsOf(batches), deadline);
+    this.job = job;
     this.mirror = mirror;
     this.nodes = nodes;
     this.batches = batches;
@@ -48,8 +56,12 @@ final class WriteDelivery extends Delivery<Delivered> {
     List<Batch> content = new ArrayList<>(call.parts.size());
     call.parts.forEach(
         part -> content.add(new Batch(part.target, batches.get(part.position).rows())));
+    int millis = (int) deadline.remaining().toMillis();
     nodes
-        .call(call.node, new Write(content), deadline.remaining())
+        .call(
+            call.node,
+            new Write(content, new Caller(job.tenant(), job.id(), millis, millis)),
+            deadline.remaining())
         .whenComplete((written, failure) -> answered(call, written, failure));
   }
 

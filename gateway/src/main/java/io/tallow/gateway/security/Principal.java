@@ -78,7 +78,8 @@ public final class Principal {
     return own != null ? own : Objects.requireNonNullElse(namedDatabase, "");
   }
 
-  private Token token() {
+  /** The client's token, which is the root token if it needs none. */
+  public Token token() {
     Token token = tokenHash == null ? ROOT : catalog.get().tokensByHash().get(tokenHash);
     if (token == null) {
       throw new TallowException(ErrorCode.UNAUTHENTICATED, "the token is not valid");

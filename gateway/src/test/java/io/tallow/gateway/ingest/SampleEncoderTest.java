@@ -10,6 +10,7 @@ import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.fair.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,11 @@ class SampleEncoderTest {
   private WriteOutcome write(ByteString... series) {
     byte[] message = request(series);
     return cluster.world.await(
-        cluster.writer.write("north", SampleEncoder.of(message, message.length), Runnable::run));
+        cluster.writer.write(
+            Job.unmetered(cluster.router.loop(), "north"),
+            "north",
+            SampleEncoder.of(message, message.length),
+            Runnable::run));
   }
 
   private static byte[] request(ByteString... series) {

@@ -17,6 +17,7 @@ public final class RowBatchReader {
 
   private int tagsOffset;
   private int tagsLength;
+  private boolean repeatsTags;
   private long time;
   private int shape;
   private int cellsOffset;
@@ -24,7 +25,7 @@ public final class RowBatchReader {
   public RowBatchReader(byte[] bytes) {
     batch = new ByteSource(bytes, 0);
     int version = batch.getByte();
-    if (version != RowBatchWriter.VERSION) {
+    if (version != RowBatchWriter.VERSION && version != RowBatchWriter.VERSION_WITH_REPEATS) {
       throw new TallowException(ErrorCode.CORRUPT, "unknown row batch version " + version);
     }
     firstTagId = (int) batch.getSigned();
@@ -45,8 +46,12 @@ public final class RowBatchReader {
     if (batch.position() == batch.array().length) {
       return false;
     }
-    tagsLength = batch.getCount();
-    tagsOffset = batch.skip(tagsLength);
+    int length = batch.getCount();
+    repeatsTags = length == RowBatchWriter.SAME_TAGS;
+    if (!repeatsTags) {
+      tagsLength = length;
+      tagsOffset = batch.skip(length);
+    }
     time += batch.getSigned();
     shape = batch.getCount();
     if (shape == shapeCount) {
@@ -70,11 +75,18 @@ public final class RowBatchReader {
     shapeCount++;
   }
 
-  /** Makes a builder hold this row, ready to be appended to another batch. */
+  /**
+   * Makes a builder hold this row, ready to be appended to another batch. It must hold the row
+   * before, if there is one.
+   */
   public void copyTo(RowBuilder row) {
     byte[] bytes = batch.array();
-    row.clear();
-    row.tags.put(bytes, tagsOffset, tagsLength);
+    if (repeatsTags) {
+      row.clearFields();
+    } else {
+      row.clear();
+      row.tags.put(bytes, tagsOffset, tagsLength);
+    }
     int[] fields = fieldsOfShape(bytes, shapeOffset());
     for (int i = 0; i < fields.length; i++) {
       row.add(fields[i], Bytes.getInt(bytes, cellsOffset + i * Cells.BYTES));
@@ -85,6 +97,11 @@ public final class RowBatchReader {
 
   public int firstTagId() {
     return firstTagId;
+  }
+
+  /** Returns true only if the row is of the same series as the one before. */
+  public boolean repeatsTags() {
+    return repeatsTags;
   }
 
   public int tagsOffset() {

@@ -4,6 +4,7 @@ import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the rows that one request brings for one region.
@@ -15,11 +16,18 @@ import java.util.Arrays;
 public final class RowBatchWriter {
   static final int VERSION = 1;
 
+  /** The version of a batch that uses {@link #SAME_TAGS}. */
+  static final int VERSION_WITH_REPEATS = 2;
+
+  /** In place of a tag set's length: those of the row before. No tag set is one byte long. */
+  static final int SAME_TAGS = 1;
+
   private final ByteSink batch;
   private final ByteInterner shapes = new ByteInterner(0);
   private final ByteSink shape = new ByteSink(64);
   private int[] previousFields = new int[32];
   private int previousFieldCount = -1;
+  private @Nullable RowBuilder previousRow;
   private int previousShape;
   private long previousTime;
   private int rowCount;
@@ -39,7 +47,7 @@ public final class RowBatchWriter {
 
   /** Copies a row in. Later rows win over earlier ones of the same series and time. */
   public void append(RowBuilder row, long time) {
-    batch.putSized(row.tags);
+    appendTags(row);
     batch.putSigned(time - previousTime);
     previousTime = time;
     int count = row.fieldCount;
@@ -60,6 +68,18 @@ public final class RowBatchWriter {
     }
     rowCount++;
     sampleCount += count;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void appendTags(RowBuilder row) {
+    if (row.sameTagsAs == this && row == previousRow) {
+      batch.array()[0] = VERSION_WITH_REPEATS;
+      batch.putUnsigned(SAME_TAGS);
+    } else {
+      batch.putSized(row.tags);
+      row.sameTagsAs = this;
+      previousRow = row;
+    }
   }
 
   private boolean hasPreviousFields(int[] fields, int count) {
@@ -85,6 +105,11 @@ public final class RowBatchWriter {
     }
     System.arraycopy(fields, 0, previousFields, 0, count);
     previousFieldCount = count;
+  }
+
+  /** Returns the bytes of the batch so far. */
+  public int size() {
+    return batch.size();
   }
 
   public int rowCount() {

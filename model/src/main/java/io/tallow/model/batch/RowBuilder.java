@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.ByteSink;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row on its way into a batch. A parser keeps one and fills it again for each line, so a line
@@ -25,10 +26,17 @@ public final class RowBuilder {
   private int[] tagIds = new int[8];
   private int[] tagStarts = new int[8];
   private int tagCount;
+  private boolean keyed;
+  private int keyedByTag;
+  private long key;
+
+  /** The batch whose last row came from this builder, if the tags are still those of that row. */
+  @Nullable RowBatchWriter sameTagsAs;
 
   public void clear() {
     tags.clear();
     tagCount = 0;
+    tagsChanged();
     clearFields();
   }
 
@@ -59,12 +67,18 @@ public final class RowBuilder {
       moveLastTagTo(rank);
     }
     tagCount++;
+    tagsChanged();
     return true;
   }
 
   public boolean tag(int columnId, String value) {
     byte[] bytes = value.getBytes(UTF_8);
     return tag(columnId, bytes, 0, bytes.length);
+  }
+
+  private void tagsChanged() {
+    keyed = false;
+    sameTagsAs = null;
   }
 
   private void moveLastTagTo(int rank) {
@@ -83,7 +97,12 @@ public final class RowBuilder {
 
   /** Returns the {@link SeriesKey} of the tags given so far. */
   public long key(int firstTagId) {
-    return seriesKey.of(tags.array(), 0, tags.size(), firstTagId);
+    if (!keyed || keyedByTag != firstTagId) {
+      key = seriesKey.of(tags.array(), 0, tags.size(), firstTagId);
+      keyedByTag = firstTagId;
+      keyed = true;
+    }
+    return key;
   }
 
   /**

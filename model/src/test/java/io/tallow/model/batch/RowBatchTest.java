@@ -17,6 +17,33 @@ class RowBatchTest {
   private final RowBuilder row = new RowBuilder();
 
   @Test
+  void aSeriesTagsAreSentOnceForItsRunOfRows() {
+    var row = new RowBuilder();
+    var batch = new RowBatchWriter(1, 64);
+    for (String farm : List.of("a".repeat(4000), "b".repeat(4000))) {
+      row.clear();
+      row.tag(1, farm);
+      for (int time = 0; time < 100; time++) {
+        row.clearFields();
+        row.integerField(2, time);
+        batch.append(row, time);
+      }
+    }
+    byte[] bytes = batch.toBytes();
+    assertThat(bytes.length).isLessThan(10_000);
+
+    var copy = new RowBatchWriter(1, 64);
+    var letters = new StringBuilder();
+    for (var rows = new RowBatchReader(bytes); rows.next(); ) {
+      letters.append((char) bytes[rows.tagsOffset() + rows.tagsLength() - 1]);
+      rows.copyTo(row);
+      copy.append(row, rows.time());
+    }
+    assertThat(letters).hasToString("a".repeat(100) + "b".repeat(100));
+    assertThat(copy.toBytes()).isEqualTo(bytes);
+  }
+
+  @Test
   void keysNeverChange() {
     row.tag(1, "marge");
     row.tag(2, "t01");

@@ -1,8 +1,11 @@
 package io.tallow.sql.api;
 
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.time.Duration;
@@ -74,6 +77,18 @@ public interface Backend {
 
   /** A backend for one statement of the same client, which holds and is closed on its own. */
   Backend fork();
+
+  /** Opens an account for what the client's connection holds, such as a message half read. */
+  default Reservation reserve(@Nullable String database) {
+    return new MemoryBudget("memory", Long.MAX_VALUE, ErrorCode.INTERNAL).open("");
+  }
+
+  /**
+   * Stops a statement of {@code system.queries}. Gives false if the client may stop no such one.
+   */
+  default CompletableFuture<Boolean> cancel(long id) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /**
    * Names the statement that this backend serves, for operators, and limits the time of its steps.

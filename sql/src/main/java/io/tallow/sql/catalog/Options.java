@@ -41,9 +41,10 @@ final class Options {
             number("max_series", 0, Long.MAX_VALUE),
             number("max_samples_per_second", 0, Long.MAX_VALUE),
             count("max_concurrent_queries", 0),
-            read("max_future", text -> length("max_future", text)));
+            read("max_future", text -> length("max_future", text)),
+            read("statement_timeout", text -> length("statement_timeout", text)));
     refuseOthers(
-        "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries, max_future");
+        "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries, max_future, statement_timeout");
     return changes;
   }
 

@@ -20,8 +20,6 @@ public final class Job {
   /** No database has this name. */
   private static final String UPKEEP = "\0upkeep";
 
-  private static final MemoryBudget NO_MEMORY = new MemoryBudget("memory", 0, ErrorCode.INTERNAL);
-
   private final Loop loop;
   private final String tenant;
   private final long id;
@@ -31,6 +29,7 @@ public final class Job {
   private final AtomicReference<@Nullable TallowException> reason = new AtomicReference<>();
   private final List<CompletableFuture<?>> pending = new ArrayList<>(0);
   private volatile boolean awaited;
+  private long receivedBytes;
 
   /** {@code id} is the same on every node that works for the request. */
   public Job(Loop loop, String tenant, long id, MemoryBudget budget) {
@@ -43,12 +42,12 @@ public final class Job {
 
   /** A node's own work, such as flushes. It takes turns like a tenant, and is never shed. */
   public static Job upkeep(Loop loop) {
-    return withoutMemory(loop, UPKEEP);
+    return unmetered(loop, UPKEEP);
   }
 
-  /** A job that no client can name, and that charges nothing. */
-  public static Job withoutMemory(Loop loop, String tenant) {
-    return new Job(loop, tenant, 0, NO_MEMORY);
+  /** A job that no client can name, and whose memory has no limit. */
+  public static Job unmetered(Loop loop, String tenant) {
+    return new Job(loop, tenant, 0, new MemoryBudget("memory", Long.MAX_VALUE, ErrorCode.INTERNAL));
   }
 
   /** Stopping the job makes its charges and checks fail. */
@@ -75,7 +74,13 @@ public final class Job {
 
   /** Counts the bytes that the request has brought as work, since all of them must be handled. */
   public void received(long bytes) {
-    use(Math.min(bytes, Integer.MAX_VALUE) * NANOS_PER_BYTE);
+    long counted = Math.min(bytes, Integer.MAX_VALUE);
+    receivedBytes += counted;
+    use(counted * NANOS_PER_BYTE);
+  }
+
+  public long receivedBytes() {
+    return receivedBytes;
   }
 
   void use(long nanos) {

@@ -18,11 +18,12 @@ public final class SharedWindow {
   /** A write that takes longer waits for something else, such as a failover, and makes room. */
   private static final long LONGEST_TURN_NANOS = Duration.ofMillis(500).toNanos();
 
-  private record Use(long began, long bytes) {}
-
   private final Loop loop;
   private final FairQueue queue;
-  private final LinkedHashMap<Turn, Use> underWay = new LinkedHashMap<>();
+
+  /** With the time at which each began, oldest first. */
+  private final LinkedHashMap<Turn, Long> underWay = new LinkedHashMap<>();
+
   private boolean dispatching;
 
   /** A place is a MiB, or one larger write. */
@@ -42,11 +43,11 @@ public final class SharedWindow {
   }
 
   /** Starts a write in its turn, unless it has been stopped by then. */
-  public <T> CompletableFuture<T> run(Job job, long bytes, Supplier<CompletableFuture<T>> write) {
+  public <T> CompletableFuture<T> run(Job job, Supplier<CompletableFuture<T>> write) {
     CompletableFuture<Turn> granted = new CompletableFuture<>();
     CompletableFuture<T> result =
         granted.thenCompose(turn -> {
-          underWay.put(turn, new Use(loop.nanoTime(), bytes));
+          underWay.put(turn, loop.nanoTime());
           job.check();
           return write.get();
         });
@@ -54,15 +55,14 @@ public final class SharedWindow {
       end(granted.resultNow());
       dispatch();
     });
-    queue.add(job, Math.min(bytes, PLACE_BYTES), granted::complete);
+    queue.add(job, Math.min(job.receivedBytes(), PLACE_BYTES), granted::complete);
     dispatch();
     return result;
   }
 
   private void end(Turn turn) {
-    Use use = underWay.remove(turn);
-    if (use != null) {
-      turn.end(use.bytes());
+    if (underWay.remove(turn) != null) {
+      turn.end(turn.job.receivedBytes());
     }
   }
 
@@ -72,8 +72,7 @@ public final class SharedWindow {
     }
     dispatching = true;
     long now = loop.nanoTime();
-    while (!underWay.isEmpty()
-        && now - underWay.firstEntry().getValue().began() > LONGEST_TURN_NANOS) {
+    while (!underWay.isEmpty() && now - underWay.firstEntry().getValue() > LONGEST_TURN_NANOS) {
       end(underWay.firstEntry().getKey());
     }
     for (Turn turn = queue.poll(); turn != null; turn = queue.poll()) {

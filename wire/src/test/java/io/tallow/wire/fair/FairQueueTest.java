@@ -118,9 +118,9 @@ class FairQueueTest {
   @Test
   void writesThatHangMakeRoomInTheWindow() {
     var window = new SharedWindow(loop, 2);
-    window.run(job("north"), 1 << 20, CompletableFuture::new);
-    var next = window.run(job("north"), 1 << 20, () -> completedFuture("stored"));
-    assertThat(window.run(job("south"), 100, () -> completedFuture("stored"))).isCompleted();
+    window.run(write("north", 1 << 20), CompletableFuture::new);
+    var next = window.run(write("north", 1 << 20), () -> completedFuture("stored"));
+    assertThat(window.run(write("south", 100), () -> completedFuture("stored"))).isCompleted();
     world.runFor(Duration.ofMillis(400));
     assertThat(next).isNotDone();
     world.runFor(Duration.ofMillis(200));
@@ -130,9 +130,9 @@ class FairQueueTest {
   @Test
   void aStoppedWriteLeavesTheWindowWithoutStarting() {
     var window = new SharedWindow(loop, 2);
-    window.run(job("north"), 1 << 20, CompletableFuture::new);
-    Job job = job("north");
-    var write = window.run(job, 1 << 20, () -> completedFuture("stored"));
+    window.run(write("north", 1 << 20), CompletableFuture::new);
+    Job job = write("north", 1 << 20);
+    var write = window.run(job, () -> completedFuture("stored"));
     job.close();
     world.runFor(Duration.ofMillis(100));
     assertThat(TallowException.of(write.exceptionNow()).code()).isEqualTo(ErrorCode.CANCELLED);
@@ -160,7 +160,13 @@ class FairQueueTest {
   }
 
   private Job job(String tenant) {
-    return Job.withoutMemory(loop, tenant);
+    return Job.unmetered(loop, tenant);
+  }
+
+  private Job write(String tenant, int bytes) {
+    Job job = job(tenant);
+    job.received(bytes);
+    return job;
   }
 
   /** The job asks for another turn during each, as a scan does. */

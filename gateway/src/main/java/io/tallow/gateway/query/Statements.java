@@ -1,0 +1,156 @@
+package io.tallow.gateway.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
+import io.tallow.sql.api.Session;
+import io.tallow.wire.Done;
+import io.tallow.wire.GatewayRequest;
+import io.tallow.wire.GatewayRequest.CancelQuery;
+import io.tallow.wire.GatewayRequest.Cancelled;
+import io.tallow.wire.GatewayRequest.ListQueries;
+import io.tallow.wire.GatewayRequest.Queries;
+import io.tallow.wire.GatewayRequest.Query;
+import io.tallow.wire.GatewayRequest.RefuseQuery;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Request;
+import io.tallow.wire.Token;
+import io.tallow.wire.fair.Job;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The statements that run on this gateway, and the way to those of others. Use it on its loop. */
+public final class Statements {
+  /** An id is six digits for the gateway and nine for the statement, which a double can hold. */
+  private static final long IDS_PER_GATEWAY = 1_000_000_000;
+
+  private final Router router;
+  private final String name;
+  private final Latencies latencies;
+  private final SlowQueryLog slowLog;
+  private final OtherGateways others;
+  private final Backstop backstop;
+  private final Map<Long, RunningStatement> running = new LinkedHashMap<>();
+  private final long firstId;
+  private long count;
+
+  public Statements(Router router, Latencies latencies, Duration slow) {
+    NodeIdentity self = router.self();
+    this.router = router;
+    this.name = self.name();
+    this.latencies = latencies;
+    this.slowLog = new SlowQueryLog(router.loop(), slow);
+    this.others = new OtherGateways(router, name);
+    this.backstop = new Backstop(router, this::refuseEverywhere);
+    this.firstId = (100_000 + Math.floorMod(self.bootId(), 900_000)) * IDS_PER_GATEWAY;
+    router.serveGateways(this::answer);
+  }
+
+  long nextId() {
+    return firstId + count++ % IDS_PER_GATEWAY;
+  }
+
+  Backstop backstop() {
+    return backstop;
+  }
+
+  void add(RunningStatement statement) {
+    running.put(statement.job().id(), statement);
+  }
+
+  void remove(RunningStatement statement) {
+    if (running.remove(statement.job().id()) != null) {
+      latencies.count(statement.kind(), statement.workedNanos());
+      slowLog.ended(statement);
+      backstop.ended(statement);
+    }
+  }
+
+  /** Lists what the client may see on all gateways, the oldest first. */
+  CompletableFuture<List<Query>> list(Principal principal) {
+    Token token = principal.token();
+    if (token.right() == Token.Right.WRITE) {
+      return completedFuture(List.of());
+    }
+    var request = new ListQueries(token.databaseId());
+    return others
+        .ask(request)
+        .thenApply(answers ->
+            Stream.concat(answers.stream(), Stream.of(list(request)))
+                .flatMap(answer -> answer.queries().stream())
+                .sorted(Comparator.comparingLong(Query::ageNanos).reversed())
+                .toList());
+  }
+
+  /** An administrator may stop any query that it sees, and another token only its own. */
+  CompletableFuture<Boolean> cancel(Principal principal, long id) {
+    Token token = principal.token();
+    var request =
+        new CancelQuery(
+            id, token.databaseId(), token.right() == Token.Right.ADMIN ? null : token.id());
+    return running.containsKey(id)
+        ? completedFuture(cancel(request).found())
+        : others.ask(request).thenApply(answers -> answers.stream().anyMatch(Cancelled::found));
+  }
+
+  private CompletableFuture<?> answer(Request<?> request) {
+    return completedFuture(
+        switch ((GatewayRequest<?>) request) {
+          case ListQueries list -> list(list);
+          case CancelQuery cancel -> cancel(cancel);
+          case RefuseQuery refusal -> refuse(refusal);
+        });
+  }
+
+  private Queries list(ListQueries request) {
+    return new Queries(
+        running.values().stream()
+            .filter(statement -> statement.origin().isVisibleTo(request.databaseId()))
+            .filter(statement -> !statement.job().isStopped())
+            .map(this::describe)
+            .toList());
+  }
+
+  private Query describe(RunningStatement statement) {
+    Origin origin = statement.origin();
+    Job job = statement.job();
+    return new Query(
+        job.id(),
+        origin.database(),
+        origin.beginning(),
+        router.loop().nanoTime() - job.arrival(),
+        statement.isWorking(),
+        name,
+        origin.token().name(),
+        List.copyOf(statement.nodes()),
+        job.memory().held());
+  }
+
+  private Cancelled cancel(CancelQuery request) {
+    RunningStatement statement = running.get(request.id());
+    if (statement == null
+        || statement.kind() != Latencies.Kind.QUERY
+        || !statement.origin().isVisibleTo(request.databaseId())
+        || (request.tokenId() != null && request.tokenId() != statement.origin().token().id())) {
+      return new Cancelled(false);
+    }
+    statement.job().stop(Session.cancelled());
+    return new Cancelled(true);
+  }
+
+  private void refuseEverywhere(RefuseQuery refusal) {
+    refuse(refusal);
+    others.ask(refusal);
+  }
+
+  private Done refuse(RefuseQuery refusal) {
+    backstop.refuse(refusal, running.values());
+    return Done.DONE;
+  }
+}

@@ -19,6 +19,8 @@ import picocli.CommandLine.Command;
       Blackout.class,
       BackupUnderFaults.class,
       Soak.class,
-      Overload.class
+      Overload.class,
+      Hostile.class,
+      PoisonQuery.class
     })
 public final class CheckCommand {}

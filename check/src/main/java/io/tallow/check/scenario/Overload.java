@@ -12,13 +12,14 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Too much load must give 503s, kill no process and lose nothing. */
+/** Too much load must give 503s, kill no process, lose nothing and waste little. */
 @Command(
     name = "overload",
     description = "Measures what a cluster can take, and then offers it three times as much.")
 final class Overload extends Scenario {
   private static final Duration MEASUREMENT = Duration.ofSeconds(15);
   private static final Duration OVERLOAD = Duration.ofSeconds(60);
+  private static final double LEAST_SHARE_STORED = 0.9;
   private static final double UNLIMITED = 1e6;
   private static final int MOST_IN_FLIGHT = 20_000;
 
@@ -58,6 +59,9 @@ final class Overload extends Scenario {
     run.expect(
         rates.offered() >= 3 * Math.max(capacity, rates.stored()),
         "the client could not offer three times the capacity");
+    run.expect(
+        rates.stored() >= LEAST_SHARE_STORED * capacity,
+        "under overload it stored less than 90% of its capacity");
     run.awaitHealth();
     bulk.check();
     return (_, _) -> figure;

@@ -1,0 +1,185 @@
+package io.tallow.check.hostile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.check.client.Parallel;
+import io.tallow.check.client.Pause;
+import io.tallow.check.client.TallowClient;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Sends one database's requests on several connections. It leaves many replies unread and many
+ * requests unfinished. The seed decides what each connection sends, but not the order between them.
+ */
+public final class HostileTenant {
+  private static final int CONNECTIONS = 4;
+  private static final int MOST_AT_ONCE = 300;
+  private static final int LONGEST_WAIT_MILLIS = 5000;
+  private static final int LONGEST_MESSAGE = 4 << 20;
+
+  private final List<URI> gateways;
+  private final String database;
+  private final Consumer<String> log;
+  private final Consumer<String> fault;
+  private final Map<String, LongAdder> outcomes = new ConcurrentSkipListMap<>();
+
+  /** {@code log} hears of each request before it is sent, and {@code fault} of each 500. */
+  public HostileTenant(
+      List<URI> gateways, String database, Consumer<String> log, Consumer<String> fault) {
+    this.gateways = gateways;
+    this.database = database;
+    this.log = log;
+    this.fault = fault;
+  }
+
+  /** Returns how many requests ended in each way. */
+  public Map<String, LongAdder> run(long seed, Duration length) throws IOException {
+    var random = new SplittableRandom(seed);
+    var first = new Dice(random.split());
+    Shot rows = new Writes(first).firstRows();
+    TallowClient.retrying(
+            () -> new TallowClient(gateways.getFirst()).write(database, "ns", rows.body()))
+        .orThrow();
+    long end = System.nanoTime() + length.toNanos();
+    Parallel.forEach(
+        Stream.generate(() -> new Dice(random.split())).limit(CONNECTIONS).toList(),
+        CONNECTIONS,
+        dice -> {
+          while (System.nanoTime() - end < 0) {
+            act(dice);
+          }
+        });
+    return outcomes;
+  }
+
+  private void act(Dice dice) throws IOException {
+    URI gateway = dice.oneOf(gateways);
+    int waitMillis = dice.large(LONGEST_WAIT_MILLIS);
+    int kind = dice.random().nextInt(20);
+    if (kind == 0) {
+      int length = dice.around(LONGEST_MESSAGE);
+      int count = dice.large(MOST_AT_ONCE);
+      log.accept(count + " PostgreSQL messages of " + length + " bytes, half sent");
+      crowd(
+          gateway,
+          gateway.getPort() + 1,
+          count,
+          waitMillis,
+          socket -> sendHalfAMessage(socket, length));
+      return;
+    }
+    Shot shot =
+        kind == 1
+            ? new Shot("upkeep", dice.oneOf("/admin/flush", "/admin/compact"), null, new byte[0])
+            : kind < 8 ? new Writes(dice).next() : new Statements(dice).next();
+    if (dice.oneIn(5)) {
+      int count = dice.large(Math.min(MOST_AT_ONCE, 1 + (200 << 20) / (1 + shot.body().length)));
+      int bytes = dice.oneIn(4) ? shot.body().length / 2 : shot.body().length;
+      log.accept(count + " unread, " + bytes + " bytes of " + describe(shot));
+      crowd(gateway, gateway.getPort(), count, waitMillis, socket -> send(socket, shot, bytes));
+    } else {
+      log.accept(describe(shot));
+      count(exchange(gateway, shot, waitMillis), 1);
+    }
+  }
+
+  private static String describe(Shot shot) {
+    return shot.path() + ", " + shot.body().length + " bytes: " + shot.shape();
+  }
+
+  private void count(String outcome, int requests) {
+    outcomes.computeIfAbsent(outcome, _ -> new LongAdder()).add(requests);
+  }
+
+  /** Reads the reply for a while, and then hangs up. */
+  private String exchange(URI gateway, Shot shot, int waitMillis) throws IOException {
+    try (var socket = new Socket(gateway.getHost(), gateway.getPort())) {
+      try {
+        send(socket, shot, shot.body().length);
+        socket.setSoTimeout(waitMillis);
+        long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
+        InputStream reply = socket.getInputStream();
+        String head = new String(reply.readNBytes(700), UTF_8);
+        String status = head.length() < 12 ? "left" : head.substring(9, 12);
+        log.accept(
+            status
+                + " to "
+                + describe(shot)
+                + " -> "
+                + head.substring(head.indexOf("\r\n\r\n") + 1)
+                    .strip()
+                    .lines()
+                    .findFirst()
+                    .orElse(""));
+        if (status.equals("500")) {
+          fault.accept(describe(shot) + " got " + head);
+        }
+        byte[] rest = new byte[1 << 16];
+        while (System.nanoTime() - end < 0 && reply.read(rest) >= 0) {}
+        return status;
+      } catch (IOException _) {
+        return "left";
+      }
+    }
+  }
+
+  private void send(Socket socket, Shot shot, int bytes) throws IOException {
+    String head =
+        "POST %s?db=%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n%s\r\n"
+            .formatted(
+                shot.path(),
+                database,
+                shot.body().length,
+                shot.encoding() == null ? "" : "Content-Encoding: " + shot.encoding() + "\r\n");
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    socket.getOutputStream().write(shot.body(), 0, bytes);
+  }
+
+  private void sendHalfAMessage(Socket socket, int length) throws IOException {
+    var out = new DataOutputStream(socket.getOutputStream());
+    byte[] startup = ("\0\3\0\0user\0hostile\0database\0" + database + "\0\0").getBytes(UTF_8);
+    out.writeInt(startup.length + Integer.BYTES);
+    out.write(startup);
+    socket.setSoTimeout(LONGEST_WAIT_MILLIS);
+    var _ = socket.getInputStream().read();
+    out.writeByte('Q');
+    out.writeInt(length);
+    out.write(new byte[length / 2]);
+  }
+
+  /** Opens many connections, sends on each, and closes them all after a while. */
+  private void crowd(
+      URI gateway, int port, int count, int waitMillis, Parallel.Action<Socket> sender)
+      throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < count) {
+        sockets.add(new Socket(gateway.getHost(), port));
+        try {
+          sender.apply(sockets.getLast());
+        } catch (IOException _) {
+          // The gateway may hang up on what it has no room for.
+        }
+      }
+      Pause.sleep(Duration.ofMillis(waitMillis / 2));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    count("left", count);
+  }
+}

@@ -2,10 +2,12 @@ package io.tallow.engine;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Numerics;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -85,14 +87,17 @@ final class ReferenceTable {
             .sum();
     return switch (aggregate.function()) {
       case COUNT -> Long.valueOf(present.size());
-      case SUM -> input.type() == ValueType.DOUBLE ? (Object) sum : (Object) (long) sum;
-      case AVG -> Double.valueOf(sum / present.size());
+      case SUM -> input.type() == ValueType.DOUBLE ? (Object) sum : Long.toString((long) sum);
+      case AVG ->
+          input.type() == ValueType.DOUBLE
+              ? (Object) (sum / present.size())
+              : ((BigDecimal) Numerics.divide(new BigDecimal(sum), new BigDecimal(present.size())))
+                  .toPlainString();
       case MIN -> value(input, Collections.min(present, byValue));
       case MAX -> value(input, Collections.max(present, byValue));
       case FIRST -> value(input, Collections.min(present, byTime));
       case LAST -> value(input, Collections.max(present, byTime));
-      case VAR_SAMP, VAR_POP ->
-          throw new AssertionError("variance is not exact; see AggregatorTest");
+      default -> throw new AssertionError("see AggregatorTest for " + aggregate.function());
     };
   }
 

@@ -100,7 +100,16 @@ class DefinitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1 year, 366", "2 months, 62", "P1Y1M1D, 398", "30 days, 30", "1440m, 1"})
+  @CsvSource({
+    "1 year, 366",
+    "2 months, 62",
+    "P1Y1M1D, 398",
+    "30 days, 30",
+    "1440min, 1",
+    "23h60m, 1",
+    "30 00:00:00, 30",
+    "168h0m0s, 7"
+  })
   void aTtlKeepsRowsForAtLeastAsLongAsItSays(String ttl, long days) {
     assertThat(changeOf("ALTER TABLE fleet SET (ttl = '" + ttl + "')"))
         .hasFieldOrPropertyWithValue(
@@ -108,7 +117,8 @@ class DefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"30", "6M", "1y 6M", "6M 2d", "-1 day"})
+  @ValueSource(
+      strings = {"30", "6M", "1y 6M", "6M 2d", "-1 day", "12m", "1y6m", "30:00", "1 day 30", "1-6"})
   void aDoubtfulTtlIsRefused(String ttl) {
     assertThat(client.failure("ALTER TABLE fleet SET (ttl = '" + ttl + "')"))
         .hasMessageContaining("with a unit");

@@ -33,9 +33,9 @@ class RefusalTest {
           SELECT * INTO copy FROM fleet @ SELECT INTO
           SELECT farm FROM fleet GROUP BY ROLLUP (farm) @ ROLLUP
           SELECT * FROM generate_series(1, 2) @ generate_series
-          SELECT to_char(time, 'HH') FROM fleet @ to_char
+          SELECT to_number(farm, '99') FROM fleet @ to_number
           SELECT 1::jsonb @ jsonb
-          SELECT 1 << 2 @ operator <<
+          SELECT 1 <-> 2 @ operator <->
           SELECT * FROM pg_catalog.pg_class @ pg_catalog
           SELECT date_bin('1 month', time) FROM fleet @ time_bucket
           SELECT date_bin('0 s', time) FROM fleet @ greater than zero

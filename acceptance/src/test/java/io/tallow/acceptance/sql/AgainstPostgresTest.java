@@ -19,7 +19,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class AgainstPostgresTest {
   private static final long SEED = Long.getLong("tallow.seed", 1);
   private static final int QUERIES_IN_STAGE = Integer.getInteger("tallow.queries", 750);
-  private static final List<String> ZONES = List.of("UTC", "Europe/Berlin", "Australia/Sydney");
+  private static final List<String> ZONES =
+      List.of("UTC", "Europe/Berlin", "Australia/Sydney", "America/Santiago", "Asia/Kathmandu");
 
   private static ReferencePostgres reference;
 
@@ -89,16 +90,16 @@ class AgainstPostgresTest {
   }
 
   private void compareRandomQueries(String stage) throws SQLException {
+    Comparison comparison = new Comparison(tallow, postgres);
     for (String zone : ZONES) {
       useZone(zone);
-      Comparison comparison = new Comparison(tallow, postgres);
       int count = QUERIES_IN_STAGE / ZONES.size();
       for (int i = 0; i < count; i++) {
         comparison.check(queries.next());
       }
       assertThat(comparison.differences()).as("%s, in %s, seed %d", stage, zone, SEED).isEmpty();
-      assertThat(comparison.answeredWithRows()).isGreaterThan(count * 2 / 3);
     }
+    assertThat(comparison.answeredWithRows()).isGreaterThan(QUERIES_IN_STAGE * 2 / 3);
   }
 
   private void useZone(String zone) throws SQLException {

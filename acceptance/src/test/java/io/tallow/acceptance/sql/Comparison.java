@@ -1,5 +1,6 @@
 package io.tallow.acceptance.sql;
 
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -104,6 +105,12 @@ final class Comparison {
   }
 
   private static int compare(Object left, Object right) {
+    if (left.getClass() != right.getClass()) {
+      return left.getClass().getName().compareTo(right.getClass().getName());
+    }
+    if (left instanceof BigDecimal x && right instanceof BigDecimal y) {
+      return x.compareTo(y);
+    }
     if (left instanceof Number x
         && right instanceof Number y
         && !(x instanceof Long && y instanceof Long)) {

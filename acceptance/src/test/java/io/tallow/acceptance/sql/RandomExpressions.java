@@ -20,6 +20,27 @@ final class RandomExpressions {
           Map.entry("text", "farm; turbine; note; {word}::text"),
           Map.entry("time", "time"),
           Map.entry(
+              "decimal",
+              "status::numeric; (status * 1.25); {digit}.50; power::numeric; (-0.{digit}5)"),
+          Map.entry("date", "time::date; time::date; DATE '2024-04-0{day}'"),
+          Map.entry("day", "1; 2; 6; 7"),
+          Map.entry("clock", "time::time; TIME '0{digit}:30'; TIME '23:59:59.5'"),
+          Map.entry(
+              "reading",
+              "time::timestamp; (time AT TIME ZONE {zone}); TIMESTAMP '2024-03-31 0{digit}:30'"),
+          Map.entry(
+              "span",
+              "INTERVAL {length}; (time - TIMESTAMPTZ {instant}); (status * INTERVAL {length})"),
+          Map.entry(
+              "pattern_of_time",
+              """
+              'YYYY-MM-DD HH24:MI:SS.MS'; 'FMDay, FMDDth Month YY'; 'IYYY-"W"IW-ID hh12 am OF';
+              'Q DDD Dy MON J'\
+              """),
+          Map.entry(
+              "pattern_of_number",
+              "'9990.00'; 'FM999,990.099'; 'S99D9'; '0999MI'; '9G999.99PR'; 'FM9.9\" kW\"'; 'MI99.0'"),
+          Map.entry(
               "condition",
               """
               running; farm = {farm}; farm IN ({farm}, {farm}); turbine = {turbine}; {farm} = farm;
@@ -46,6 +67,7 @@ final class RandomExpressions {
               """
               farm; farm; turbine; status; running; note; {text}; {integer}; {condition}; {time};
               date_bin({width}, time); time_bucket({width}, time); date_trunc({unit}, time);
+              {date}; {clock}; {reading}; {decimal}; extract({field} from {time});
               floor(extract(epoch from time)/7200)*7200\
               """),
           Map.entry(
@@ -60,13 +82,52 @@ final class RandomExpressions {
               first({column}, time); last({column}, time); last({column}, time); var_pop({real});
               variance(power) {filter}; stddev_pop(status); bool_and({condition}); bool_or(running);
               count(DISTINCT {column}) {filter}; sum(DISTINCT status); coalesce({exact}, 0) + {exact};
+              sum({decimal})::text; avg({decimal})::text; avg({integer})::text; max({decimal});
+              stddev({integer})::text; var_pop({decimal})::text; min({date}); max({clock});
+              min({reading}); sum({span}); avg({span}); count(DISTINCT {span}); bit_or({integer});
+              1 - sum(status) / nullif(count(*) * 600, 0);
               percentile_cont({fraction}) WITHIN GROUP (ORDER BY {real} {direction});
               percentile_disc({fraction}) WITHIN GROUP (ORDER BY {column} {direction})\
               """),
-          Map.entry("value", "{real}; {integer}; {text}; {time}; {condition}; {column}"));
+          Map.entry(
+              "value",
+              """
+              {real}; {integer}; {text}; {time}; {condition}; {column}; {decimal}; {date}; {clock};
+              {reading}; {span}\
+              """));
 
   private static final Map<String, String> NESTED =
       Map.of(
+          "decimal",
+          """
+          ({decimal} + {decimal}); ({decimal} - {integer}); ({decimal} * {decimal}); ({integer} / 3.0);
+          ({decimal} / nullif({decimal}, 0)); ({decimal} % 1.5); round({decimal}, {digit} - 2);
+          round({decimal}); trunc({decimal}, 1); ceil({decimal}); abs({decimal}); sqrt(abs({decimal}));
+          ln(abs({decimal}) + 0.5); exp({decimal} % 20); power(abs({decimal}) + 1, 1.5);
+          ({decimal} ^ 2); log(abs({decimal}) + 2); ({decimal} % 1000)::numeric(8, 2);
+          extract(epoch from {time}); extract(epoch from {span}); extract(second from {clock});
+          extract(hour from {span}); extract({field} from {reading}); coalesce({decimal}, {integer})\
+          """,
+          "date",
+          """
+          ({date} + ({integer})::int); ({date} - {digit}); ({reading})::date; ({time})::date;
+          greatest({date}, {date})\
+          """,
+          "clock",
+          "({clock} + {span}); ({clock} - {span}); ({reading})::time; ({clock})::time(0)",
+          "reading",
+          """
+          ({reading} + {span}); ({date} - {span}); ({date} + {clock}); date_trunc({unit}, {reading});
+          ({time} AT TIME ZONE {zone}); ({time})::timestamp(0); coalesce({reading}, {date});
+          date_bin({width}, {reading}, TIMESTAMP '2001-02-03 04:05')\
+          """,
+          "span",
+          """
+          ({span} + {span}); ({span} * 1.5); ({span} / 7); (- {span}); ({time} - {time});
+          ({reading} - {date}); ({clock} - {clock}); age({time}, {time}); justify_interval({span});
+          justify_hours({span}); justify_days({span}); date_trunc('hour', {span});
+          make_interval(days => ({integer})::int, secs => 1.5); ({span})::interval day to minute\
+          """,
           "real",
           """
           ({real} + {real}); ({real} - {integer}); ({real} * {digit}); {real} / 4; abs({real});
@@ -78,7 +139,8 @@ final class RandomExpressions {
           "integer",
           """
           ({integer} + {integer} * {digit}); ({integer} - {integer}); ({integer} / 2); abs({integer});
-          ({integer} % 3); length({text}); CAST({real} AS bigint); ({condition})::int;
+          ({integer} % 3); ({date} - {date}); ({decimal} % 100)::int; ({integer} & 6 | 1 # status);
+          (status << 2); width_bucket({real}, 0, 2000, 12); width_bucket({decimal}, 9, -3, 7); length({text}); CAST({real} AS bigint); ({condition})::int;
           extract({field} from {time})::bigint; nullif({integer}, {digit}); strpos({text}, 'a');
           CASE {integer} WHEN 1 THEN 10 WHEN {digit} THEN {integer} END;
           CASE WHEN status <> 0 THEN 100 / status ELSE -1 END\
@@ -88,6 +150,11 @@ final class RandomExpressions {
           ({text} || {text}); ({text} || {integer} + 1); upper({text}); lower({text}); trim({text});
           substring({text} from {digit} for 2); left({text}, {digit} - 2); right({text}, {digit} - 2);
           replace({text}, 'a', 'xy'); split_part({text}, ' ', 2); coalesce({text}, 'none');
+          ({decimal} + 0.0)::varchar(12); ({date})::text; ({clock})::text; ({reading})::text;
+          ({span})::text; to_char({time}, {pattern_of_time}); to_char({reading}, {pattern_of_time});
+          to_char({decimal}, {pattern_of_number}); to_char(wind, {pattern_of_number});
+          lpad({text}, {digit}, '0-'); (ARRAY[{text}, {text}])[status]; (ARRAY[{date}, {date}])::text;
+          array_to_string(string_to_array({text}, ' '), '/');
           ({real})::text; ({time})::text; concat({text}, '/', {integer}, {condition});
           CASE WHEN {condition} THEN {text} WHEN {condition} THEN 'other' END\
           """,
@@ -97,7 +164,8 @@ final class RandomExpressions {
           date_trunc({unit}, {time}, {zone}); date_bin({width}, {time}, TIMESTAMPTZ '2001-02-03 04:05Z');
           (date_trunc('day', time AT TIME ZONE {zone}) AT TIME ZONE {zone});
           to_timestamp(floor(extract(epoch from time) / 300) * 300);
-          (time + status * INTERVAL '90 minutes')\
+          ({time} + {span}); ({reading} AT TIME ZONE {zone}); ({reading})::timestamptz;
+          ({date})::timestamptz; (time + status * INTERVAL '90 minutes')\
           """,
           "condition",
           """
@@ -108,6 +176,11 @@ final class RandomExpressions {
           {text} LIKE {pattern}; {text} NOT ILIKE {pattern}; {text} ~ '^[a-m]|1$'; {text} !~* 'k';
           {text} IS NULL; ({condition}) IS NOT TRUE; ({condition}) IS FALSE;
           {integer} IS DISTINCT FROM {integer}; farm = ANY(ARRAY[{farm}, {farm}]);
+          {integer} {compare} {decimal}; {decimal} {compare} {decimal}; {real} {compare} {decimal};
+          {decimal} IN (2.5, 5, {decimal}); {date} {compare} {time}; {reading} {compare} {time};
+          {date} {compare} {instant}; {clock} {compare} '12:00'; {span} {compare} {span};
+          time {compare} {date}; time {compare} 'infinity'; {reading} {compare} DATE '9999-12-31';
+          extract({field} from time) {compare} {digit}.5; ARRAY[status, 1] && ARRAY[{integer}, status];
           status <> ALL(ARRAY[1, {digit}])\
           """);
 

@@ -1,14 +1,21 @@
 package io.tallow.gateway.endpoints;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.Bytes;
-import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -38,6 +45,17 @@ final class JsonColumn {
           .map(n -> 0x30_3030 + n / 100 + (n / 10 % 10 << 8) + (n % 10 << 16))
           .toArray();
 
+  private static final Set<ValueType> DIRECT =
+      EnumSet.of(
+          ValueType.BOOLEAN,
+          ValueType.INTEGER,
+          ValueType.BIGINT,
+          ValueType.UNSIGNED,
+          ValueType.DOUBLE,
+          ValueType.TEXT,
+          ValueType.TIMESTAMP);
+
+  private final boolean isSpelled;
   private final ValueType type;
   private final Vector vector;
   private final boolean @Nullable [] nulls;
@@ -46,9 +64,50 @@ final class JsonColumn {
   private int dateTail;
 
   JsonColumn(ValueType type, Vector vector) {
+    this.isSpelled = !DIRECT.contains(type);
     this.type = type;
-    this.vector = vector;
-    this.nulls = vector instanceof Vector.Texts ? null : vector.nulls();
+    this.vector = isSpelled ? spelled(type, vector) : vector;
+    this.nulls = this.vector instanceof Vector.Texts ? null : vector.nulls();
+  }
+
+  /** The JSON of each row, for the types that only expressions have. */
+  private static Vector spelled(ValueType type, Vector values) {
+    @Nullable String[] texts = new String[values.size()];
+    for (int row = 0; row < texts.length; row++) {
+      if (!values.isNull(row)) {
+        texts[row] =
+            type == ValueType.NUMERIC
+                ? number(((Vector.Texts) values).get(row))
+                : spell(type, Values.at(type, values, row));
+      }
+    }
+    return new Vector.Texts(texts, texts.length);
+  }
+
+  private static String spell(ValueType type, @Nullable Object value) {
+    if (value == null) {
+      return "null";
+    }
+    if (value instanceof List<?> elements) {
+      return elements.stream()
+          .map(each -> spell(type.element(), each))
+          .collect(Collectors.joining(",", "[", "]"));
+    }
+    String text = ValueText.format(type, value, ZoneOffset.UTC);
+    return switch (type) {
+      case BOOLEAN -> text;
+      case TIMESTAMP -> '"' + Instant.EPOCH.plusNanos((Long) value).toString() + '"';
+      case LOCAL_TIMESTAMP -> '"' + text.replace(' ', 'T') + '"';
+      default ->
+          type.isNumber()
+              ? number(text)
+              : '"' + new String(JsonStringEncoder.getInstance().quoteAsUTF8(text), UTF_8) + '"';
+    };
+  }
+
+  /** JSON has no number for NaN or an infinity. */
+  private static String number(String text) {
+    return Character.isDigit(text.charAt(text.length() - 1)) ? text : '"' + text + '"';
   }
 
   /** The most that {@link #write} needs for any of the first rows. */
@@ -69,7 +128,10 @@ final class JsonColumn {
     }
     if (vector instanceof Vector.Texts texts) {
       String text = texts.values()[row];
-      return text == null ? copy(NULL, out, at) : writeText(text, out, at);
+      if (text == null) {
+        return copy(NULL, out, at);
+      }
+      return isSpelled ? copy(text.getBytes(UTF_8), out, at) : writeText(text, out, at);
     }
     long value = ((Vector.Longs) vector).values()[row];
     return type == ValueType.TIMESTAMP ? writeTime(value, out, at) : writeInteger(value, out, at);
@@ -79,8 +141,7 @@ final class JsonColumn {
     return switch (type) {
       case BOOLEAN -> copy(value != 0 ? TRUE : FALSE, out, at);
       case UNSIGNED -> copy(Long.toUnsignedString(value).getBytes(US_ASCII), out, at);
-      case INTERVAL -> writeText(Interval.format(value), out, at);
-      case BIGINT, DOUBLE, TEXT, TIMESTAMP -> NumberOutput.outputLong(value, out, at);
+      default -> NumberOutput.outputLong(value, out, at);
     };
   }
 

@@ -2,20 +2,27 @@ package io.tallow.gateway.postgres;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.ArrayText;
+import io.tallow.model.expression.Dates;
+import io.tallow.model.expression.Numerics;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
-import java.util.StringJoiner;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Spells binary parameters as text, without loss, so that one parser reads every value. */
 final class BinaryArguments {
-  private static final int NEGATIVE = 0x4000;
-  private static final int MOST_NUMERIC_DIGITS = 200;
+  /** Each is a group of four decimal digits. */
+  private static final int MOST_NUMERIC_DIGITS = Numerics.MOST_DIGITS / 2;
+
+  private static final long MICROS_IN_DAY = Timestamps.DAY / Timestamps.MICROSECOND;
 
   private BinaryArguments() {}
 
@@ -35,14 +42,14 @@ final class BinaryArguments {
     return switch (type) {
       case BOOL -> Boolean.toString(value[0] != 0);
       case INT2, INT4, INT8 -> new BigInteger(value).toString();
-      case FLOAT4 -> Double.toString(Float.intBitsToFloat(fields.integer()));
+      case FLOAT4 -> Float.toString(Float.intBitsToFloat(fields.integer()));
       case FLOAT8 -> Double.toString(Double.longBitsToDouble(fields.longInteger()));
       case NUMERIC -> numeric(fields);
       case TEXT, VARCHAR -> Message.decodeText(value);
-      case DATE ->
-          LocalDate.ofInstant(WireType.EPOCH, ZoneOffset.UTC).plusDays(fields.integer()).toString();
-      case TIMESTAMP -> LocalDateTime.ofInstant(time(fields), ZoneOffset.UTC).toString();
-      case TIMESTAMPTZ -> time(fields).toString();
+      case DATE -> date(fields.integer());
+      case TIME -> clock(fields.longInteger());
+      case TIMESTAMP -> time(fields.longInteger(), "");
+      case TIMESTAMPTZ -> time(fields.longInteger(), "Z");
       case INTERVAL ->
           fields.longInteger()
               + " us "
@@ -53,25 +60,50 @@ final class BinaryArguments {
     };
   }
 
-  private static Instant time(Message fields) {
-    return WireType.EPOCH.plus(fields.longInteger(), ChronoUnit.MICROS);
+  private static String date(int days) {
+    long day =
+        days == Integer.MAX_VALUE
+            ? Dates.INFINITY
+            : days == Integer.MIN_VALUE ? Dates.MINUS_INFINITY : days + WireType.EPOCH_DAY;
+    return ValueText.format(ValueType.DATE, day, ZoneOffset.UTC);
+  }
+
+  private static String clock(long micros) {
+    if (micros < 0 || micros > MICROS_IN_DAY) {
+      throw new TallowException(ErrorCode.TIME_OUT_OF_RANGE, "a time parameter is out of range");
+    }
+    return ValueText.format(ValueType.TIME, micros * Timestamps.MICROSECOND, ZoneOffset.UTC);
+  }
+
+  private static String time(long micros, String zone) {
+    if (micros == Long.MAX_VALUE || micros == Long.MIN_VALUE) {
+      return micros > 0 ? "infinity" : "-infinity";
+    }
+    String date = date((int) Math.floorDiv(micros, MICROS_IN_DAY));
+    String clock = " " + clock(Math.floorMod(micros, MICROS_IN_DAY)) + zone;
+    return date.endsWith(" BC") ? date.replace(" BC", clock + " BC") : date + clock;
   }
 
   private static String numeric(Message fields) {
     int count = fields.unsignedShort();
     int weight = (short) fields.unsignedShort();
     int sign = fields.unsignedShort();
-    fields.unsignedShort();
+    int scale = fields.unsignedShort();
+    if (sign == WireType.NAN || sign == WireType.INFINITY || sign == WireType.MINUS_INFINITY) {
+      return sign == WireType.NAN ? "NaN" : sign == WireType.INFINITY ? "Infinity" : "-Infinity";
+    }
     if (count > MOST_NUMERIC_DIGITS
         || Math.abs(weight) > MOST_NUMERIC_DIGITS
-        || (sign & ~NEGATIVE) != 0) {
+        || scale > Numerics.MOST_DIGITS
+        || (sign & ~WireType.NEGATIVE) != 0) {
       throw new TallowException(ErrorCode.OUT_OF_RANGE, "a numeric parameter is out of range");
     }
     BigDecimal number = BigDecimal.ZERO;
     for (int i = 0; i < count; i++) {
       number = number.add(BigDecimal.valueOf(fields.unsignedShort(), 4 * (i - weight)));
     }
-    return (sign == NEGATIVE ? number.negate() : number).toPlainString();
+    number = number.setScale(scale, RoundingMode.DOWN);
+    return (sign == WireType.NEGATIVE ? number.negate() : number).toPlainString();
   }
 
   private static String array(WireType elements, Message fields) {
@@ -82,14 +114,11 @@ final class BinaryArguments {
     // Whether it has nulls and its elements' type, then its length and its first index.
     fields.longInteger();
     int length = dimensions == 0 ? 0 : (int) (fields.longInteger() >> Integer.SIZE);
-    StringJoiner text = new StringJoiner(",", "{", "}");
+    List<@Nullable String> texts = new ArrayList<>();
     for (int i = 0; i < length; i++) {
       byte[] element = fields.value();
-      text.add(
-          element == null
-              ? "NULL"
-              : '"' + scalar(elements, element).replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+      texts.add(element == null ? null : scalar(elements, element));
     }
-    return text.toString();
+    return ArrayText.format(texts, Object::toString);
   }
 }

@@ -76,9 +76,11 @@ final class Prepared {
                 ? BinaryArguments.toText(at(agreedTypes, index), value)
                 : Message.decodeText(value);
     WireType declared = WireType.withOid(at(declaredTypes, index));
-    // A double would round a long whole number, so let its place in the statement give the type.
-    boolean exact = declared == WireType.NUMERIC && text != null && text.matches("-?\\d{16,}");
-    return new Argument(declared == null || exact ? null : declared.valueType, text);
+    if (declared == null) {
+      return new Argument(null, text);
+    }
+    boolean isArray = declared.arrayOid == at(declaredTypes, index);
+    return new Argument(isArray ? declared.valueType.array() : declared.valueType, text);
   }
 
   /** Notes what the client is about to be told, and returns the type of every parameter. */

@@ -95,7 +95,9 @@ final class Replies {
             WireType type = WireType.ofResult(columns.get(i).type());
             // No table or column is named, or pgjdbc would look them up in pg_catalog.
             writeText(body, columns.get(i).name()).writeInt(0).writeShort(0);
-            body.writeInt(type.oid).writeShort(type.length).writeInt(-1);
+            boolean isArray = columns.get(i).type().isArray();
+            body.writeInt(isArray ? type.arrayOid : type.oid);
+            body.writeShort(isArray ? -1 : type.length).writeInt(-1);
             body.writeShort(Message.isBinary(formats, i) ? 1 : 0);
           }
         });

@@ -3,22 +3,21 @@ package io.tallow.gateway.postgres;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.expression.Interval;
-import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.ResultColumn;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberOutput;
 
 /** Writes result rows as messages, each column as text or in binary as the client asked. */
 final class RowEncoder {
-  private static final long EPOCH_MICROS = WireType.EPOCH.toEpochMilli() * 1000;
   private static final int LONGEST_NUMBER = 40;
 
   private final ValueType[] types;
@@ -38,7 +37,9 @@ final class RowEncoder {
     this.zone = zone;
     for (int i = 0; i < binary.length; i++) {
       // Text is the same in both formats.
-      binary[i] = Message.isBinary(formats, i) && WireType.ofResult(types[i]) != WireType.TEXT;
+      binary[i] =
+          Message.isBinary(formats, i)
+              && (types[i].isArray() || WireType.ofResult(types[i]) != WireType.TEXT);
     }
   }
 
@@ -63,11 +64,14 @@ final class RowEncoder {
 
   private void writeText(int column, Vector values, int row, ByteSink output) {
     ValueType type = types[column];
-    if (values instanceof Vector.Doubles doubles && hasNoExponent(doubles.values()[row])) {
+    if (values instanceof Vector.Doubles doubles
+        && type == ValueType.DOUBLE
+        && hasNoExponent(doubles.values()[row])) {
       byte[] bytes = output.reserve(LONGEST_NUMBER);
       int end = NumberOutput.outputDouble(doubles.values()[row], bytes, output.size());
       output.resize(bytes[end - 2] == '.' && bytes[end - 1] == '0' ? end - 2 : end);
-    } else if (values instanceof Vector.Longs longs && type == ValueType.BIGINT) {
+    } else if (values instanceof Vector.Longs longs
+        && (type == ValueType.BIGINT || type == ValueType.INTEGER)) {
       output.resize(
           NumberOutput.outputLong(
               longs.values()[row], output.reserve(LONGEST_NUMBER), output.size()));
@@ -84,17 +88,30 @@ final class RowEncoder {
   }
 
   private String text(ValueType type, Vector values, int row) {
-    return switch (type) {
-      case TIMESTAMP ->
-          Timestamps.format(micros(((Vector.Longs) values).values()[row]) * 1000, zone);
-      case INTERVAL -> Interval.format(((Vector.Longs) values).values()[row] / 1000 * 1000);
-      default -> ValueText.format(type, values, row, zone);
-    };
+    return type == ValueType.TEXT || type == ValueType.NUMERIC
+        ? ((Vector.Texts) values).get(row)
+        : ValueText.format(type, valueAt(type, values, row), zone);
+  }
+
+  private static Object valueAt(ValueType type, Vector values, int row) {
+    return inMicros(type, Objects.requireNonNull(Values.at(type, values, row)));
   }
 
   /** Drivers misread more than six decimals. Rounding up could move a time into the next bucket. */
-  private static long micros(long time) {
-    return Math.max(Math.floorDiv(time, 1000), Long.MIN_VALUE / 1000);
+  private static Object inMicros(ValueType type, Object value) {
+    return switch (value) {
+      case Long time when type.isTimestamp() || type == ValueType.TIME ->
+          Math.max(Math.floorDiv(time, 1000), Long.MIN_VALUE / 1000) * 1000;
+      case Interval interval -> interval.rounded(6);
+      case List<?> elements -> {
+        List<@Nullable Object> cut = new ArrayList<>();
+        for (Object each : elements) {
+          cut.add(each == null ? null : inMicros(type.element(), each));
+        }
+        yield cut;
+      }
+      default -> value;
+    };
   }
 
   /** In this range Java and PostgreSQL spell a double alike, apart from a trailing ".0". */
@@ -103,28 +120,14 @@ final class RowEncoder {
   }
 
   private static void writeBinary(ValueType type, Vector values, int row, ByteSink output) {
-    long bits =
-        values instanceof Vector.Doubles doubles
-            ? Double.doubleToRawLongBits(doubles.values()[row])
-            : ((Vector.Longs) values).values()[row];
-    switch (type) {
-      case BOOLEAN -> output.putByte((int) bits);
-      case TIMESTAMP -> output.putLong(Long.reverseBytes(micros(bits) - EPOCH_MICROS));
-      case UNSIGNED -> writeNumeric(bits, output);
-      default -> output.putLong(Long.reverseBytes(bits));
+    if (values instanceof Vector.Doubles doubles && type == ValueType.DOUBLE) {
+      output.putLong(Long.reverseBytes(Double.doubleToRawLongBits(doubles.values()[row])));
+    } else if (values instanceof Vector.Longs longs && type == ValueType.BIGINT) {
+      output.putLong(Long.reverseBytes(longs.values()[row]));
+    } else {
+      byte[] bytes = BinaryResults.encode(type, valueAt(type, values, row));
+      output.put(bytes, 0, bytes.length);
     }
-  }
-
-  private static void writeNumeric(long unsigned, ByteSink output) {
-    Deque<Integer> digits = new ArrayDeque<>();
-    for (long rest = unsigned; rest != 0; rest = Long.divideUnsigned(rest, WireType.NUMERIC_BASE)) {
-      digits.push((int) Long.remainderUnsigned(rest, WireType.NUMERIC_BASE));
-    }
-    // The count, the first digit's weight, then no sign and no decimal places.
-    putShort(output, digits.size());
-    putShort(output, Math.max(0, digits.size() - 1));
-    output.putInt(0);
-    digits.forEach(digit -> putShort(output, digit));
   }
 
   /** Leaves room for a length, which means NULL until it is set. */

@@ -1,30 +1,40 @@
 package io.tallow.gateway.postgres;
 
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
-import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL types that clients may send. Results use only one for each {@link ValueType}. */
 enum WireType {
   BOOL(16, 1000, 1, ValueType.BOOLEAN),
-  INT2(21, 1005, 2, ValueType.BIGINT),
-  INT4(23, 1007, 4, ValueType.BIGINT),
+  INT2(21, 1005, 2, ValueType.SMALLINT),
+  INT4(23, 1007, 4, ValueType.INTEGER),
   INT8(20, 1016, 8, ValueType.BIGINT),
-  FLOAT4(700, 1021, 4, ValueType.DOUBLE),
+  FLOAT4(700, 1021, 4, ValueType.REAL),
   FLOAT8(701, 1022, 8, ValueType.DOUBLE),
-  NUMERIC(1700, 1231, -1, ValueType.DOUBLE),
+  NUMERIC(1700, 1231, -1, ValueType.NUMERIC),
   TEXT(25, 1009, -1, ValueType.TEXT),
   VARCHAR(1043, 1015, -1, ValueType.TEXT),
-  DATE(1082, 1182, 4, ValueType.TIMESTAMP),
-  TIMESTAMP(1114, 1115, 8, ValueType.TIMESTAMP),
+  DATE(1082, 1182, 4, ValueType.DATE),
+  TIME(1083, 1183, 8, ValueType.TIME),
+  TIMESTAMP(1114, 1115, 8, ValueType.LOCAL_TIMESTAMP),
   TIMESTAMPTZ(1184, 1185, 8, ValueType.TIMESTAMP),
   INTERVAL(1186, 1187, 16, ValueType.INTERVAL);
 
-  /** Binary times count microseconds from here. */
-  static final Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
+  /** Binary dates and times count days and microseconds from the year 2000. */
+  static final long EPOCH_DAY = 10_957;
 
-  /** A binary NUMERIC is a list of digits in this base. */
-  static final int NUMERIC_BASE = 10_000;
+  static final long EPOCH_MICROS = EPOCH_DAY * (Timestamps.DAY / Timestamps.MICROSECOND);
+
+  /** What a binary NUMERIC can have for a sign, apart from zero. */
+  static final int NEGATIVE = 0x4000;
+
+  static final int NAN = 0xC000;
+  static final int INFINITY = 0xD000;
+  static final int MINUS_INFINITY = 0xF000;
+
+  private static final List<WireType> ALL = List.of(values());
 
   final int oid;
   final int arrayOid;
@@ -38,17 +48,15 @@ enum WireType {
     this.valueType = valueType;
   }
 
-  /** Times are always TIMESTAMPTZ: clients read a zoneless one in their own zone, and shift it. */
+  /** For an array, its elements' type. */
   static WireType of(ValueType type) {
-    return switch (type) {
-      case BOOLEAN -> BOOL;
-      case BIGINT -> INT8;
-      case UNSIGNED -> NUMERIC;
-      case DOUBLE -> FLOAT8;
-      case TEXT -> TEXT;
-      case TIMESTAMP -> TIMESTAMPTZ;
-      case INTERVAL -> INTERVAL;
-    };
+    for (WireType wire : ALL) {
+      if (wire.valueType == type.element()) {
+        return wire;
+      }
+    }
+    // Unsigned integers, which PostgreSQL lacks.
+    return NUMERIC;
   }
 
   /** Intervals go out as text, since pgjdbc can read their own type only by way of pg_catalog. */
@@ -58,7 +66,7 @@ enum WireType {
 
   /** The type with this id or whose array has it. Null for any other, which counts as untyped. */
   static @Nullable WireType withOid(int oid) {
-    for (WireType type : values()) {
+    for (WireType type : ALL) {
       if (type.oid == oid || type.arrayOid == oid) {
         return type;
       }

@@ -2,16 +2,35 @@ package io.tallow.model.expression;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Operators built on {@link ValueOrder}. */
 final class Comparisons {
   private Comparisons() {}
 
-  static Vector compare(
-      Expression.Call call, Rows rows, boolean ifLess, boolean ifEqual, boolean ifGreater) {
+  /** Tells from an order whether a comparison holds. */
+  static IntPredicate outcome(Operation comparison) {
+    return switch (comparison) {
+      case EQUAL -> order -> order == 0;
+      case NOT_EQUAL -> order -> order != 0;
+      case LESS -> order -> order < 0;
+      case LESS_OR_EQUAL -> order -> order <= 0;
+      case GREATER -> order -> order > 0;
+      default -> order -> order >= 0;
+    };
+  }
+
+  static RowFunction ofPacked(Operation comparison) {
+    IntPredicate holds = outcome(comparison);
+    return row ->
+        holds.test(ValueOrder.compareValues(row.type(0), row.get(0), row.get(1))) ? 1L : 0L;
+  }
+
+  static Vector compare(Expression.Call call, Rows rows) {
     Operands operands = new Operands(call, rows);
     ValueType type = operands.type(0);
-    long[] outcomes = {ifLess ? 1 : 0, ifEqual ? 1 : 0, ifGreater ? 1 : 0};
+    IntPredicate holds = outcome(call.operation());
+    long[] outcomes = {holds.test(-1) ? 1 : 0, holds.test(0) ? 1 : 0, holds.test(1) ? 1 : 0};
     if (type == ValueType.TEXT) {
       return operands.toLongs(row ->
           outcomes[
@@ -21,7 +40,7 @@ final class Comparisons {
     }
     // Comparing cannot fail, so null rows are compared too, and the loops have nothing to skip.
     long[] truth = new long[rows.size()];
-    if (type == ValueType.DOUBLE) {
+    if (type.storage() == ValueType.Storage.DOUBLES) {
       double[] left = operands.doubles(0);
       double[] right = operands.doubles(1);
       for (int row = 0; row < truth.length; row++) {
@@ -51,7 +70,10 @@ final class Comparisons {
 
   /** Equal doubles can differ in their bits: there are two zeros and many NaNs. */
   private static Expression.Constant canonical(Expression.Constant constant) {
-    return constant.type() == ValueType.DOUBLE
+    if (constant.type().isPacked()) {
+      return Expression.Constant.of(ValueOrder.identity(constant.type(), constant.asText()));
+    }
+    return constant.type().storage() == ValueType.Storage.DOUBLES
         ? Expression.Constant.of(ValueType.BIGINT, ValueOrder.rank(constant.asDouble()))
         : constant;
   }

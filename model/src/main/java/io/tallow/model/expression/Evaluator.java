@@ -4,7 +4,6 @@ import static io.tallow.model.expression.Arithmetic.mapDoubles;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /** Evaluates expressions a column at a time, with PostgreSQL's results and errors. */
 public final class Evaluator {
@@ -18,7 +17,10 @@ public final class Evaluator {
       case Expression.Column column -> rows.column(column.id());
       case Expression.Constant constant -> constant.repeat(rows.size());
       case Expression.Bucket bucket -> TimeFunctions.bucket(bucket, rows);
-      case Expression.Call call -> call(call, rows);
+      case Expression.Call call -> {
+        RowFunction function = RowFunction.of(call);
+        yield function == null ? call(call, rows) : RowByRow.evaluate(call, function, rows);
+      }
     };
   }
 
@@ -49,12 +51,8 @@ public final class Evaluator {
       case IS_NULL -> Conditionals.isNull(evaluate(call.argument(0), rows));
       case CASE -> Conditionals.choose(call, rows);
       case COALESCE -> Conditionals.coalesce(call, rows);
-      case EQUAL -> Comparisons.compare(call, rows, false, true, false);
-      case NOT_EQUAL -> Comparisons.compare(call, rows, true, false, true);
-      case LESS -> Comparisons.compare(call, rows, true, false, false);
-      case LESS_OR_EQUAL -> Comparisons.compare(call, rows, true, true, false);
-      case GREATER -> Comparisons.compare(call, rows, false, false, true);
-      case GREATER_OR_EQUAL -> Comparisons.compare(call, rows, false, true, true);
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          Comparisons.compare(call, rows);
       case IN -> Comparisons.in(call, rows);
       case GREATEST -> Comparisons.extreme(call, rows, 1);
       case LEAST -> Comparisons.extreme(call, rows, -1);
@@ -73,10 +71,10 @@ public final class Evaluator {
       case SIGN -> mapDoubles(call, rows, x -> x > 0 ? 1 : x < 0 ? -1 : 0);
       case SQRT -> mapDoubles(call, rows, Math::sqrt);
       case CBRT -> mapDoubles(call, rows, Math::cbrt);
-      case EXP -> mapDoubles(call, rows, Math::exp);
+      case EXP -> mapDoubles(call, rows, Arithmetic::exp);
       case LN -> mapDoubles(call, rows, Math::log);
       case LOG10 -> mapDoubles(call, rows, Math::log10);
-      case POWER -> Arithmetic.combineDoubles(new Operands(call, rows), Math::pow);
+      case POWER -> Arithmetic.combineDoubles(new Operands(call, rows), Arithmetic::power);
       case SIN -> mapDoubles(call, rows, Math::sin);
       case COS -> mapDoubles(call, rows, Math::cos);
       case TAN -> mapDoubles(call, rows, Math::tan);
@@ -84,11 +82,16 @@ public final class Evaluator {
       case ACOS -> mapDoubles(call, rows, Math::acos);
       case ATAN -> mapDoubles(call, rows, Math::atan);
       case ATAN2 -> Arithmetic.combineDoubles(new Operands(call, rows), Math::atan2);
-      case DEGREES -> mapDoubles(call, rows, Math::toDegrees);
+      case SINH -> mapDoubles(call, rows, Math::sinh);
+      case COSH -> mapDoubles(call, rows, Math::cosh);
+      case TANH -> mapDoubles(call, rows, Math::tanh);
+      case DEGREES -> mapDoubles(call, rows, x -> x / (Math.PI / 180));
       case RADIANS -> mapDoubles(call, rows, Math::toRadians);
+      case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT -> Arithmetic.bits(call, rows);
+      case WIDTH_BUCKET -> Arithmetic.widthBucket(new Operands(call, rows));
       case CONCATENATE -> TextFunctions.concatenate(new Operands(call, rows));
-      case LOWER -> TextFunctions.map(call, rows, text -> text.toLowerCase(Locale.ROOT));
-      case UPPER -> TextFunctions.map(call, rows, text -> text.toUpperCase(Locale.ROOT));
+      case LOWER -> TextFunctions.map(call, rows, Character::toLowerCase);
+      case UPPER -> TextFunctions.map(call, rows, Character::toUpperCase);
       case LENGTH -> TextFunctions.length(new Operands(call, rows));
       case SUBSTRING -> TextFunctions.substring(new Operands(call, rows));
       case LEFT -> TextFunctions.left(new Operands(call, rows));
@@ -102,10 +105,12 @@ public final class Evaluator {
       case MATCHES -> Patterns.matches(new Operands(call, rows));
       case TO_LOCAL -> TimeFunctions.toLocal(new Operands(call, rows));
       case FROM_LOCAL -> TimeFunctions.fromLocal(new Operands(call, rows));
-      case ADD_MONTHS -> TimeFunctions.addMonths(new Operands(call, rows));
+      case FIRST_AT_LOCAL -> TimeFunctions.firstAtLocal(new Operands(call, rows));
       case MONTH_BUCKET -> TimeFunctions.monthBucket(new Operands(call, rows));
       case EXTRACT -> TimeFunctions.extract(new Operands(call, rows));
+      case FROM_NANOS -> Casts.fromNanos(new Operands(call, rows));
       case CAST -> Casts.cast(new Operands(call, rows));
+      default -> throw new IllegalArgumentException(operation + " is a row function");
     };
   }
 }

@@ -52,7 +52,9 @@ public sealed interface Expression {
   /** In a scan the id is the schema's column id; above a scan it is a position. */
   record Column(int id, ValueType type) implements Expression {}
 
-  /** Text is in {@code text}, everything else in {@code bits}. With neither, it is NULL. */
+  /**
+   * Text and packed values are in {@code text}, the rest in {@code bits}. With neither, it is NULL.
+   */
   record Constant(ValueType type, @Nullable Long bits, @Nullable String text)
       implements Expression {
     public static final Constant TRUE = of(ValueType.BOOLEAN, 1);
@@ -77,8 +79,8 @@ public sealed interface Expression {
       }
       return switch (vector) {
         case Vector.Longs longs -> of(type, longs.values()[row]);
-        case Vector.Doubles doubles -> of(doubles.values()[row]);
-        case Vector.Texts texts -> of(texts.get(row));
+        case Vector.Doubles doubles -> of(type, Double.doubleToRawLongBits(doubles.values()[row]));
+        case Vector.Texts texts -> new Constant(type, null, texts.get(row));
       };
     }
 
@@ -104,7 +106,7 @@ public sealed interface Expression {
 
     /** This value, {@code count} times. */
     public Vector repeat(int count) {
-      if (type == ValueType.TEXT) {
+      if (type.storage() == ValueType.Storage.TEXTS) {
         @Nullable String[] values = new String[count];
         Arrays.fill(values, text);
         return new Vector.Texts(values, count);
@@ -114,7 +116,7 @@ public sealed interface Expression {
         nulls = new boolean[count];
         Arrays.fill(nulls, true);
       }
-      if (type == ValueType.DOUBLE) {
+      if (type.storage() == ValueType.Storage.DOUBLES) {
         double[] values = new double[count];
         Arrays.fill(values, bits == null ? 0 : asDouble());
         return new Vector.Doubles(values, nulls, count);
@@ -145,7 +147,7 @@ public sealed interface Expression {
   record Bucket(Expression input, long width, long origin) implements Expression {
     @Override
     public ValueType type() {
-      return ValueType.TIMESTAMP;
+      return input.type();
     }
 
     public long floor(long time) {

@@ -9,10 +9,30 @@ final class Failures {
 
   static TallowException outOfRange(ValueType type) {
     return new TallowException(
-        type == ValueType.TIMESTAMP ? ErrorCode.TIME_OUT_OF_RANGE : ErrorCode.OUT_OF_RANGE,
-        type == ValueType.TIMESTAMP
-            ? "timestamp out of range: times run from 1677-09-22 to 2262-04-11"
+        isTemporal(type) ? ErrorCode.TIME_OUT_OF_RANGE : ErrorCode.OUT_OF_RANGE,
+        type.isTimestamp()
+            ? "timestamp out of range: times run from 1677-09-22 to 2262-04-11, and others, like"
+                + " infinity, can only be compared with"
             : type.sqlName() + " out of range");
+  }
+
+  static TallowException fieldOutOfRange(String text) {
+    return new TallowException(
+        ErrorCode.TIME_OUT_OF_RANGE,
+        "date/time field value out of range: \"" + shortened(text) + "\"");
+  }
+
+  static TallowException unsupported(String feature) {
+    return new TallowException(ErrorCode.NOT_SUPPORTED, feature + " is not supported");
+  }
+
+  static TallowException unknownUnit(String unit, ValueType type) {
+    return invalidArgument(
+        "unit \"" + shortened(unit) + "\" is not supported for type " + type.sqlName());
+  }
+
+  static TallowException unknownZone(String name) {
+    return invalidArgument("time zone \"" + shortened(name) + "\" not recognized");
   }
 
   static TallowException divisionByZero() {
@@ -24,10 +44,19 @@ final class Failures {
   }
 
   static TallowException invalidText(ValueType type, String text) {
-    boolean temporal = type == ValueType.TIMESTAMP || type == ValueType.INTERVAL;
-    String shown = text.length() > 100 ? text.substring(0, 100) + "..." : text;
     return new TallowException(
-        temporal ? ErrorCode.INVALID_TIME : ErrorCode.INVALID_TEXT,
-        "invalid input syntax for type " + type.sqlName() + ": \"" + shown + "\"");
+        isTemporal(type) ? ErrorCode.INVALID_TIME : ErrorCode.INVALID_TEXT,
+        "invalid input syntax for type " + type.sqlName() + ": \"" + shortened(text) + "\"");
+  }
+
+  static String shortened(String text) {
+    return text.length() > 100 ? text.substring(0, 100) + "..." : text;
+  }
+
+  private static boolean isTemporal(ValueType type) {
+    return type.isTimestamp()
+        || type == ValueType.INTERVAL
+        || type == ValueType.DATE
+        || type == ValueType.TIME;
   }
 }

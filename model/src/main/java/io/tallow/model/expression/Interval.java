@@ -1,126 +1,156 @@
 package io.tallow.model.expression;
 
+import static io.tallow.model.expression.Timestamps.DAY;
+import static io.tallow.model.expression.Timestamps.MICROSECOND;
+
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.LocalTime;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.time.Duration;
 
-/** An interval as written. Months and days stay apart because their lengths vary. */
-public record Interval(long months, long days, long nanos) {
-  private static final Pattern PART =
-      Pattern.compile(
-          "\\G *(?:([+-]?)(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d{1,9})?))?"
-              + "|([+-]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20})(?:e[+-]?\\d\\d?)?)"
-              + " *([a-z]*)),?");
-  private static final Pattern ISO_8601 = Pattern.compile("p([^t]*)(?:t(.+))?");
-  private static final int DAYS_IN_MONTH = 30;
+/** An interval. Months and days stay apart from the time, because their lengths vary. */
+public record Interval(long months, long days, Duration time) implements Comparable<Interval> {
+  static final int DAYS_IN_MONTH = 30;
 
-  /** Reads spellings such as "1 hour 30 minutes", "300.000s", "2 days 01:00:00" and "PT5M". */
+  private static final long SECONDS_IN_DAY = 86_400;
+  private static final Duration LONGEST_TIME = ofMicros(Long.MAX_VALUE);
+  private static final Duration SHORTEST_TIME = ofMicros(Long.MIN_VALUE);
+
+  public static final Interval ZERO = new Interval(0, 0, Duration.ZERO);
+
+  public Interval {
+    if ((int) months != months
+        || (int) days != days
+        || time.compareTo(LONGEST_TIME) > 0
+        || time.compareTo(SHORTEST_TIME) < 0) {
+      throw Failures.outOfRange(ValueType.INTERVAL);
+    }
+  }
+
+  public Interval(long months, long days, long nanos) {
+    this(months, days, Duration.ofNanos(nanos));
+  }
+
   public static Interval parse(String text) {
-    String spelling = text.strip().toLowerCase(Locale.ROOT);
-    Matcher iso = ISO_8601.matcher(spelling);
-    if (iso.matches()) {
-      spelling = iso.group(1).replace("m", "mon") + Objects.requireNonNullElse(iso.group(2), "");
-    }
-    boolean ago = spelling.endsWith(" ago");
-    spelling = ago ? spelling.substring(0, spelling.length() - " ago".length()) : spelling;
-    Interval total = new Interval(0, 0, 0);
-    int end = 0;
-    try {
-      for (Matcher part = PART.matcher(spelling); part.find(); end = part.end()) {
-        total = total.plus(part.group(5) == null ? clock(part) : quantity(part, text));
-      }
-    } catch (ArithmeticException overflow) {
-      throw Failures.outOfRange(ValueType.INTERVAL);
-    }
-    if (end == 0 || end < spelling.length()) {
-      throw Failures.invalidText(ValueType.INTERVAL, text);
-    }
-    return ago ? total.negate() : total;
-  }
-
-  /** The length with days of 24 hours and months of 30 days, as PostgreSQL compares intervals. */
-  public long totalNanos() {
-    try {
-      long wholeDays = Math.addExact(Math.multiplyExact(months, DAYS_IN_MONTH), days);
-      return Math.addExact(Math.multiplyExact(wholeDays, Timestamps.DAY), nanos);
-    } catch (ArithmeticException overflow) {
-      throw Failures.outOfRange(ValueType.INTERVAL);
-    }
-  }
-
-  public Interval negate() {
-    return new Interval(-months, -days, -nanos);
-  }
-
-  public Interval plus(Interval other) {
-    return new Interval(
-        Math.addExact(months, other.months),
-        Math.addExact(days, other.days),
-        Math.addExact(nanos, other.nanos));
-  }
-
-  /** Multiplies, spilling fractions of months into days and of days into nanoseconds. */
-  public Interval times(BigDecimal factor) {
-    BigDecimal[] scaledMonths = wholeAndFraction(factor.multiply(BigDecimal.valueOf(months)));
-    BigDecimal[] scaledDays =
-        wholeAndFraction(
-            factor
-                .multiply(BigDecimal.valueOf(days))
-                .add(scaledMonths[1].multiply(BigDecimal.valueOf(DAYS_IN_MONTH))));
-    BigDecimal scaledNanos =
-        factor
-            .multiply(BigDecimal.valueOf(nanos))
-            .add(scaledDays[1].multiply(BigDecimal.valueOf(Timestamps.DAY)));
-    return new Interval(
-        scaledMonths[0].longValueExact(),
-        scaledDays[0].longValueExact(),
-        scaledNanos.setScale(0, RoundingMode.HALF_EVEN).longValueExact());
+    return IntervalText.parse(text, "second");
   }
 
   /** Writes a length as PostgreSQL writes the difference of two times. */
   public static String format(long nanos) {
-    long days = nanos / Timestamps.DAY;
-    long rest = Math.abs(nanos % Timestamps.DAY);
-    String dayPart = days + (days == 1 ? " day" : " days");
-    if (days != 0 && rest == 0) {
-      return dayPart;
+    return new Interval(0, nanos / DAY, nanos % DAY).toString();
+  }
+
+  /** The length with days of 24 hours and months of 30 days, as PostgreSQL compares intervals. */
+  public Duration length() {
+    return time.plusDays(months * DAYS_IN_MONTH + days);
+  }
+
+  public long totalNanos() {
+    try {
+      return length().toNanos();
+    } catch (ArithmeticException overflow) {
+      throw Failures.outOfRange(ValueType.INTERVAL);
     }
-    String clock = java.time.format.DateTimeFormatter.ISO_TIME.format(LocalTime.ofNanoOfDay(rest));
-    return (days == 0 ? "" : dayPart + " ") + (nanos < 0 ? "-" : "") + clock;
   }
 
-  private static BigDecimal[] wholeAndFraction(BigDecimal value) {
-    return value.divideAndRemainder(BigDecimal.ONE);
+  /** The time alone, without the months and days. */
+  public long nanos() {
+    return new Interval(0, 0, time).totalNanos();
   }
 
-  private static Interval clock(Matcher part) {
-    long minutes = Long.parseLong(part.group(2)) * 60 + Long.parseLong(part.group(3));
-    BigDecimal seconds = new BigDecimal(Objects.requireNonNullElse(part.group(4), "0"));
-    Interval length =
-        new Interval(0, 0, Timestamps.SECOND).times(seconds.add(BigDecimal.valueOf(minutes * 60)));
-    return part.group(1).equals("-") ? length.negate() : length;
+  public BigDecimal seconds() {
+    return BigDecimal.valueOf(time.getSeconds()).add(BigDecimal.valueOf(time.getNano(), 9));
   }
 
-  private static Interval quantity(Matcher part, String text) {
-    Interval unit =
-        switch (part.group(6)) {
-          case "ns", "nanosecond", "nanoseconds" -> new Interval(0, 0, 1);
-          case "us", "usec", "usecs", "microsecond", "microseconds" -> new Interval(0, 0, 1_000);
-          case "ms", "msec", "msecs", "millisecond", "milliseconds" ->
-              new Interval(0, 0, 1_000_000);
-          case "", "s", "sec", "secs", "second", "seconds" -> new Interval(0, 0, Timestamps.SECOND);
-          case "m", "min", "mins", "minute", "minutes" -> new Interval(0, 0, Timestamps.MINUTE);
-          case "h", "hr", "hrs", "hour", "hours" -> new Interval(0, 0, Timestamps.HOUR);
-          case "d", "day", "days" -> new Interval(0, 1, 0);
-          case "w", "week", "weeks" -> new Interval(0, 7, 0);
-          case "mon", "mons", "month", "months" -> new Interval(1, 0, 0);
-          case "y", "yr", "yrs", "year", "years" -> new Interval(12, 0, 0);
-          default -> throw Failures.invalidText(ValueType.INTERVAL, text);
-        };
-    return unit.times(new BigDecimal(part.group(5)));
+  public Interval negate() {
+    return new Interval(-months, -days, time.negated());
+  }
+
+  public Interval plus(Interval other) {
+    return new Interval(months + other.months, days + other.days, time.plus(other.time));
+  }
+
+  Interval times(long factor) {
+    return new Interval(
+        Math.multiplyExact(months, factor),
+        Math.multiplyExact(days, factor),
+        time.multipliedBy(factor));
+  }
+
+  /**
+   * Multiplies and divides. Fractions of months spill into days, and those of days into the time,
+   * which gets parts of a microsecond only if it had some.
+   */
+  public Interval scaled(double factor, double divisor) {
+    if (divisor == 0) {
+      throw Failures.divisionByZero();
+    }
+    double newMonths = months * factor / divisor;
+    double newDays = days * factor / divisor;
+    double spilledDays = toMillionths(newMonths % 1 * DAYS_IN_MONTH);
+    double spilledSeconds = toMillionths((newDays % 1 + spilledDays % 1) * SECONDS_IN_DAY);
+    boolean coarse = time.toNanosPart() % MICROSECOND == 0;
+    int decimals = coarse ? 6 : 9;
+    double units = seconds().movePointRight(decimals).doubleValue() * factor / divisor;
+    units = Math.rint(units + spilledSeconds % SECONDS_IN_DAY * (coarse ? 1e6 : 1e9));
+    if (!Double.isFinite(units) || Math.abs(newDays) + Math.abs(units) > 1e30) {
+      throw Failures.outOfRange(ValueType.INTERVAL);
+    }
+    return new Interval(
+        (long) newMonths,
+        (int) newDays == (long) newDays
+            ? (long) newDays + (long) spilledDays + (long) (spilledSeconds / SECONDS_IN_DAY)
+            : Long.MAX_VALUE,
+        ofSeconds(new BigDecimal(units).movePointLeft(decimals)));
+  }
+
+  /** Rounds the seconds to so many decimals, half away from zero. */
+  public Interval rounded(int decimals) {
+    return new Interval(
+        months, days, ofSeconds(seconds().setScale(decimals, RoundingMode.HALF_UP)));
+  }
+
+  /** Makes a day of each 24 hours, and gives the days and the time one sign. */
+  Interval justifyHours() {
+    Duration total = time.plusDays(days);
+    long wholeDays = total.dividedBy(Duration.ofDays(1));
+    return new Interval(months, wholeDays, total.minusDays(wholeDays));
+  }
+
+  /** Makes a month of each 30 days, and gives the months and the days one sign. */
+  Interval justifyDays() {
+    long total = months * DAYS_IN_MONTH + days;
+    return new Interval(total / DAYS_IN_MONTH, total % DAYS_IN_MONTH, time);
+  }
+
+  Interval justify() {
+    long total = length().dividedBy(Duration.ofDays(1));
+    return new Interval(total / DAYS_IN_MONTH, total % DAYS_IN_MONTH, length().minusDays(total));
+  }
+
+  @Override
+  public int compareTo(Interval other) {
+    return length().compareTo(other.length());
+  }
+
+  @Override
+  public String toString() {
+    return IntervalText.format(this);
+  }
+
+  static Duration ofSeconds(BigDecimal seconds) {
+    if (seconds.abs().doubleValue() > 1e15) {
+      throw Failures.outOfRange(ValueType.INTERVAL);
+    }
+    BigDecimal whole = seconds.setScale(0, RoundingMode.DOWN);
+    BigDecimal nanos = seconds.subtract(whole).setScale(9, RoundingMode.HALF_EVEN);
+    return Duration.ofSeconds(whole.longValue(), nanos.unscaledValue().longValue());
+  }
+
+  private static Duration ofMicros(long micros) {
+    return Duration.ofSeconds(micros / 1_000_000, micros % 1_000_000 * MICROSECOND);
+  }
+
+  private static double toMillionths(double value) {
+    return Math.rint(value * 1e6) / 1e6;
   }
 }

@@ -86,6 +86,11 @@ final class Operands {
     } catch (ArithmeticException | DateTimeException overflow) {
       throw Failures.outOfRange(call.type());
     }
+    if (call.type() == ValueType.INTEGER || call.type() == ValueType.SMALLINT) {
+      for (long value : values) {
+        Casts.fit(call.type(), value);
+      }
+    }
     return new Vector.Longs(values, nulls, size);
   }
 
@@ -100,6 +105,9 @@ final class Operands {
         values[row] = atRow.applyAsDouble(row);
       }
     }
+    for (int row = 0; call.type() == ValueType.REAL && row < size; row++) {
+      values[row] = Casts.toReal(values[row]);
+    }
     return new Vector.Doubles(values, nulls, size);
   }
 
@@ -111,7 +119,7 @@ final class Operands {
         String value = atRow.apply(row);
         values[row] = value;
         characters += value.length();
-        TextFunctions.checkComputedSize(characters);
+        TextLimits.count(value.length(), characters);
       }
     }
     return new Vector.Texts(values, size);

@@ -1,31 +1,29 @@
 package io.tallow.model.expression;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
-import java.util.function.UnaryOperator;
+import java.util.function.IntUnaryOperator;
 
 /** Functions on text. Positions and lengths count code points. */
 final class TextFunctions {
-  /** Nested replacements grow text exponentially, so one call's output is capped. */
-  private static final long MOST_COMPUTED_CHARACTERS = 1 << 26;
-
   private TextFunctions() {}
 
-  static void checkComputedSize(long characters) {
-    if (characters > MOST_COMPUTED_CHARACTERS) {
-      throw new TallowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "an expression computes more than " + MOST_COMPUTED_CHARACTERS + " characters of text");
-    }
-  }
-
-  static Vector map(Expression.Call call, Rows rows, UnaryOperator<String> function) {
+  /** Maps each character alone, as PostgreSQL does: the capital of ß is not SS. */
+  static Vector map(Expression.Call call, Rows rows, IntUnaryOperator function) {
     Operands operands = new Operands(call, rows);
-    return operands.toTexts(row -> function.apply(operands.text(0, row)));
+    return operands.toTexts(row -> {
+      String text = operands.text(0, row);
+      StringBuilder mapped = new StringBuilder(text.length());
+      for (int at = 0; at < text.length(); at += Character.charCount(text.codePointAt(at))) {
+        mapped.appendCodePoint(function.applyAsInt(text.codePointAt(at)));
+      }
+      return mapped.toString();
+    });
   }
 
   static Vector concatenate(Operands operands) {
-    return operands.toTexts(row -> operands.text(0, row) + operands.text(1, row));
+    return operands.toTexts(row -> {
+      TextLimits.checkValue((long) operands.text(0, row).length() + operands.text(1, row).length());
+      return operands.text(0, row) + operands.text(1, row);
+    });
   }
 
   static Vector length(Operands operands) {
@@ -73,7 +71,13 @@ final class TextFunctions {
       if (target.isEmpty()) {
         return text;
       }
-      checkComputedSize((long) text.length() / target.length() * replacement.length());
+      long length = text.length();
+      for (int at = text.indexOf(target);
+          at >= 0;
+          at = text.indexOf(target, at + target.length())) {
+        length += replacement.length() - target.length();
+      }
+      TextLimits.checkValue(length);
       return text.replace(target, replacement);
     });
   }
@@ -130,7 +134,7 @@ final class TextFunctions {
     return Math.clamp(operands.longs(index)[row], Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
-  private static String slice(String text, long from, long to) {
+  static String slice(String text, long from, long to) {
     int length = length(text);
     int start = Math.clamp(from, 0, length);
     int end = Math.clamp(to, start, length);

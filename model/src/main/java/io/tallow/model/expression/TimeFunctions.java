@@ -1,20 +1,18 @@
 package io.tallow.model.expression;
 
-import io.tallow.model.TallowException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.function.LongUnaryOperator;
 
-/** Calendar arithmetic. Zones enter only through {@code toLocal} and {@code fromLocal}. */
+/** Calendar arithmetic on columns of times. */
 final class TimeFunctions {
-  private static final LocalDate FIRST_MONTH_BUCKET = LocalDate.of(2000, 1, 1);
-
   private TimeFunctions() {}
 
   static Vector bucket(Expression.Bucket bucket, Rows rows) {
@@ -34,101 +32,109 @@ final class TimeFunctions {
   }
 
   static Vector fromLocal(Operands operands) {
-    long[] times = operands.longs(0);
     ZoneId zone = Timestamps.zone(operands.constantText(1));
-    LongUnaryOperator instant =
-        rememberingLast(local -> Timestamps.of(Timestamps.inUtc(local), zone));
-    return operands.toLongs(row -> instant.applyAsLong(times[row]));
+    return map(operands, 1, local -> Timestamps.of(Timestamps.inUtc(local), zone));
   }
 
-  static Vector addMonths(Operands operands) {
-    long[] times = operands.longs(0);
-    long[] months = operands.longs(1);
-    return operands.toLongs(
-        row -> Timestamps.of(Timestamps.inUtc(times[row]).plusMonths(months[row]), ZoneOffset.UTC));
+  static Vector firstAtLocal(Operands operands) {
+    ZoneId zone = Timestamps.zone(operands.constantText(1));
+    return map(
+        operands,
+        1,
+        local -> {
+          LocalDateTime reading = Timestamps.inUtc(local);
+          ZoneOffsetTransition change = zone.getRules().getTransition(reading);
+          return change == null
+              ? Timestamps.of(reading, zone)
+              : Timestamps.of(
+                  change.isGap() ? change.getDateTimeBefore() : reading, change.getOffsetBefore());
+        });
   }
 
   static Vector monthBucket(Operands operands) {
-    long[] times = operands.longs(0);
     long width = operands.constant(1).asLong();
-    LongUnaryOperator startOfDay =
-        rememberingLast(day -> {
+    long origin = operands.constant(2).asLong();
+    return map(
+        operands,
+        Timestamps.DAY,
+        day -> {
           LocalDate month = LocalDate.ofEpochDay(day).withDayOfMonth(1);
-          long excess = Math.floorMod(FIRST_MONTH_BUCKET.until(month).toTotalMonths(), width);
+          long excess = Math.floorMod(LocalDate.EPOCH.until(month).toTotalMonths() - origin, width);
           return Timestamps.of(month.minusMonths(excess).atStartOfDay(), ZoneOffset.UTC);
         });
-    return operands.toLongs(
-        row -> startOfDay.applyAsLong(Math.floorDiv(times[row], Timestamps.DAY)));
   }
 
   static Vector extract(Operands operands) {
     long[] times = operands.longs(0);
     String field = operands.constantText(1);
-    if (field.equals("epoch")) {
-      // Whole seconds first: a time in nanoseconds has more digits than a double.
-      return operands.toDoubles(row -> {
-        long seconds = times[row] / Timestamps.SECOND;
-        return seconds + (times[row] % Timestamps.SECOND) / 1e9;
-      });
+    ValueType type = operands.type(0);
+    if (type == ValueType.DATE) {
+      return map(operands, 1, day -> ofDate(field, day, type));
     }
-    if (field.endsWith("second")) {
-      double unit = nanosIn(field);
-      return operands.toDoubles(row -> Math.floorMod(times[row], Timestamps.MINUTE) / unit);
-    }
-    LongUnaryOperator ofMinute =
-        rememberingLast(
-            minute -> field(field, LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC)));
-    return operands.toDoubles(
-        row -> (double) ofMinute.applyAsLong(Math.floorDiv(times[row], Timestamps.MINUTE)));
-  }
-
-  private static double nanosIn(String unit) {
-    return switch (unit) {
-      case "second" -> 1e9;
-      case "millisecond" -> 1e6;
-      case "microsecond" -> 1e3;
-      default -> throw unknownUnit(unit);
-    };
-  }
-
-  private static int field(String field, LocalDateTime time) {
     return switch (field) {
-      case "year" -> time.getYear();
-      case "isoyear" -> time.get(IsoFields.WEEK_BASED_YEAR);
-      case "quarter" -> time.get(IsoFields.QUARTER_OF_YEAR);
-      case "month" -> time.getMonthValue();
-      case "week" -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
-      case "day" -> time.getDayOfMonth();
-      case "doy" -> time.getDayOfYear();
-      case "dow" -> time.getDayOfWeek().getValue() % 7;
-      case "isodow" -> time.getDayOfWeek().getValue();
-      case "hour" -> time.getHour();
-      case "minute" -> time.getMinute();
-      default -> throw unknownUnit(field);
+      case "second" -> operands.toLongs(row -> Math.floorMod(times[row], Timestamps.MINUTE));
+      case "minute" -> map(operands, Timestamps.MINUTE, minute -> Math.floorMod(minute, 60));
+      case "hour" ->
+          map(operands, Timestamps.HOUR, n -> type == ValueType.TIME ? n : Math.floorMod(n, 24));
+      default -> map(operands, Timestamps.DAY, day -> ofDate(field, day, type));
     };
   }
 
-  private static TallowException unknownUnit(String unit) {
-    return Failures.invalidArgument("unit \"" + unit + "\" is not supported");
-  }
-
-  /** Times come in order, so neighbours mostly share a calendar's answer, which is slow to get. */
-  private static LongUnaryOperator rememberingLast(LongUnaryOperator function) {
-    return new LongUnaryOperator() {
-      private boolean known;
-      private long input;
-      private long output;
-
-      @Override
-      public long applyAsLong(long next) {
-        if (!known || next != input) {
-          output = function.applyAsLong(next);
-          input = next;
-          known = true;
+  private static long ofDate(String field, long day, ValueType type) {
+    if (!Dates.isFinite(day)) {
+      throw Failures.unsupported("a field of an infinite date");
+    }
+    LocalDate date = LocalDate.ofEpochDay(day);
+    return switch (type == ValueType.TIME ? "" : field) {
+      case "millennium" -> withoutZero(Math.ceilDiv(date.getYear(), 1000));
+      case "century" -> withoutZero(Math.ceilDiv(date.getYear(), 100));
+      case "decade" -> Math.floorDiv(date.getYear(), 10);
+      case "year" -> withoutZero(date.getYear());
+      case "isoyear" -> withoutZero(date.get(IsoFields.WEEK_BASED_YEAR));
+      case "quarter" -> date.get(IsoFields.QUARTER_OF_YEAR);
+      case "month" -> date.getMonthValue();
+      case "week" -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+      case "day" -> date.getDayOfMonth();
+      case "doy" -> date.getDayOfYear();
+      case "dow" -> date.getDayOfWeek().getValue() % 7;
+      case "isodow" -> date.getDayOfWeek().getValue();
+      case "epoch" -> day * (Timestamps.DAY / Timestamps.SECOND);
+      case "julian" -> {
+        if (type != ValueType.DATE) {
+          throw Failures.unknownUnit(field, type);
         }
-        return output;
+        yield date.getLong(JulianFields.JULIAN_DAY);
       }
+      default -> throw Failures.unknownUnit(field, type);
     };
+  }
+
+  /** 1 BC comes right before 1 AD. */
+  private static int withoutZero(int count) {
+    return count > 0 ? count : count - 1;
+  }
+
+  /**
+   * Applies a function to the whole units in each time. Times come in order, so neighbours mostly
+   * share a calendar's answer, which is slow to get.
+   */
+  private static Vector map(Operands operands, long unit, LongUnaryOperator function) {
+    long[] times = operands.longs(0);
+    var last =
+        new Object() {
+          boolean known;
+          long input;
+          long output;
+        };
+    return operands.toLongs(row -> {
+      long input = Math.floorDiv(times[row], unit);
+      if (!last.known || input != last.input) {
+        last.output = function.applyAsLong(input);
+        last.input = input;
+        last.known = true;
+      }
+      return last.output;
+    });
   }
 
   /** A zone's offset, looked up again only for a time outside the stretch where it is known. */

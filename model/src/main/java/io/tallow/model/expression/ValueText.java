@@ -1,40 +1,69 @@
 package io.tallow.model.expression;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Values to and from text, spelled as PostgreSQL spells them. */
 public final class ValueText {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+  private static final Pattern ZERO = Pattern.compile("[+-]?[0.]++([eE].*)?");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
 
   private ValueText() {}
 
   /** The text of a row that is not null. */
   public static String format(ValueType type, Vector vector, int row, ZoneId zone) {
+    return type == ValueType.TEXT || type == ValueType.NUMERIC
+        ? ((Vector.Texts) vector).get(row)
+        : format(type, Objects.requireNonNull(Values.at(type, vector, row)), zone);
+  }
+
+  /** The text of one of {@link Values}. */
+  public static String format(ValueType type, Object value, ZoneId zone) {
     return switch (type) {
-      case BOOLEAN -> Boolean.toString(longAt(vector, row) != 0);
-      case BIGINT -> Long.toString(longAt(vector, row));
-      case UNSIGNED -> Long.toUnsignedString(longAt(vector, row));
-      case DOUBLE -> format(((Vector.Doubles) vector).values()[row]);
-      case TEXT -> ((Vector.Texts) vector).get(row);
-      case TIMESTAMP -> Timestamps.format(longAt(vector, row), zone);
-      case INTERVAL -> Interval.format(longAt(vector, row));
+      case BOOLEAN -> Boolean.toString((Long) value != 0);
+      case SMALLINT, INTEGER, BIGINT, TEXT, INTERVAL -> value.toString();
+      case UNSIGNED -> Long.toUnsignedString((Long) value);
+      case DOUBLE -> format((Double) value);
+      case REAL -> withExponentFrom(6, Float.toString(((Double) value).floatValue()));
+      case NUMERIC -> Numerics.format((Number) value);
+      case TIMESTAMP -> Timestamps.format((Long) value, zone);
+      case LOCAL_TIMESTAMP -> Timestamps.formatLocal((Long) value);
+      case DATE -> Dates.format((Long) value);
+      case TIME -> Timestamps.formatTimeOfDay((Long) value);
+      case BOOLEAN_ARRAY -> ArrayText.format((List<?>) value, each -> each.equals(0L) ? "f" : "t");
+      default -> ArrayText.format((List<?>) value, each -> format(type.element(), each, zone));
     };
   }
 
   /** The shortest digits that read back to the same double. */
   public static String format(double value) {
     String java = Double.toString(value);
-    if (java.indexOf('E') < 0) {
+    if (value != 0 && Math.abs(value) < Double.MIN_NORMAL) {
+      // Java writes at least two digits, even where one is enough.
+      String one = new BigDecimal(java).round(new MathContext(1, RoundingMode.HALF_UP)).toString();
+      java = Double.parseDouble(one) == value ? one : java;
+    }
+    return withExponentFrom(15, java);
+  }
+
+  private static String withExponentFrom(int leastExponent, String java) {
+    if (java.indexOf('E') < 0 && java.indexOf('.') <= leastExponent) {
       return java.endsWith(".0") ? java.substring(0, java.length() - 2) : java;
     }
     BigDecimal digits = new BigDecimal(java).stripTrailingZeros();
     int exponent = digits.precision() - digits.scale() - 1;
-    if (exponent >= -4 && exponent < 15) {
+    if (exponent >= -4 && exponent < leastExponent) {
       return digits.toPlainString();
     }
     String mantissa = digits.scaleByPowerOfTen(-exponent).toPlainString();
@@ -42,52 +71,92 @@ public final class ValueText {
   }
 
   public static Expression.Constant parse(ValueType type, String text, ZoneId zone) {
+    return Values.constant(type, read(type, text, zone));
+  }
+
+  static Object read(ValueType type, String text, ZoneId zone) {
     return switch (type) {
-      case BOOLEAN -> parseBoolean(text);
-      case BIGINT, UNSIGNED -> Expression.Constant.of(type, parseInteger(type, text.strip()));
-      case DOUBLE -> Expression.Constant.of(parseDouble(text.strip()));
-      case TEXT -> Expression.Constant.of(text);
-      case TIMESTAMP -> Expression.Constant.of(type, Timestamps.parse(text, zone));
-      case INTERVAL -> Expression.Constant.of(type, Interval.parse(text).totalNanos());
+      case BOOLEAN -> readBoolean(text);
+      case SMALLINT, INTEGER, BIGINT, UNSIGNED -> readInteger(type, text.strip());
+      case DOUBLE, REAL -> readDouble(type, text.strip());
+      case NUMERIC -> readNumeric(text.strip());
+      case TEXT -> text;
+      case TIMESTAMP -> Timestamps.parse(text, zone);
+      case LOCAL_TIMESTAMP -> Timestamps.parseLocal(text);
+      case DATE -> Dates.parse(text);
+      case TIME -> readTimeOfDay(text);
+      case INTERVAL -> Interval.parse(text);
+      default -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (String element : ArrayText.split(text)) {
+          elements.add(element == null ? null : read(type.element(), element, zone));
+        }
+        yield elements;
+      }
     };
   }
 
-  private static Expression.Constant parseBoolean(String text) {
+  private static long readBoolean(String text) {
     return switch (text.strip().toLowerCase(Locale.ROOT)) {
-      case "t", "true", "y", "yes", "on", "1" -> Expression.Constant.TRUE;
-      case "f", "false", "n", "no", "off", "0" -> Expression.Constant.FALSE;
+      case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> 1;
+      case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> 0;
       default -> throw Failures.invalidText(ValueType.BOOLEAN, text);
     };
   }
 
-  private static long parseInteger(ValueType type, String text) {
+  private static long readInteger(ValueType type, String text) {
     if (!INTEGER.matcher(text).matches()) {
       throw Failures.invalidText(type, text);
     }
     try {
-      return type == ValueType.UNSIGNED ? Long.parseUnsignedLong(text) : Long.parseLong(text);
+      return type == ValueType.UNSIGNED
+          ? Long.parseUnsignedLong(text)
+          : Casts.fit(type, Long.parseLong(text));
     } catch (NumberFormatException tooLarge) {
       throw Failures.outOfRange(type);
     }
   }
 
-  private static double parseDouble(String text) {
-    if (DECIMAL.matcher(text).matches()) {
-      double value = Double.parseDouble(text);
-      if (Double.isInfinite(value)) {
-        throw Failures.outOfRange(ValueType.DOUBLE);
-      }
-      return value;
+  private static double readDouble(ValueType type, String text) {
+    if (!DECIMAL.matcher(text).matches()) {
+      return readSpecial(type, text);
     }
+    double value = type == ValueType.REAL ? Float.parseFloat(text) : Double.parseDouble(text);
+    if (Double.isInfinite(value) || (value == 0 && !ZERO.matcher(text).matches())) {
+      throw Failures.outOfRange(type);
+    }
+    return value;
+  }
+
+  private static Number readNumeric(String text) {
+    if (!DECIMAL.matcher(text).matches()) {
+      return readSpecial(ValueType.NUMERIC, text);
+    }
+    try {
+      if (text.length() <= 3 * Numerics.MOST_DIGITS) {
+        return Numerics.of(new BigDecimal(text));
+      }
+    } catch (NumberFormatException | ArithmeticException hugeExponent) {
+      throw Numerics.tooLarge();
+    }
+    throw Numerics.tooLarge();
+  }
+
+  private static double readSpecial(ValueType type, String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "nan" -> Double.NaN;
       case "infinity", "+infinity", "inf", "+inf" -> Double.POSITIVE_INFINITY;
       case "-infinity", "-inf" -> Double.NEGATIVE_INFINITY;
-      default -> throw Failures.invalidText(ValueType.DOUBLE, text);
+      default -> throw Failures.invalidText(type, text);
     };
   }
 
-  private static long longAt(Vector vector, int row) {
-    return ((Vector.Longs) vector).values()[row];
+  /** No stored value is a time of day, so it can round to microseconds as PostgreSQL does. */
+  private static long readTimeOfDay(String text) {
+    TimeText parts = TimeText.read(ValueType.TIME, text);
+    if (!(parts.zone(ZoneOffset.UTC) instanceof ZoneOffset) && text.indexOf(':') <= 2) {
+      throw Failures.invalidText(ValueType.TIME, text);
+    }
+    return (long) Math.rint(parts.nanoOfDay() / 1e3) * Timestamps.MICROSECOND;
   }
 }

@@ -23,7 +23,7 @@ public sealed interface Vector {
     return size();
   }
 
-  /** Integers, booleans, times and intervals. */
+  /** Integers, booleans, times and dates. */
   record Longs(long[] values, boolean @Nullable [] nulls, int size) implements Vector {
     @Override
     public boolean isNull(int row) {
@@ -57,7 +57,10 @@ public sealed interface Vector {
     }
   }
 
-  /** Text. Repeating one String object for equal values makes comparisons cheap. */
+  /**
+   * Text, and {@linkplain Values packed values}. Repeating one String object for equal values makes
+   * comparisons cheap.
+   */
   record Texts(@Nullable String[] values, int size) implements Vector {
     @Override
     public boolean isNull(int row) {

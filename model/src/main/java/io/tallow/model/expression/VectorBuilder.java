@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends values of one type. Call only the methods that suit the type. */
 public final class VectorBuilder {
   private final ValueType type;
+  private final ValueType.Storage storage;
   private long[] longs = {};
   private double[] doubles = {};
   private @Nullable String[] texts = {};
@@ -15,6 +16,7 @@ public final class VectorBuilder {
 
   public VectorBuilder(ValueType type, int expectedSize) {
     this.type = type;
+    this.storage = type.storage();
     resize(expectedSize);
   }
 
@@ -39,10 +41,23 @@ public final class VectorBuilder {
 
   public void addNull() {
     reserve(1);
-    if (type != ValueType.TEXT) {
+    if (storage != ValueType.Storage.TEXTS) {
       nullFlags()[size] = true;
     }
     size++;
+  }
+
+  /** Appends one of {@link Values}. */
+  public void addValue(@Nullable Object value) {
+    if (value == null) {
+      addNull();
+      return;
+    }
+    switch (storage) {
+      case LONGS -> addLong((Long) value);
+      case DOUBLES -> addDouble((Double) value);
+      case TEXTS -> addText(Values.pack(type, value));
+    }
   }
 
   /** Appends one row of a vector of the same type. */
@@ -66,7 +81,7 @@ public final class VectorBuilder {
       case Vector.Doubles vector -> System.arraycopy(vector.values(), 0, doubles, size, count);
       case Vector.Texts vector -> System.arraycopy(vector.values(), 0, texts, size, count);
     }
-    boolean[] sourceNulls = type == ValueType.TEXT ? null : source.nulls();
+    boolean[] sourceNulls = source instanceof Vector.Texts ? null : source.nulls();
     if (sourceNulls != null) {
       System.arraycopy(sourceNulls, 0, nullFlags(), size, count);
     }
@@ -75,10 +90,10 @@ public final class VectorBuilder {
 
   /** The values so far, without a copy. */
   public Vector build() {
-    return switch (type) {
-      case DOUBLE -> new Vector.Doubles(doubles, nulls, size);
-      case TEXT -> new Vector.Texts(texts, size);
-      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> new Vector.Longs(longs, nulls, size);
+    return switch (storage) {
+      case DOUBLES -> new Vector.Doubles(doubles, nulls, size);
+      case TEXTS -> new Vector.Texts(texts, size);
+      case LONGS -> new Vector.Longs(longs, nulls, size);
     };
   }
 
@@ -97,10 +112,10 @@ public final class VectorBuilder {
 
   private void resize(int newCapacity) {
     capacity = newCapacity;
-    switch (type) {
-      case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
-      case TEXT -> texts = Arrays.copyOf(texts, capacity);
-      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> longs = Arrays.copyOf(longs, capacity);
+    switch (storage) {
+      case DOUBLES -> doubles = Arrays.copyOf(doubles, capacity);
+      case TEXTS -> texts = Arrays.copyOf(texts, capacity);
+      case LONGS -> longs = Arrays.copyOf(longs, capacity);
     }
     if (nulls != null) {
       nulls = Arrays.copyOf(nulls, capacity);

@@ -1,5 +1,7 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
@@ -14,6 +16,9 @@ abstract sealed class Accumulator
     permits CountAccumulator,
         DoubleSumAccumulator,
         IntegerSumAccumulator,
+        PackedSumAccumulator,
+        CovarianceAccumulator,
+        BitAccumulator,
         VarianceAccumulator,
         ChoiceAccumulator {
   final Aggregate aggregate;
@@ -25,19 +30,27 @@ abstract sealed class Accumulator
   private final boolean keepsText;
 
   Accumulator(Aggregate aggregate, int width) {
+    this(aggregate, width, false);
+  }
+
+  Accumulator(Aggregate aggregate, int width, boolean keepsText) {
     this.aggregate = aggregate;
     this.inputType = aggregate.inputType();
     this.width = width;
-    this.keepsText = aggregate.resultType() == ValueType.TEXT;
+    this.keepsText = keepsText;
   }
 
   static Accumulator of(Aggregate aggregate) {
     return switch (aggregate.function()) {
       case COUNT -> new CountAccumulator(aggregate);
-      case SUM, AVG ->
-          aggregate.inputType() == ValueType.DOUBLE
-              ? new DoubleSumAccumulator(aggregate)
-              : new IntegerSumAccumulator(aggregate);
+      case SUM, AVG, SUM_OF_SQUARES ->
+          switch (aggregate.inputType().storage()) {
+            case DOUBLES -> new DoubleSumAccumulator(aggregate);
+            case LONGS -> new IntegerSumAccumulator(aggregate);
+            case TEXTS -> new PackedSumAccumulator(aggregate);
+          };
+      case CO_MOMENT -> new CovarianceAccumulator(aggregate);
+      case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
       case VAR_SAMP, VAR_POP -> new VarianceAccumulator(aggregate);
     };
@@ -121,6 +134,10 @@ abstract sealed class Accumulator
     return new ScanResult.State(
         cells.length == groupCount * width ? cells : Arrays.copyOf(cells, groupCount * width),
         Arrays.copyOf(texts, keepsText ? groupCount : 0));
+  }
+
+  static TallowException overflow() {
+    return new TallowException(ErrorCode.OUT_OF_RANGE, "value out of range: overflow");
   }
 
   static double toDouble(long bits) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One aggregate call. All skip null inputs.
  *
  * @param input null for {@code count(*)}
- * @param order the time that FIRST and LAST go by, and null for the others
+ * @param order the time that FIRST and LAST go by, or the second input of CO_MOMENT; else null
  */
 public record Aggregate(Function function, @Nullable Expression input, @Nullable Expression order) {
   /** The functions whose partial results can be merged. */
@@ -23,7 +23,14 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     /** Among equal times the greatest value wins. */
     LAST,
     VAR_SAMP,
-    VAR_POP
+    VAR_POP,
+    /** Of integers or numerics, exactly. */
+    SUM_OF_SQUARES,
+    /** The sum of the products of two doubles' distances from their means. */
+    CO_MOMENT,
+    BIT_AND,
+    BIT_OR,
+    BIT_XOR
   }
 
   public ValueType inputType() {
@@ -33,9 +40,16 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
   public ValueType resultType() {
     return switch (function) {
       case COUNT -> ValueType.BIGINT;
-      case AVG -> inputType() == ValueType.INTERVAL ? ValueType.INTERVAL : ValueType.DOUBLE;
-      case VAR_SAMP, VAR_POP -> ValueType.DOUBLE;
-      case SUM, MIN, MAX, FIRST, LAST -> inputType();
+      case AVG -> inputType().isInteger() ? ValueType.NUMERIC : inputType();
+      case SUM ->
+          switch (inputType()) {
+            case SMALLINT, INTEGER -> ValueType.BIGINT;
+            case BIGINT, UNSIGNED -> ValueType.NUMERIC;
+            default -> inputType();
+          };
+      case SUM_OF_SQUARES -> ValueType.NUMERIC;
+      case VAR_SAMP, VAR_POP, CO_MOMENT -> ValueType.DOUBLE;
+      case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();
     };
   }
 }

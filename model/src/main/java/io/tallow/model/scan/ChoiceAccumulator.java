@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
  * then by value, or by value alone. The cells are 1 once there is one, its time and its number.
  */
 final class ChoiceAccumulator extends Accumulator {
+  private final ValueType.Storage storage;
   private final int direction;
   private final boolean byTime;
 
   ChoiceAccumulator(Aggregate aggregate) {
-    super(aggregate, 3);
+    super(aggregate, 3, aggregate.inputType().storage() == ValueType.Storage.TEXTS);
+    storage = inputType.storage();
     Aggregate.Function function = aggregate.function();
     direction = function == Aggregate.Function.MAX || function == Aggregate.Function.LAST ? 1 : -1;
     byTime = function == Aggregate.Function.FIRST || function == Aggregate.Function.LAST;
@@ -27,7 +29,7 @@ final class ChoiceAccumulator extends Accumulator {
   void add(int group, Samples samples, int from, int to) {
     int best = byTime ? (direction > 0 ? to - 1 : from) : furthest(samples, from, to);
     long time = byTime ? samples.times[best] : 0;
-    if (inputType == ValueType.TEXT) {
+    if (storage == ValueType.Storage.TEXTS) {
       offer(group, time, 0, samples.texts[best]);
     } else {
       offer(group, time, samples.numbers[best], null);
@@ -55,9 +57,12 @@ final class ChoiceAccumulator extends Accumulator {
 
   private int furthest(Samples samples, int from, int to) {
     int best = from;
-    if (inputType == ValueType.TEXT) {
+    if (storage == ValueType.Storage.TEXTS) {
       for (int i = from + 1; i < to; i++) {
-        best = direction * ValueOrder.compare(samples.texts[i], samples.texts[best]) > 0 ? i : best;
+        best =
+            direction * ValueOrder.compare(inputType, samples.texts[i], samples.texts[best]) > 0
+                ? i
+                : best;
       }
       return best;
     }
@@ -75,7 +80,7 @@ final class ChoiceAccumulator extends Accumulator {
   /** Maps a number to a long that is greater the further the number is in the wanted direction. */
   private long rank(long number) {
     long ascending = inputType == ValueType.UNSIGNED ? number ^ Long.MIN_VALUE : number;
-    if (inputType == ValueType.DOUBLE) {
+    if (storage == ValueType.Storage.DOUBLES) {
       long bits = Double.doubleToLongBits(toDouble(number));
       ascending = bits ^ ((bits >> 63) >>> 1);
     }
@@ -101,22 +106,22 @@ final class ChoiceAccumulator extends Accumulator {
     }
     return text == null
         ? rank(number) > rank(cells[cell + 2])
-        : direction * ValueOrder.compare(text, requireNonNull(texts[group])) > 0;
+        : direction * ValueOrder.compare(inputType, text, requireNonNull(texts[group])) > 0;
   }
 
   @Override
   void merge(int group, ScanResult.State other, int otherGroup) {
-    String text = inputType == ValueType.TEXT ? other.texts()[otherGroup] : null;
+    String text = storage == ValueType.Storage.TEXTS ? other.texts()[otherGroup] : null;
     offer(group, other.cells()[otherGroup * 3 + 1], other.cells()[otherGroup * 3 + 2], text);
   }
 
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
     long number = state.cells()[group * 3 + 2];
-    switch (inputType) {
-      case TEXT -> results.addText(state.texts()[group]);
-      case DOUBLE -> results.addDouble(toDouble(number));
-      case BOOLEAN, BIGINT, UNSIGNED, TIMESTAMP, INTERVAL -> results.addLong(number);
+    switch (storage) {
+      case TEXTS -> results.addText(state.texts()[group]);
+      case DOUBLES -> results.addDouble(toDouble(number));
+      case LONGS -> results.addLong(number);
     }
   }
 }

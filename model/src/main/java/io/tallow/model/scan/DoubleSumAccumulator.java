@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** SUM and AVG of doubles. The cells are the count and the sum. */
 final class DoubleSumAccumulator extends Accumulator {
+  /**
+   * A NaN that marks a sum of finite values that overflowed. Minutes are summed ahead of the
+   * queries that ask for them, so the error has to wait for the result.
+   */
+  private static final long OVERFLOWN = 0x7ff8_0000_0000_0001L;
+
   DoubleSumAccumulator(Aggregate aggregate) {
     super(aggregate, 2);
   }
@@ -21,7 +27,14 @@ final class DoubleSumAccumulator extends Accumulator {
       odd += toDouble(numbers[index]);
       even += toDouble(numbers[index + 1]);
     }
-    add(group, to - from, even + (index < to ? odd + toDouble(numbers[index]) : odd));
+    double sum = even + (index < to ? odd + toDouble(numbers[index]) : odd);
+    if (Double.isFinite(sum)) {
+      add(group, to - from, sum);
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      addValue(group, toDouble(numbers[i]));
+    }
   }
 
   @Override
@@ -29,14 +42,25 @@ final class DoubleSumAccumulator extends Accumulator {
     Vector.Doubles doubles = (Vector.Doubles) values;
     for (int row = 0; row < groupOfRow.length; row++) {
       if (!doubles.isNull(row)) {
-        add(groupOfRow[row], 1, doubles.values()[row]);
+        addValue(groupOfRow[row], doubles.values()[row]);
       }
     }
   }
 
+  private void addValue(int group, double value) {
+    add(group, 1, Double.isNaN(value) ? Double.NaN : value);
+  }
+
   private void add(int group, long count, double sum) {
     int cell = group * 2;
-    cells[cell + 1] = toBits(cells[cell] == 0 ? sum : toDouble(cells[cell + 1]) + sum);
+    double before = cells[cell] == 0 ? -0.0 : toDouble(cells[cell + 1]);
+    double total = before + sum;
+    boolean overflown =
+        !Double.isFinite(total)
+            && ((Double.isFinite(before) && Double.isFinite(sum))
+                || toBits(before) == OVERFLOWN
+                || toBits(sum) == OVERFLOWN);
+    cells[cell + 1] = overflown ? OVERFLOWN : toBits(total);
     cells[cell] += count;
   }
 
@@ -48,6 +72,9 @@ final class DoubleSumAccumulator extends Accumulator {
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
     double sum = toDouble(state.cells()[group * 2 + 1]);
+    if (toBits(sum) == OVERFLOWN) {
+      throw overflow();
+    }
     boolean isSum = aggregate.function() == Aggregate.Function.SUM;
     results.addDouble(isSum ? sum : sum / state.cells()[group * 2]);
   }

@@ -1,63 +1,86 @@
 package io.tallow.model.scan;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
+import io.tallow.model.expression.Numerics;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.VectorBuilder;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 
 /**
- * SUM and AVG of integers. The cells are the count and a 128-bit sum, so only a total that does not
- * fit is an error, whatever the order of the rows.
+ * SUM, AVG and SUM_OF_SQUARES of integers. The cells are the count and then the sum, highest word
+ * first, in enough words that it cannot overflow.
  */
 final class IntegerSumAccumulator extends Accumulator {
   private final long signMask;
+  private final int words;
 
   IntegerSumAccumulator(Aggregate aggregate) {
-    super(aggregate, 3);
+    super(aggregate, 1 + wordsOf(aggregate));
     signMask = inputType == ValueType.UNSIGNED ? 0 : -1;
+    words = wordsOf(aggregate);
+  }
+
+  private static int wordsOf(Aggregate aggregate) {
+    return aggregate.function() == Aggregate.Function.SUM_OF_SQUARES ? 3 : 2;
   }
 
   @Override
   void add(int group, Samples samples, int from, int to) {
-    cells[group * 3] += to - from;
+    int cell = group * (1 + words);
+    cells[cell] += to - from;
     for (int i = from; i < to; i++) {
       long value = samples.numbers[i];
-      addWide(group * 3, (value >> 63) & signMask, value);
+      long sign = (value >> 63) & signMask;
+      if (words == 2) {
+        cells[cell + 1] += sign + addWord(cell + 2, value);
+      } else {
+        long size = (value ^ sign) - sign;
+        long high = Math.unsignedMultiplyHigh(size, size) + addWord(cell + 3, size * size);
+        cells[cell + 1] += addWord(cell + 2, high);
+      }
     }
   }
 
-  private void addWide(int cell, long high, long low) {
-    long sum = cells[cell + 2] + low;
-    cells[cell + 1] += high + (Long.compareUnsigned(sum, low) < 0 ? 1 : 0);
-    cells[cell + 2] = sum;
+  /** Returns the carry. */
+  private int addWord(int cell, long word) {
+    cells[cell] += word;
+    return Long.compareUnsigned(cells[cell], word) < 0 ? 1 : 0;
   }
 
   @Override
   void merge(int group, ScanResult.State other, int otherGroup) {
-    long[] theirs = other.cells();
-    cells[group * 3] += theirs[otherGroup * 3];
-    addWide(group * 3, theirs[otherGroup * 3 + 1], theirs[otherGroup * 3 + 2]);
+    int cell = group * (1 + words);
+    int theirs = otherGroup * (1 + words);
+    cells[cell] += other.cells()[theirs];
+    for (int word = words, carry = 0; word > 0; word--) {
+      carry = addWord(cell + word, carry) + addWord(cell + word, other.cells()[theirs + word]);
+    }
   }
 
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
-    long count = state.cells()[group * 3];
-    long high = state.cells()[group * 3 + 1];
-    long low = state.cells()[group * 3 + 2];
-    if (aggregate.function() == Aggregate.Function.SUM) {
-      if (high != ((low >> 63) & signMask)) {
-        throw new TallowException(ErrorCode.OUT_OF_RANGE, inputType.sqlName() + " out of range");
-      }
-      results.addLong(low);
-    } else if (inputType == ValueType.INTERVAL) {
-      results.addLong(wide(high, low).divide(BigInteger.valueOf(count)).longValue());
+    int cell = group * (1 + words);
+    BigDecimal sum = sumAt(state.cells(), cell);
+    if (aggregate.function() == Aggregate.Function.AVG) {
+      results.addValue(Numerics.divide(sum, BigDecimal.valueOf(state.cells()[cell])));
+    } else if (aggregate.resultType() == ValueType.NUMERIC) {
+      results.addValue(sum);
+    } else if (sum.unscaledValue().bitLength() < Long.SIZE) {
+      results.addLong(sum.longValue());
     } else {
-      results.addDouble((high == low >> 63 ? (double) low : wide(high, low).doubleValue()) / count);
+      throw overflow();
     }
   }
 
-  private static BigInteger wide(long high, long low) {
-    return BigInteger.valueOf(high).shiftLeft(64).add(new BigInteger(Long.toUnsignedString(low)));
+  private BigDecimal sumAt(long[] cells, int cell) {
+    if (words == 2 && cells[cell + 1] == cells[cell + 2] >> 63) {
+      return BigDecimal.valueOf(cells[cell + 2]);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(words * Long.BYTES);
+    for (int word = 1; word <= words; word++) {
+      bytes.putLong(cells[cell + word]);
+    }
+    return new BigDecimal(new BigInteger(bytes.array()));
   }
 }

@@ -15,6 +15,7 @@ import java.util.Objects;
 final class KeyTable {
   private static final int BYTES_PER_VALUE = 32;
 
+  private final ValueType[] types;
   private final VectorBuilder[] columns;
   private long[] slots = new long[16];
 
@@ -23,6 +24,8 @@ final class KeyTable {
   private long heapBytes;
 
   KeyTable(List<Expression> keys) {
+    types = new ValueType[keys.size()];
+    Arrays.setAll(types, i -> keys.get(i).type());
     columns = new VectorBuilder[keys.size()];
     Arrays.setAll(columns, i -> new VectorBuilder(keys.get(i).type(), 8));
   }
@@ -78,10 +81,10 @@ final class KeyTable {
     unhashed = 0;
   }
 
-  private static int[] hashesOf(Vector[] values, int count) {
+  private int[] hashesOf(Vector[] values, int count) {
     int[] hashes = new int[count];
-    for (Vector column : values) {
-      mixIn(column, hashes);
+    for (int i = 0; i < values.length; i++) {
+      mixIn(types[i], values[i], hashes);
     }
     return hashes;
   }
@@ -123,7 +126,7 @@ final class KeyTable {
       Vector[] keys = number < knownCount ? known : values;
       int place = number < knownCount ? number : newRows[number - knownCount];
       for (int i = 0; i < keys.length; i++) {
-        if (!isSame(keys[i], place, values[i], row)) {
+        if (!isSame(types[i], keys[i], place, values[i], row)) {
           return false;
         }
       }
@@ -141,10 +144,15 @@ final class KeyTable {
     }
   }
 
-  private static boolean isSame(Vector one, int oneRow, Vector other, int otherRow) {
+  private static boolean isSame(
+      ValueType type, Vector one, int oneRow, Vector other, int otherRow) {
     return switch (one) {
       case Vector.Texts texts ->
-          Objects.equals(texts.values()[oneRow], ((Vector.Texts) other).values()[otherRow]);
+          Objects.equals(texts.values()[oneRow], ((Vector.Texts) other).values()[otherRow])
+              || (type.isPacked()
+                  && !one.isNull(oneRow)
+                  && !other.isNull(otherRow)
+                  && ValueOrder.compare(type, one, oneRow, other, otherRow) == 0);
       case Vector.Longs longs ->
           longs.isNull(oneRow) == other.isNull(otherRow)
               && (longs.isNull(oneRow)
@@ -164,7 +172,7 @@ final class KeyTable {
     return characters;
   }
 
-  private static void mixIn(Vector column, int[] hashes) {
+  private static void mixIn(ValueType type, Vector column, int[] hashes) {
     switch (column) {
       case Vector.Longs longs -> {
         for (int row = 0; row < hashes.length; row++) {
@@ -176,6 +184,12 @@ final class KeyTable {
           // Both zeros are one group, and so are all NaNs.
           long bits = doubles.isNull(row) ? 1 : ValueOrder.rank(doubles.values()[row]);
           hashes[row] = mix(hashes[row], bits);
+        }
+      }
+      case Vector.Texts texts when type.isPacked() -> {
+        for (int row = 0; row < hashes.length; row++) {
+          int hash = texts.isNull(row) ? 1 : ValueOrder.identity(type, texts.get(row)).hashCode();
+          hashes[row] = mix(hashes[row], hash);
         }
       }
       case Vector.Texts texts -> {

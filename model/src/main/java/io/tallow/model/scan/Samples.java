@@ -31,7 +31,7 @@ public final class Samples {
   }
 
   public static Samples of(ValueType type) {
-    return new Samples(type == ValueType.TEXT ? Holds.TEXTS : Holds.NUMBERS);
+    return new Samples(type.storage() == ValueType.Storage.TEXTS ? Holds.TEXTS : Holds.NUMBERS);
   }
 
   /** Makes the arrays at least this long, keeping what they hold. */
@@ -97,12 +97,12 @@ public final class Samples {
 
   /** Returns the values as a vector, which may share their array. */
   public Vector toVector(ValueType type, boolean @Nullable [] nulls) {
-    if (type == ValueType.TEXT) {
+    if (type.storage() == ValueType.Storage.TEXTS) {
       @Nullable String[] values = new String[size];
       Arrays.setAll(values, row -> nulls != null && nulls[row] ? null : texts[row]);
       return new Vector.Texts(values, size);
     }
-    if (type != ValueType.DOUBLE) {
+    if (type.storage() == ValueType.Storage.LONGS) {
       return new Vector.Longs(numbers, nulls, size);
     }
     double[] doubles = new double[size];

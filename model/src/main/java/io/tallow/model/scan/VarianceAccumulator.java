@@ -1,11 +1,10 @@
 package io.tallow.model.scan;
 
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.VectorBuilder;
 
 /**
- * VAR_SAMP and VAR_POP. The cells are the count, the mean and the sum of squared distances from it,
- * which unlike a sum of squares stays accurate for a large mean.
+ * VAR_SAMP and VAR_POP of doubles. The cells are the count, the mean and the sum of squared
+ * distances from it, which unlike a sum of squares stays accurate for a large mean.
  */
 final class VarianceAccumulator extends Accumulator {
   VarianceAccumulator(Aggregate aggregate) {
@@ -15,26 +14,18 @@ final class VarianceAccumulator extends Accumulator {
   @Override
   void add(int group, Samples samples, int from, int to) {
     // Measuring from the first value makes the variance of a constant exactly zero.
-    double origin = value(samples.numbers[from]);
+    double origin = toDouble(samples.numbers[from]);
     double sum = 0;
     for (int i = from; i < to; i++) {
-      sum += value(samples.numbers[i]) - origin;
+      sum += toDouble(samples.numbers[i]) - origin;
     }
     double offset = sum / (to - from);
     double squares = 0;
     for (int i = from; i < to; i++) {
-      double distance = value(samples.numbers[i]) - origin - offset;
+      double distance = toDouble(samples.numbers[i]) - origin - offset;
       squares += distance * distance;
     }
     combine(group * 3, to - from, origin + offset, squares);
-  }
-
-  private double value(long bits) {
-    if (inputType == ValueType.DOUBLE) {
-      return toDouble(bits);
-    }
-    boolean pastSigned = inputType == ValueType.UNSIGNED && bits < 0;
-    return pastSigned ? (double) (bits >>> 1 | (bits & 1)) * 2 : (double) bits;
   }
 
   private void combine(int cell, long count, double mean, double squares) {
@@ -58,6 +49,9 @@ final class VarianceAccumulator extends Accumulator {
   void finish(ScanResult.State state, int group, VectorBuilder results) {
     boolean isSample = aggregate.function() == Aggregate.Function.VAR_SAMP;
     long freedom = state.cells()[group * 3] - (isSample ? 1 : 0);
+    if (Double.isInfinite(toDouble(state.cells()[group * 3 + 2]))) {
+      throw overflow();
+    }
     if (freedom == 0) {
       results.addNull();
     } else {

@@ -64,7 +64,10 @@ class EvaluatorTest {
     for (int round = 0; round < 5000; round++) {
       long bits = random.nextLong() >> random.nextInt(64);
       for (ValueType type : List.of(BIGINT, UNSIGNED, DOUBLE, TIMESTAMP, ValueType.INTERVAL)) {
-        Constant value = Constant.of(type, type == DOUBLE ? random.nextLong() : bits);
+        Constant value =
+            type == ValueType.INTERVAL
+                ? Values.constant(type, new Interval(bits >> 40, (short) bits, bits))
+                : Constant.of(type, type == DOUBLE ? random.nextLong() : bits);
         String text = ValueText.format(type, value.repeat(1), 0, zone);
         if (!text.equals("NaN")) {
           assertThat(ValueText.parse(type, text, ZoneOffset.UTC)).as(text).isEqualTo(value);

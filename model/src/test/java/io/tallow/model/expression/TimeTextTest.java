@@ -14,16 +14,16 @@ import org.junit.jupiter.api.Test;
 class TimeTextTest {
   private static final Pattern GRAMMAR =
       Pattern.compile(
-          "\\d{4}-\\d\\d?-\\d\\d?(?:[Tt ] *\\d\\d?:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?)?"
-              + " *([+-][\\d:]+|[A-Za-z][\\w/+-]*)?");
+          "\\d{4,7}-\\d\\d?+-\\d\\d?+(?:[Tt ] *\\d\\d?:\\d\\d?+(?::\\d\\d?+(?:\\.\\d++)?)?|(?![-]))"
+              + " *([+-][\\d:]+|[A-Za-z][\\w/]*(?:[+-][\\w/:+-]*)?)?");
 
   @Test
   void readsEachPart() {
-    assertThat(requireNonNull(TimeText.read("2024-7-1t9:05:06.25")).local())
+    assertThat(requireNonNull(TimeText.readIso("2024-7-1t9:05:06.25")).local())
         .isEqualTo(LocalDateTime.of(2024, 7, 1, 9, 5, 6, 250_000_000));
-    assertThat(requireNonNull(TimeText.read("2024-12-31 23:59:58.1234567899 Z")).local())
+    assertThat(requireNonNull(TimeText.readIso("2024-12-31 23:59:58.1234567899 Z")).local())
         .isEqualTo(LocalDateTime.of(2024, 12, 31, 23, 59, 58, 123_456_789));
-    assertThat(requireNonNull(TimeText.read("2024-02-29 UTC")).local())
+    assertThat(requireNonNull(TimeText.readIso("2024-02-29 UTC")).local())
         .isEqualTo(LocalDateTime.of(2024, 2, 29, 0, 0));
   }
 
@@ -46,8 +46,8 @@ class TimeTextTest {
       }
 
       Matcher expected = GRAMMAR.matcher(text);
-      TimeText parts = TimeText.read(text.toString());
-      assertThat(parts == null ? null : parts.zone())
+      TimeText parts = TimeText.readIso(text.toString());
+      assertThat(parts == null ? null : parts.zoneText())
           .as("%s", text)
           .isEqualTo(expected.matches() ? requireNonNullElse(expected.group(1), "") : null);
     }

@@ -16,23 +16,33 @@ import org.junit.jupiter.api.Test;
 /** Each value goes through an aggregator of its own, so that every answer is also a merge. */
 class AggregatorTest {
   @Test
-  void anIntegerSumFailsOnlyIfItsTotalDoesNotFit() {
-    assertThat(ofLongs(Function.SUM, ValueType.BIGINT, Long.MAX_VALUE, 5, -6).asLong())
-        .isEqualTo(Long.MAX_VALUE - 1);
-    assertThatThrownBy(() -> ofLongs(Function.SUM, ValueType.BIGINT, Long.MAX_VALUE, 1))
-        .hasMessage("bigint out of range");
-    assertThat(ofLongs(Function.AVG, ValueType.BIGINT, Long.MIN_VALUE, Long.MIN_VALUE).asDouble())
-        .isEqualTo(-0x1p63);
+  void sumsOfIntegersAreExactPast64Bits() {
+    assertThat(ofLongs(Function.SUM, ValueType.BIGINT, Long.MAX_VALUE, 5, -6).asText())
+        .isEqualTo("9223372036854775806");
+    assertThat(ofLongs(Function.SUM, ValueType.BIGINT, Long.MAX_VALUE, 1).asText())
+        .isEqualTo("9223372036854775808");
+    assertThat(ofLongs(Function.AVG, ValueType.BIGINT, Long.MIN_VALUE, Long.MIN_VALUE).asText())
+        .isEqualTo("-9223372036854775808");
+    assertThat(ofLongs(Function.SUM_OF_SQUARES, ValueType.BIGINT, Long.MIN_VALUE, -3).asText())
+        .isEqualTo("85070591730234615865843651857942052873");
   }
 
   @Test
   void unsignedValuesUseAll64Bits() {
     assertThat(ofLongs(Function.MAX, ValueType.UNSIGNED, 1, -1).asLong()).isEqualTo(-1);
-    assertThat(ofLongs(Function.SUM, ValueType.UNSIGNED, Long.MAX_VALUE, 1).asLong())
-        .isEqualTo(Long.MIN_VALUE);
-    assertThat(ofLongs(Function.AVG, ValueType.UNSIGNED, -1, -1).asDouble()).isEqualTo(0x1p64);
-    assertThatThrownBy(() -> ofLongs(Function.SUM, ValueType.UNSIGNED, -1, 1))
-        .hasMessageContaining("out of range");
+    assertThat(ofLongs(Function.AVG, ValueType.UNSIGNED, -1, -1).asText())
+        .isEqualTo("18446744073709551615");
+    assertThat(ofLongs(Function.SUM, ValueType.UNSIGNED, -1, 1).asText())
+        .isEqualTo("18446744073709551616");
+    assertThat(ofLongs(Function.SUM_OF_SQUARES, ValueType.UNSIGNED, -1, -1).asText())
+        .isEqualTo("680564733841876926852962238568698216450");
+  }
+
+  @Test
+  void aSumOfDoublesIsInfiniteOnlyIfOneOfThemIs() {
+    assertThatThrownBy(() -> ofDoubles(Function.SUM, 1e308, 1e308, -1e308))
+        .hasMessageContaining("overflow");
+    assertThat(ofDoubles(Function.SUM, 1e308, Double.POSITIVE_INFINITY).asDouble()).isInfinite();
   }
 
   @Test

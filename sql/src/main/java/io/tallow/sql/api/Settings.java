@@ -2,6 +2,8 @@ package io.tallow.sql.api;
 
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.Values;
+import io.tallow.model.expression.Zones;
 import io.tallow.sql.syntax.Errors;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -9,9 +11,6 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** What SET changes and SHOW shows. Names are in lower case. */
@@ -27,8 +26,6 @@ public final class Settings {
   static final String TIMEOUT = "statement_timeout";
 
   private static final List<String> MODES = List.of(READ_ONLY, ISOLATION, DEFERRABLE);
-  private static final Pattern POSIX_OFFSET =
-      Pattern.compile("(?i)(?:utc|gmt)?([+-])(\\d\\d?)(?::(\\d\\d))?");
 
   /** What has been set for the session, and what overrides it until the transaction ends. */
   record Values(Map<String, String> lasting, Map<String, String> local) {}
@@ -39,21 +36,10 @@ public final class Settings {
   private ZoneId zone = ZoneOffset.UTC;
   private long timeoutNanos;
 
-  /** A zone by name. As in PostgreSQL, an offset given as a name counts westwards. */
-  public static ZoneId zoneNamed(String name) {
-    Matcher posix = POSIX_OFFSET.matcher(name);
-    if (!posix.matches()) {
-      return Timestamps.zone(name);
-    }
-    String sign = posix.group(1).equals("+") ? "-" : "+";
-    String hours = posix.group(2).length() == 1 ? "0" + posix.group(2) : posix.group(2);
-    return Timestamps.zone(sign + hours + ":" + Objects.requireNonNullElse(posix.group(3), "00"));
-  }
-
   static ZoneId sessionZone(String value) {
     return value.matches("[+-]?\\d\\d?")
         ? Timestamps.zone(value.matches("\\d+") ? "+" + value : value)
-        : zoneNamed(value);
+        : Zones.named(value);
   }
 
   static long timeoutNanos(String value) {

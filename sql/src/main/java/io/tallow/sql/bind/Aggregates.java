@@ -1,6 +1,9 @@
 package io.tallow.sql.bind;
 
+import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.DOUBLE;
+import static io.tallow.model.expression.ValueType.NUMERIC;
+import static io.tallow.model.expression.ValueType.REAL;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 
 import io.tallow.model.ErrorCode;
@@ -36,18 +39,25 @@ final class Aggregates {
   @Nullable Expression bind() {
     return switch (call.name()) {
       case "count" -> count();
-      case "sum" -> plain(Function.SUM, one().number(0, true));
-      case "avg" -> plain(Function.AVG, one().number(0, true));
+      case "sum" -> {
+        Expression input = one().number(0, true);
+        Expression sum = plain(Function.SUM, widened(input));
+        yield input.type() == REAL ? Calls.convert(sum, REAL) : sum;
+      }
+      case "avg" -> plain(Function.AVG, widened(one().number(0, true)));
+      case "bit_and" -> bits(Function.BIT_AND);
+      case "bit_or" -> bits(Function.BIT_OR);
+      case "bit_xor" -> bits(Function.BIT_XOR);
       case "min" -> plain(Function.MIN, one().get(0));
       case "max" -> plain(Function.MAX, one().get(0));
       case "bool_and", "every" -> plain(Function.MIN, one().get(0, ValueType.BOOLEAN));
       case "bool_or" -> plain(Function.MAX, one().get(0, ValueType.BOOLEAN));
       case "first" -> byTime(Function.FIRST);
       case "last" -> byTime(Function.LAST);
-      case "variance", "var_samp" -> plain(Function.VAR_SAMP, one().get(0, DOUBLE));
-      case "var_pop" -> plain(Function.VAR_POP, one().get(0, DOUBLE));
-      case "stddev", "stddev_samp" -> deviation(Function.VAR_SAMP);
-      case "stddev_pop" -> deviation(Function.VAR_POP);
+      case "variance", "var_samp" -> spread(true, false);
+      case "var_pop" -> spread(false, false);
+      case "stddev", "stddev_samp" -> spread(true, true);
+      case "stddev_pop" -> spread(false, true);
       case "median" ->
           add(new Reduction.Percentile(List.of(one().get(0, DOUBLE)), 0.5, true, false));
       case "percentile_cont" -> percentile(true);
@@ -77,8 +87,30 @@ final class Aggregates {
     return add(new Reduction.Plain(function, List.of(input), call.distinct()));
   }
 
-  private Expression deviation(Function variance) {
-    return Calls.call(Operation.SQRT, DOUBLE, plain(variance, one().get(0, DOUBLE)));
+  private static Expression widened(Expression input) {
+    return input.type() == REAL ? Calls.convert(input, DOUBLE) : input;
+  }
+
+  private Expression bits(Function function) {
+    Expression input = one().get(0);
+    return plain(function, input.type().isInteger() ? input : arguments.get(0, BIGINT));
+  }
+
+  /** A variance or its root, which for integers and numerics is exact. */
+  private Expression spread(boolean ofSample, boolean root) {
+    Expression input = widened(one().number(0, false));
+    if (input.type() == DOUBLE) {
+      Expression variance = plain(ofSample ? Function.VAR_SAMP : Function.VAR_POP, input);
+      return root ? Calls.call(Operation.SQRT, DOUBLE, variance) : variance;
+    }
+    return Calls.call(
+        Operation.NUMERIC_VARIANCE,
+        NUMERIC,
+        plain(Function.COUNT, input),
+        Calls.convert(plain(Function.SUM, input), NUMERIC),
+        plain(Function.SUM_OF_SQUARES, input),
+        Calls.integer(ofSample ? 1 : 0),
+        Calls.integer(root ? 1 : 0));
   }
 
   private Expression byTime(Function function) {

@@ -41,6 +41,7 @@ record Arguments(Binder binder, Syntax.Call call) {
   /** A number of any type; also an interval, if that is allowed. */
   Expression number(int index, boolean orInterval) {
     Expression value = binder.bindPreferring(call.argument(index), ValueType.DOUBLE);
+    value = orInterval && value.type() == ValueType.TIME ? get(index, ValueType.INTERVAL) : value;
     if (!value.type().isNumber() && !(orInterval && value.type() == ValueType.INTERVAL)) {
       throw new TallowException(
           ErrorCode.UNKNOWN_FUNCTION,

@@ -1,154 +1,160 @@
 package io.tallow.sql.bind;
 
+import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.DOUBLE;
+import static io.tallow.model.expression.ValueType.INTEGER;
 import static io.tallow.model.expression.ValueType.INTERVAL;
+import static io.tallow.model.expression.ValueType.NUMERIC;
+import static io.tallow.model.expression.ValueType.TIME;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
+import static io.tallow.model.expression.ValueType.UNSIGNED;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.sql.syntax.Syntax;
-import java.time.ZoneOffset;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Binds arithmetic on numbers, times and intervals. */
+/** Binds arithmetic on numbers and their bits. That on times is in {@link TimeSignatures}. */
 final class ArithmeticOperators {
+  private static final Map<String, Operation> ON_NUMBERS =
+      Map.of(
+          "+", Operation.ADD,
+          "-", Operation.SUBTRACT,
+          "*", Operation.MULTIPLY,
+          "/", Operation.DIVIDE,
+          "%", Operation.MODULO);
+
+  private static final Map<String, Operation> ON_BITS =
+      Map.of(
+          "&", Operation.BIT_AND,
+          "|", Operation.BIT_OR,
+          "#", Operation.BIT_XOR,
+          "<<", Operation.SHIFT_LEFT,
+          ">>", Operation.SHIFT_RIGHT);
+
   private final Binder binder;
 
   ArithmeticOperators(Binder binder) {
     this.binder = binder;
   }
 
+  static boolean isOne(String symbol) {
+    return ON_NUMBERS.containsKey(symbol) || ON_BITS.containsKey(symbol);
+  }
+
   Expression bind(String symbol, List<Syntax> operands) {
     Syntax first = operands.getFirst();
     Syntax second = operands.getLast();
     if (operands.size() == 1) {
-      return signed(symbol, binder.bindPreferring(first, DOUBLE));
+      return prefixed(symbol, binder.bindPreferring(first, symbol.equals("~") ? BIGINT : DOUBLE));
     }
     Expression left;
     Expression right;
     if (binder.isUntyped(first)) {
-      right = binder.bindPreferring(second, DOUBLE);
+      right = binder.bindPreferring(second, ON_BITS.containsKey(symbol) ? BIGINT : DOUBLE);
       left = binder.bindPreferring(first, partnerType(right.type(), symbol, first));
     } else {
       left = binder.bind(first);
       right = binder.bindPreferring(second, partnerType(left.type(), symbol, second));
     }
-    if (left.type().isNumber() && right.type().isNumber()) {
-      return numbers(symbol, left, right);
+    Operation onBits = ON_BITS.get(symbol);
+    if (onBits != null && left.type().isInteger() && right.type().isInteger()) {
+      return bits(onBits, left, right);
     }
-    boolean adds = symbol.equals("+");
-    if (left.type() == TIMESTAMP && right.type() == INTERVAL && (adds || symbol.equals("-"))) {
-      return shift(left, symbol, second, right);
+    Operation operation = ON_NUMBERS.get(symbol);
+    if (operation == Operation.ADD && left.type() == TIME && right.type() == TIME) {
+      throw Overloads.noSuchOperator(symbol, List.of(TIME.sqlName(), TIME.sqlName()));
     }
-    if (left.type() == INTERVAL && right.type() == TIMESTAMP && adds) {
-      return shift(right, symbol, first, left);
+    if (operation == null || !left.type().isNumber() || !right.type().isNumber()) {
+      return Overloads.apply(binder, symbol, List.of(left, right));
     }
-    return lengths(symbol, left, right);
-  }
-
-  static TallowException noSuchOperator(ValueType left, String symbol, ValueType right) {
-    return new TallowException(
-        ErrorCode.UNKNOWN_FUNCTION,
-        "operator does not exist: " + left.sqlName() + " " + symbol + " " + right.sqlName());
+    ValueType type = Types.ofOperands(left, right, symbol);
+    Expression result = numbers(operation, type, left, right);
+    // PostgreSQL refuses 30 * 86400 * 1000, but nobody who writes it means 32 bits.
+    if (type == INTEGER
+        && !(result instanceof Constant)
+        && isOfNumerals(first)
+        && isOfNumerals(second)) {
+      return numbers(operation, BIGINT, left, right);
+    }
+    return Objects.requireNonNullElse(asEpochOfBucket(result), result);
   }
 
   private ValueType partnerType(ValueType known, String symbol, Syntax untyped) {
-    if (known != TIMESTAMP && known != INTERVAL) {
-      return known;
+    if (known.isNumber()) {
+      // A parameter is often a count of milliseconds or a fraction, whatever stands beside it.
+      return known == INTEGER ? BIGINT : known;
     }
     if (symbol.equals("*") || symbol.equals("/")) {
       return DOUBLE;
     }
     String text = binder.textOf(untyped);
-    return text != null && text.matches("\\s*\\d{4}-.*") ? TIMESTAMP : INTERVAL;
+    if (text != null && text.matches("\\s*\\d{4}-.*")) {
+      return known == INTERVAL ? TIMESTAMP : known;
+    }
+    return known == TIME && symbol.equals("-") && (text == null || text.contains(":"))
+        ? TIME
+        : INTERVAL;
   }
 
-  private static Expression signed(String symbol, Expression value) {
-    if (!value.type().isNumber() && value.type() != INTERVAL) {
-      throw Calls.mismatch("a sign cannot be applied to type " + value.type().sqlName());
+  private static Expression prefixed(String symbol, Expression value) {
+    ValueType type = value.type();
+    if (symbol.equals("~") && type.isInteger()) {
+      return Calls.call(Operation.BIT_XOR, type, value, Constant.of(type, -1));
     }
-    if (symbol.equals("+")) {
+    if (symbol.equals("+") && (type.isNumber() || type == INTERVAL)) {
       return value;
     }
-    ValueType type = value.type() == ValueType.UNSIGNED ? ValueType.BIGINT : value.type();
-    return Calls.call(Operation.NEGATE, type, Calls.convert(value, type));
+    if (!symbol.equals("-") || !(type.isNumber() || Types.widens(type, INTERVAL))) {
+      throw Overloads.noSuchOperator(symbol, List.of(type.sqlName()));
+    }
+    ValueType signed = type == UNSIGNED ? NUMERIC : type == TIME ? INTERVAL : type;
+    return Calls.call(Operation.NEGATE, signed, Calls.convert(value, signed));
   }
 
-  private static Expression numbers(String symbol, Expression left, Expression right) {
-    ValueType type = symbol.equals("^") ? DOUBLE : Binder.commonType(List.of(left, right), symbol);
-    Expression result =
-        Calls.call(operation(symbol), type, Calls.convert(left, type), Calls.convert(right, type));
-    return Objects.requireNonNullElse(asEpochOfBucket(result), result);
+  private static Expression numbers(
+      Operation operation, ValueType type, Expression left, Expression right) {
+    return Calls.call(operation, type, Calls.convert(left, type), Calls.convert(right, type));
   }
 
-  private Expression shift(Expression time, String symbol, Syntax written, Expression length) {
-    Interval interval = Intervals.asWritten(binder, written);
-    if (interval == null) {
-      return Calls.call(operation(symbol), TIMESTAMP, time, length);
-    }
-    return Calendar.shift(
-        time, symbol.equals("-") ? interval.negate() : interval, binder.context().zone());
+  /** All integers are held alike, so mixed ones need no conversion. */
+  private static Expression bits(Operation operation, Expression left, Expression right) {
+    boolean shifts = operation == Operation.SHIFT_LEFT || operation == Operation.SHIFT_RIGHT;
+    ValueType type = shifts ? left.type() : Types.common(List.of(left, right), "an operator");
+    return Calls.call(operation, type == NUMERIC ? UNSIGNED : type, left, right);
   }
 
-  private static Expression lengths(String symbol, Expression left, Expression right) {
-    boolean additive = symbol.equals("+") || symbol.equals("-");
-    if ((left.type() == INTERVAL && right.type() == INTERVAL && additive)
-        || (left.type() == TIMESTAMP && right.type() == TIMESTAMP && symbol.equals("-"))) {
-      return Calls.call(operation(symbol), INTERVAL, left, right);
-    }
-    boolean scales =
-        (left.type() == INTERVAL && right.type().isNumber() && "*/".contains(symbol))
-            || (left.type().isNumber() && right.type() == INTERVAL && symbol.equals("*"));
-    if (!scales) {
-      throw noSuchOperator(left.type(), symbol, right.type());
-    }
-    boolean whole = left.type() == ValueType.BIGINT || right.type() == ValueType.BIGINT;
-    ValueType type = whole ? INTERVAL : DOUBLE;
-    return Calls.convert(
-        Calls.call(operation(symbol), type, Calls.convert(left, type), Calls.convert(right, type)),
-        INTERVAL);
+  private static boolean isOfNumerals(Syntax syntax) {
+    return syntax instanceof Syntax.Numeral
+        || (syntax instanceof Syntax.Operator operator
+            && operator.operands().stream().allMatch(ArithmeticOperators::isOfNumerals));
   }
 
   /** Recognises Grafana's {@code floor(extract(epoch from time) / N) * N} as a time bucket. */
   private static @Nullable Expression asEpochOfBucket(Expression product) {
-    Expression quotient = operand(operand(product, Operation.MULTIPLY, 0), Operation.FLOOR, 0);
-    Expression time = Calendar.timeOfEpoch(operand(quotient, Operation.DIVIDE, 0));
+    Expression quotient =
+        Calls.operand(Calls.operand(product, Operation.MULTIPLY, 0), Operation.FLOOR, 0);
+    Expression time = Calendar.timeOfEpoch(Calls.operand(quotient, Operation.DIVIDE, 0));
     if (time != null
-        && operand(product, Operation.MULTIPLY, 1) instanceof Constant seconds
-        && seconds.hasValue()
-        && seconds.equals(operand(quotient, Operation.DIVIDE, 1))) {
-      long millis = Math.round(seconds.asDouble() * 1000);
+        && Calls.operand(product, Operation.MULTIPLY, 1) instanceof Constant width
+        && width.equals(Calls.operand(quotient, Operation.DIVIDE, 1))
+        && Values.of(width) instanceof Number seconds) {
+      long millis = Math.round(seconds.doubleValue() * 1000);
       if (millis > 0
           && millis < Long.MAX_VALUE / 1_000_000
-          && millis / 1000.0 == seconds.asDouble()) {
-        return Calendar.extract("epoch", Calls.bucket(time, millis * 1_000_000, 0), ZoneOffset.UTC);
+          && millis / 1000.0 == seconds.doubleValue()) {
+        int decimals = seconds instanceof BigDecimal exact ? exact.scale() : 0;
+        return Calendar.seconds(
+            Calls.bucket(time, millis * 1_000_000, 0), product.type(), decimals);
       }
     }
     return null;
-  }
-
-  private static @Nullable Expression operand(
-      @Nullable Expression expression, Operation operation, int index) {
-    return expression instanceof Expression.Call call && call.operation() == operation
-        ? call.argument(index)
-        : null;
-  }
-
-  private static Operation operation(String symbol) {
-    return switch (symbol) {
-      case "+" -> Operation.ADD;
-      case "-" -> Operation.SUBTRACT;
-      case "*" -> Operation.MULTIPLY;
-      case "/" -> Operation.DIVIDE;
-      case "%" -> Operation.MODULO;
-      default -> Operation.POWER;
-    };
   }
 }

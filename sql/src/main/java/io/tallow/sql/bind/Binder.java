@@ -5,16 +5,9 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
-import io.tallow.sql.syntax.TypeName;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.RoundingMode;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,9 +52,9 @@ final class Binder {
     Expression bound =
         switch (syntax) {
           case Syntax.ColumnName name -> relation.resolve(name).value();
-          case Syntax.Numeral numeral -> number(numeral.digits());
-          case Syntax.Untyped _, Syntax.Parameter _ -> literal(syntax, ValueType.TEXT);
-          case Syntax.Cast cast -> cast(cast.value(), cast.type());
+          case Syntax.Numeral numeral -> Literals.number(numeral.digits());
+          case Syntax.Untyped _, Syntax.Parameter _ -> Literals.bind(this, syntax, ValueType.TEXT);
+          case Syntax.Cast cast -> Casts.bind(this, cast);
           case Syntax.Operator operator -> new Operators(this).bind(operator);
           case Syntax.Call call -> new Functions(this, call).bind();
           case Syntax.Star _ -> throw Errors.syntax("* is not allowed inside an expression");
@@ -71,10 +64,11 @@ final class Binder {
               Syntax.ArrayOfQuery _ ->
               throw Errors.unsupported("a subquery outside FROM");
           case Syntax.Windowed _ -> throw Errors.unsupported("a window function (OVER)");
-          case Syntax.Quantified quantified -> new Operators(this).bind(quantified);
+          case Syntax.Quantified quantified -> new ArrayFunctions(this).quantified(quantified);
           case Syntax.Collate collate -> collated(collate);
-          case Syntax.Array _ -> throw Errors.unsupported("an array outside ANY or ALL");
-          case Syntax.Subscript _, Syntax.Slice _ -> throw Errors.unsupported("an array subscript");
+          case Syntax.Array array -> new ArrayFunctions(this).listed(array, null);
+          case Syntax.Subscript subscript -> new ArrayFunctions(this).element(subscript);
+          case Syntax.Slice slice -> new ArrayFunctions(this).slice(slice);
           case Syntax.Row _, Syntax.Field _ -> throw Errors.unsupported("a row as a value");
           case Syntax.NamedArgument _ -> throw Errors.unsupported("a named argument");
         };
@@ -84,21 +78,21 @@ final class Binder {
 
   /** Binds a value that may keep its own type, but takes this one if it has none. */
   Expression bindPreferring(Syntax syntax, ValueType type) {
-    return isUntyped(syntax) ? literal(syntax, type) : bind(syntax);
+    return isUntyped(syntax) ? Literals.bind(this, syntax, type) : bind(syntax);
   }
 
-  /** Binds a value that must have the type, or be an integer where a double is needed. */
+  /** Binds a value that must have the type, or one that converts to it without a cast. */
   Expression bind(Syntax syntax, ValueType type, String place) {
-    Expression value = bindPreferring(syntax, type);
-    boolean widens =
-        value.type().isNumber()
-            && (type == ValueType.DOUBLE || (type.isNumber() && value.type() != ValueType.DOUBLE));
-    if (value.type() != type && !widens) {
+    return require(bindPreferring(syntax, type), type, place);
+  }
+
+  Expression require(Expression value, ValueType type, String place) {
+    if (!Types.isImplicit(value.type(), type)) {
       throw Calls.mismatch(
           "argument of %s must be type %s, not type %s"
               .formatted(place, type.sqlName(), value.type().sqlName()));
     }
-    return Calls.convert(value, type);
+    return convert(value, type);
   }
 
   /**
@@ -128,28 +122,13 @@ final class Binder {
     List<Expression> unified = new ArrayList<>();
     for (Syntax syntax : all) {
       Expression value = typed.get(unified.size());
-      unified.add(Calls.convert(value == null ? literal(syntax, type) : value, type));
+      unified.add(convert(value == null ? Literals.bind(this, syntax, type) : value, type));
     }
     return unified;
   }
 
   static ValueType commonType(List<Expression> values, String place) {
-    ValueType type = values.isEmpty() ? ValueType.TEXT : values.getFirst().type();
-    boolean mayBeNegative = false;
-    for (Expression value : values) {
-      ValueType next = value.type();
-      if (next != type && !(next.isNumber() && type.isNumber())) {
-        throw Calls.mismatch(
-            "%s cannot combine types %s and %s".formatted(place, type.sqlName(), next.sqlName()));
-      }
-      type = type == ValueType.DOUBLE || next == ValueType.BIGINT ? type : next;
-      mayBeNegative |=
-          next == ValueType.BIGINT
-              && !(value instanceof Constant constant
-                  && (!constant.hasValue() || constant.asLong() >= 0));
-    }
-    // No integer type holds both, and a double at least keeps the sign and the size.
-    return type == ValueType.UNSIGNED && mayBeNegative ? ValueType.DOUBLE : type;
+    return Types.common(values, place);
   }
 
   boolean isUntyped(Syntax syntax) {
@@ -167,63 +146,13 @@ final class Binder {
     };
   }
 
-  /** Whether PostgreSQL would hold this as an exact decimal, which rounds half away from zero. */
-  static boolean isDecimal(Syntax syntax) {
-    return syntax instanceof Syntax.Numeral
-        || (syntax instanceof Syntax.Call call && call.name().equals("extract"))
-        || (syntax instanceof Syntax.Cast cast && cast.type().name().equals("numeric"));
+  /** Converts as CAST does, in the session's zone. */
+  Expression convert(Expression value, ValueType type) {
+    return Calls.cast(value, type, context.zone());
   }
 
-  /** Converts a bound value as CAST and INSERT do. */
   Expression convert(Syntax syntax, Expression value, ValueType type) {
-    boolean roundsDecimal =
-        value.type() == ValueType.DOUBLE
-            && type != ValueType.DOUBLE
-            && type.isNumber()
-            && isDecimal(syntax);
-    // From the digits, since a double holds only some 16 of them.
-    if (roundsDecimal
-        && syntax instanceof Syntax.Numeral(String digits)
-        && Math.abs(Double.parseDouble(digits)) >= 1) {
-      String whole = new BigDecimal(digits).setScale(0, RoundingMode.HALF_UP).toPlainString();
-      return Calls.cast(number(whole), type, context.zone());
-    }
-    return Calls.cast(roundsDecimal ? roundDecimal(value, 0) : value, type, context.zone());
-  }
-
-  static Expression roundDecimal(Expression value, int places) {
-    return Calls.call(Operation.ROUND_DECIMAL, ValueType.DOUBLE, value, Calls.integer(places));
-  }
-
-  private Expression literal(Syntax syntax, ValueType preferred) {
-    ValueType type = preferred;
-    if (syntax instanceof Syntax.Parameter(int index)) {
-      type = Objects.requireNonNullElse(context.argument(index).type(), preferred);
-      context.noteParameter(index, type, false);
-    }
-    String text = textOf(syntax);
-    return text == null ? Constant.nullOf(type) : ValueText.parse(type, text, context.zone());
-  }
-
-  private Expression cast(Syntax syntax, TypeName target) {
-    if (target.array()) {
-      throw Errors.unsupported("an array outside ANY or ALL");
-    }
-    if (target.fields() != null) {
-      return cast(
-          new Syntax.Untyped(Intervals.inUnit(textOf(syntax), target)), TypeName.of("interval"));
-    }
-    Expression value = convert(syntax, bindPreferring(syntax, target.type()), target.type());
-    List<Integer> modifiers = target.modifiers();
-    if (!modifiers.isEmpty()) {
-      return switch (target.name()) {
-        case "numeric" -> roundDecimal(value, modifiers.size() > 1 ? modifiers.getLast() : 0);
-        case "varchar" ->
-            Calls.call(Operation.LEFT, value.type(), value, Calls.integer(modifiers.getFirst()));
-        default -> throw Errors.unsupported("a precision for type " + target.name());
-      };
-    }
-    return target.name().equals("date") ? Calendar.truncate("day", value, context.zone()) : value;
+    return convert(value, type);
   }
 
   /** Text is ordered by code point, which these collations ask for. */
@@ -232,18 +161,5 @@ final class Binder {
       throw Errors.unsupported("the collation " + collate.collation());
     }
     return bind(collate.value(), ValueType.TEXT, "COLLATE");
-  }
-
-  private static Expression number(String digits) {
-    if (digits.indexOf('.') < 0 && digits.indexOf('e') < 0 && digits.indexOf('E') < 0) {
-      BigInteger whole = new BigInteger(digits);
-      if (whole.bitLength() < Long.SIZE) {
-        return Calls.integer(whole.longValue());
-      }
-      if (whole.bitLength() == Long.SIZE && whole.signum() > 0) {
-        return Constant.of(ValueType.UNSIGNED, whole.longValue());
-      }
-    }
-    return ValueText.parse(ValueType.DOUBLE, digits, ZoneOffset.UTC);
   }
 }

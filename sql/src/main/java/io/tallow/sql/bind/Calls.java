@@ -10,6 +10,7 @@ import io.tallow.model.expression.ValueType;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds calls and casts, and computes at once those that read no column. */
 final class Calls {
@@ -51,9 +52,27 @@ final class Calls {
     return flat.size() == 1 ? flat.getFirst() : call(connective, ValueType.BOOLEAN, flat);
   }
 
-  /** A cast that does not involve the text of a time. */
+  /** A cast that no zone affects. */
   static Expression convert(Expression value, ValueType type) {
-    return value.type() == type ? value : call(Operation.CAST, type, value);
+    ValueType from = value.type();
+    if (from == type) {
+      return value;
+    }
+    if (type == ValueType.BIGINT
+        && (from == ValueType.INTEGER || from == ValueType.SMALLINT)
+        && value instanceof Constant constant) {
+      return new Constant(type, constant.bits(), null);
+    }
+    // What extract gives is a numeric by its type, but need not become one on its way.
+    if (type.isNumber() && from == ValueType.NUMERIC && value instanceof Expression.Call call) {
+      if (call.operation() == Operation.CAST && call.argument(0).type().isInteger()) {
+        return convert(call.argument(0), type);
+      }
+      if (call.operation() == Operation.FROM_NANOS && type == ValueType.DOUBLE) {
+        return call(Operation.FROM_NANOS, type, call.arguments());
+      }
+    }
+    return call(Operation.CAST, type, value);
   }
 
   static Expression cast(Expression value, ValueType type, ZoneId zone) {
@@ -61,16 +80,31 @@ final class Calls {
     if (from == type) {
       return value;
     }
-    if (from == ValueType.TEXT || type == ValueType.TEXT) {
-      return call(Operation.CAST, type, value, Constant.of(zone.getId()));
-    }
-    boolean betweenIntegerAndBoolean =
-        (from == ValueType.BOOLEAN && type == ValueType.BIGINT)
-            || (from == ValueType.BIGINT && type == ValueType.BOOLEAN);
-    if (!betweenIntegerAndBoolean && !(from.isNumber() && type.isNumber())) {
+    if (!Types.isCastable(from, type)) {
       throw mismatch("cannot cast type " + from.sqlName() + " to " + type.sqlName());
     }
-    return convert(value, type);
+    if (from == ValueType.TEXT || type == ValueType.TEXT || type.isArray()) {
+      return call(Operation.CAST, type, value, Constant.of(zone.getId()));
+    }
+    if (from == ValueType.TIMESTAMP) {
+      return convert(Calendar.toLocal(value, zone), type);
+    }
+    return type == ValueType.TIMESTAMP
+        ? Calendar.fromLocal(convert(value, ValueType.LOCAL_TIMESTAMP), zone)
+        : convert(value, type);
+  }
+
+  /** The operand of a call of this operation, or null for anything else. */
+  static @Nullable Expression operand(
+      @Nullable Expression expression, Operation operation, int index) {
+    return expression instanceof Expression.Call call && call.operation() == operation
+        ? call.argument(index)
+        : null;
+  }
+
+  /** Null where the condition holds, and the value elsewhere. */
+  static Expression unless(Expression condition, Expression value) {
+    return call(Operation.CASE, value.type(), condition, Constant.nullOf(value.type()), value);
   }
 
   static Constant integer(long value) {

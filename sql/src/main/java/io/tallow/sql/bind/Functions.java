@@ -1,8 +1,11 @@
 package io.tallow.sql.bind;
 
-import static io.tallow.model.expression.ValueType.BIGINT;
+import static io.tallow.model.expression.ValueType.BOOLEAN;
 import static io.tallow.model.expression.ValueType.DOUBLE;
+import static io.tallow.model.expression.ValueType.NUMERIC;
+import static io.tallow.model.expression.ValueType.REAL;
 import static io.tallow.model.expression.ValueType.TEXT;
+import static io.tallow.model.expression.ValueType.TEXT_ARRAY;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -13,12 +16,15 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a call of any function. Those on numbers, text and the session are defined here. */
+/**
+ * Binds a call of any function. Those on the session, or on values of any type, are defined here.
+ */
 final class Functions {
   private static final int ANY_NUMBER = Integer.MAX_VALUE;
 
@@ -28,8 +34,8 @@ final class Functions {
 
   Functions(Binder binder, Syntax.Call call) {
     this.binder = binder;
-    this.call = call;
-    this.arguments = new Arguments(binder, call);
+    this.call = NamedArguments.positional(call);
+    this.arguments = new Arguments(binder, this.call);
   }
 
   Expression bind() {
@@ -57,57 +63,14 @@ final class Functions {
         yield Calls.call(operationNamed(name), values.getFirst().type(), values);
       }
       case "nullif" -> nullIf();
-      case "abs" -> {
-        Expression value = arguments.expect(1, 1).number(0, false);
-        yield Calls.call(Operation.ABS, value.type(), value);
-      }
-      case "floor",
-          "ceil",
-          "trunc",
-          "sign",
-          "sqrt",
-          "cbrt",
-          "exp",
-          "ln",
-          "log10",
-          "sin",
-          "cos",
-          "tan",
-          "asin",
-          "acos",
-          "atan",
-          "degrees",
-          "radians" ->
-          fixed(operationNamed(name), DOUBLE, DOUBLE);
-      case "ceiling" -> fixed(Operation.CEIL, DOUBLE, DOUBLE);
-      case "log" -> fixed(Operation.LOG10, DOUBLE, DOUBLE);
-      case "power", "pow" -> fixed(Operation.POWER, DOUBLE, DOUBLE, DOUBLE);
-      case "atan2" -> fixed(Operation.ATAN2, DOUBLE, DOUBLE, DOUBLE);
       case "mod" ->
           new ArithmeticOperators(binder).bind("%", arguments.expect(2, 2).call().arguments());
-      case "pi" -> withoutArguments(Constant.of(Math.PI));
-      case "round" -> round();
-      case "lower", "upper" -> fixed(operationNamed(name), TEXT, TEXT);
-      case "length", "char_length" -> fixed(Operation.LENGTH, BIGINT, TEXT);
-      case "left", "right" -> fixed(operationNamed(name), TEXT, TEXT, BIGINT);
-      case "substring", "substr" ->
-          arguments.expect(2, 3).count() == 2
-              ? fixed(Operation.SUBSTRING, TEXT, TEXT, BIGINT)
-              : fixed(Operation.SUBSTRING, TEXT, TEXT, BIGINT, BIGINT);
-      case "replace" -> fixed(Operation.REPLACE, TEXT, TEXT, TEXT, TEXT);
-      case "split_part" -> fixed(Operation.SPLIT_PART, TEXT, TEXT, TEXT, BIGINT);
-      case "strpos" -> fixed(Operation.STRPOS, BIGINT, TEXT, TEXT);
-      case "position" ->
-          Calls.call(
-              Operation.STRPOS,
-              BIGINT,
-              arguments.expect(2, 2).get(1, TEXT),
-              arguments.get(0, TEXT));
-      case "starts_with" ->
-          Calls.test(
-              Operation.EQUAL, fixed(Operation.STRPOS, BIGINT, TEXT, TEXT), Calls.integer(1));
-      case "btrim", "ltrim", "rtrim" -> trim(name);
-      case "concat" -> concatenate();
+      case "concat" -> concatenate(Constant.of(""), 0);
+      case "concat_ws" -> concatenate(arguments.expect(2, ANY_NUMBER).get(0, TEXT), 1);
+      case "pg_typeof" -> Constant.of(arguments.expect(1, 1).get(0).type().sqlName());
+      case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz" ->
+          binder.bind(
+              new Syntax.Cast(arguments.expect(1, 1).call().argument(0), TypeName.of(name)));
       case "version" ->
           withoutArguments(Constant.of("PostgreSQL " + Settings.SERVER_VERSION + " (Tallow)"));
       case "current_database", "current_catalog" ->
@@ -115,21 +78,18 @@ final class Functions {
       case "current_schema" -> withoutArguments(Constant.of("public"));
       case "current_user", "session_user" -> withoutArguments(setting("session_authorization"));
       case "current_setting" -> setting(arguments.expect(1, 1).text(0, "timezone"));
-      default -> new TimeFunctions(arguments).bind();
+      default -> {
+        if (Overloads.exists(name)) {
+          yield Overloads.bind(binder, name, call.arguments());
+        }
+        Expression onArrays = new ArrayFunctions(binder).bind(arguments);
+        yield onArrays == null ? new TimeFunctions(arguments).bind() : onArrays;
+      }
     };
   }
 
   private static Operation operationNamed(String function) {
     return Operation.valueOf(function.toUpperCase(Locale.ROOT));
-  }
-
-  private Expression fixed(Operation operation, ValueType result, ValueType... parameters) {
-    arguments.expect(parameters.length, parameters.length);
-    List<Expression> values = new ArrayList<>();
-    for (ValueType parameter : parameters) {
-      values.add(arguments.get(values.size(), parameter));
-    }
-    return Calls.call(operation, result, values);
   }
 
   private Expression withoutArguments(Expression value) {
@@ -142,42 +102,26 @@ final class Functions {
   }
 
   private Expression nullIf() {
-    arguments.expect(2, 2);
-    List<Expression> values = binder.unify(call.arguments(), arguments.function());
-    Expression value = values.getFirst();
-    Expression equal = Calls.call(Operation.EQUAL, ValueType.BOOLEAN, values);
-    return Calls.call(Operation.CASE, value.type(), equal, Constant.nullOf(value.type()), value);
+    Operators operators = new Operators(binder);
+    List<Expression> sides = operators.sides(arguments.expect(2, 2).call().arguments());
+    Expression equal = operators.compare("=", sides);
+    ValueType type = Types.ofOperands(sides.get(0), sides.get(1), "=");
+    // Only some pairs of types have no operator of their own, and then the result is converted too.
+    boolean converts =
+        (sides.get(1).type() == NUMERIC || type == DOUBLE) && sides.get(0).type() != REAL;
+    return Calls.unless(equal, converts ? binder.convert(sides.get(0), type) : sides.get(0));
   }
 
-  private Expression round() {
-    if (arguments.expect(1, 2).count() == 2) {
-      return fixed(Operation.ROUND_DECIMAL, DOUBLE, DOUBLE, BIGINT);
-    }
-    return Binder.isDecimal(call.argument(0))
-        ? Binder.roundDecimal(arguments.get(0, DOUBLE), 0)
-        : fixed(Operation.ROUND, DOUBLE, DOUBLE);
-  }
-
-  private Expression trim(String name) {
-    Expression text = arguments.expect(1, 2).get(0, TEXT);
-    Expression characters = arguments.count() == 2 ? arguments.get(1, TEXT) : Constant.of(" ");
-    if (!name.equals("rtrim")) {
-      text = Calls.call(Operation.LTRIM, TEXT, text, characters);
-    }
-    return name.equals("ltrim") ? text : Calls.call(Operation.RTRIM, TEXT, text, characters);
-  }
-
-  private Expression concatenate() {
-    Expression result = Constant.of("");
-    for (int i = 0; i < arguments.expect(1, Syntax.DEEPEST / 2).count(); i++) {
+  /** Joins the arguments that are not null, from an index on. */
+  private Expression concatenate(Expression separator, int from) {
+    List<Expression> parts = new ArrayList<>();
+    for (int i = from; i < arguments.expect(1, Syntax.DEEPEST / 2).count(); i++) {
       Expression part = arguments.get(i);
-      Expression text = Calls.cast(part, TEXT, binder.context().zone());
-      if (part.type() == ValueType.BOOLEAN) {
-        text = Calls.call(Operation.LEFT, TEXT, text, Calls.integer(1));
-      }
-      result =
-          Calls.call(Operation.CONCATENATE, TEXT, result, Operators.orElse(text, Constant.of("")));
+      Expression text = binder.convert(part, TEXT);
+      parts.add(
+          part.type() == BOOLEAN ? Calls.call(Operation.LEFT, TEXT, text, Calls.integer(1)) : text);
     }
-    return result;
+    return new ArrayFunctions(binder)
+        .join(Calls.call(Operation.ARRAY, TEXT_ARRAY, parts), separator, Constant.nullOf(TEXT));
   }
 }

@@ -3,7 +3,6 @@ package io.tallow.sql.bind;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Timestamps;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Reduction;
@@ -85,12 +84,7 @@ final class Grouping {
     if (written.columnIds().stream().anyMatch(id -> id < 0)) {
       throw error("aggregate functions are not allowed in GROUP BY");
     }
-    // Storage nodes group by a bucket much faster than by its number of seconds.
-    Expression key =
-        Calendar.timeOfEpoch(written) instanceof Expression.Bucket bucket
-                && bucket.width() >= Timestamps.SECOND / 1000
-            ? bucket
-            : written;
+    Expression key = Calendar.asKey(written);
     if (!keys.contains(key)) {
       keys.add(key);
     }

@@ -1,5 +1,13 @@
 package io.tallow.sql.bind;
 
+import static io.tallow.model.expression.ValueType.BIGINT;
+import static io.tallow.model.expression.ValueType.BOOLEAN;
+import static io.tallow.model.expression.ValueType.DOUBLE;
+import static io.tallow.model.expression.ValueType.TEXT;
+import static io.tallow.model.expression.ValueType.TIME;
+import static io.tallow.model.expression.ValueType.TIMESTAMP;
+import static io.tallow.model.expression.ValueType.UNSIGNED;
+
 import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
@@ -7,12 +15,14 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -111,17 +121,17 @@ public final class InsertValues implements InsertedRows {
 
   private static Expression.Constant value(Binder binder, Syntax syntax, Column column) {
     ValueType type = ValueType.of(column.type());
+    if (type == ValueType.DOUBLE && syntax instanceof Syntax.Numeral(String digits)) {
+      // Most values are these, and by way of a numeric they would lose time and the sign of zero.
+      return ValueText.parse(type, digits, ZoneOffset.UTC);
+    }
     Expression value = binder.bindPreferring(syntax, type);
-    boolean assignable =
-        value.type() == type
-            || type == ValueType.TEXT
-            || (type.isNumber() && value.type().isNumber());
-    if (!assignable) {
+    if (!Types.isAssignable(value.type(), type)) {
       throw Calls.mismatch(
           "column \"%s\" is of type %s but expression is of type %s"
               .formatted(column.name(), type.sqlName(), value.type().sqlName()));
     }
-    Expression converted = binder.convert(syntax, value, type);
+    Expression converted = binder.convert(value, type);
     return converted instanceof Expression.Constant constant ? constant : Evaluator.fold(converted);
   }
 }

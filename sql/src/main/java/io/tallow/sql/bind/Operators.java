@@ -1,30 +1,23 @@
 package io.tallow.sql.bind;
 
+import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
+import static io.tallow.model.expression.ValueType.INTEGER;
 import static io.tallow.model.expression.ValueType.TEXT;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.Timestamps;
-import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Binds comparisons, logic and pattern matching. */
 final class Operators {
-  /** Years before 1600 or after 2299. */
-  private static final Pattern FAR_TIME =
-      Pattern.compile("-?infinity$|(0\\d|1[0-5]|2[3-9]|[3-9]\\d)\\d\\d-");
-
   private final Binder binder;
 
   Operators(Binder binder) {
@@ -34,7 +27,13 @@ final class Operators {
   Expression bind(Syntax.Operator operator) {
     String symbol = operator.symbol();
     List<Syntax> operands = operator.operands();
-    if (operands.size() == 1 && !Character.isLetter(symbol.charAt(0)) && !"+-".contains(symbol)) {
+    if (ArithmeticOperators.isOne(symbol) || (symbol.equals("~") && operands.size() == 1)) {
+      return new ArithmeticOperators(binder).bind(symbol, operands);
+    }
+    if (Overloads.exists(symbol)) {
+      return Overloads.bind(binder, symbol, operands);
+    }
+    if (operands.size() == 1 && !Character.isLetter(symbol.charAt(0))) {
       throw Errors.unsupported("the prefix operator " + symbol);
     }
     return switch (symbol) {
@@ -43,15 +42,15 @@ final class Operators {
       case "not" -> not(conditions(operands, "NOT").getFirst());
       case "is null" -> Calls.test(Operation.IS_NULL, binder.bind(operands.getFirst()));
       case "is true" -> orElse(conditions(operands, "IS TRUE").getFirst(), Constant.FALSE);
-      case "is distinct from" -> distinct(binder.unify(operands, "IS DISTINCT FROM"));
+      case "is distinct from" -> distinct(sides(operands));
       case "in" -> in(operands);
       case "case" -> choice(operands);
       case "like", "ilike" -> like(operands, symbol.equals("ilike"));
       case "~", "~*", "!~", "!~*" -> matches(operands, symbol);
-      case "||" -> concatenate(binder.bind(operands.get(0)), binder.bind(operands.get(1)));
-      case "=", "<>", "!=", "<", "<=", ">", ">=" ->
-          compare(symbol, operands.get(0), operands.get(1));
-      case "+", "-", "*", "/", "%", "^" -> new ArithmeticOperators(binder).bind(symbol, operands);
+      case "similar to" -> similar(operands);
+      case "||" -> concatenate(operands);
+      case "@>", "<@", "&&" -> new ArrayFunctions(binder).compare(symbol, operands);
+      case "=", "<>", "!=", "<", "<=", ">", ">=" -> compare(symbol, sides(operands));
       default -> throw Errors.unsupported("the operator " + symbol);
     };
   }
@@ -60,106 +59,37 @@ final class Operators {
     return operands.stream().map(operand -> binder.bind(operand, BOOLEAN, place)).toList();
   }
 
-  private Expression compare(String symbol, Syntax left, Syntax right) {
-    List<Expression> sides =
-        binder.unify(List.of(clamped(left, right), clamped(right, left)), "operator " + symbol);
-    // With the constant always on the right, the planner has one form to look for.
-    boolean flip = sides.getFirst() instanceof Constant;
-    Operation operation =
-        switch (symbol) {
-          case "=" -> Operation.EQUAL;
-          case "<" -> flip ? Operation.GREATER : Operation.LESS;
-          case "<=" -> flip ? Operation.GREATER_OR_EQUAL : Operation.LESS_OR_EQUAL;
-          case ">" -> flip ? Operation.LESS : Operation.GREATER;
-          case ">=" -> flip ? Operation.LESS_OR_EQUAL : Operation.GREATER_OR_EQUAL;
-          default -> Operation.NOT_EQUAL;
-        };
-    Expression test = Calls.call(operation, BOOLEAN, flip ? List.copyOf(sides.reversed()) : sides);
-    return sides.stream().allMatch(Operators::isCastToDouble)
-        ? exactOnIntegers(operation, binder.bind(left), binder.bind(right), test)
-        : test;
+  /** Binds two operands, of which one without a type takes the other's. */
+  List<Expression> sides(List<Syntax> operands) {
+    if (binder.isUntyped(operands.get(0))) {
+      Expression right = binder.bind(operands.get(1));
+      return List.of(beside(right, operands.get(0)), right);
+    }
+    Expression left = binder.bind(operands.get(0));
+    return List.of(left, beside(left, operands.get(1)));
   }
 
-  private static boolean isCastToDouble(Expression value) {
-    return value instanceof Expression.Call call
-        && call.operation() == Operation.CAST
-        && call.type() == ValueType.DOUBLE;
+  private Expression beside(Expression other, Syntax syntax) {
+    return binder.bindPreferring(syntax, other.type() == INTEGER ? BIGINT : other.type());
   }
 
-  /** Signed and unsigned integers meet as doubles, which is exact only if one is negative. */
-  private static Expression exactOnIntegers(
-      Operation operation, Expression left, Expression right, Expression asDoubles) {
-    if (left.type() == ValueType.DOUBLE || right.type() == ValueType.DOUBLE) {
-      return asDoubles;
-    }
-    Expression signed = left.type() == ValueType.BIGINT ? left : right;
-    return Calls.test(
-        Operation.CASE,
-        Calls.test(Operation.LESS, signed, Calls.integer(0)),
-        asDoubles,
-        Calls.test(
-            operation,
-            Calls.convert(left, ValueType.UNSIGNED),
-            Calls.convert(right, ValueType.UNSIGNED)));
-  }
-
-  /** People bound times by '9999-12-31' or 'infinity', which no stored time can reach. */
-  private Syntax clamped(Syntax bound, Syntax other) {
-    String text =
-        binder.textOf(
-            bound instanceof Syntax.Cast cast && cast.type().type() == ValueType.TIMESTAMP
-                ? cast.value()
-                : bound);
-    if (text == null
-        || !FAR_TIME.matcher(text).lookingAt()
-        || binder.bind(other).type() != ValueType.TIMESTAMP) {
-      return bound;
-    }
-    long nearest = text.compareTo("2") < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-    return new Syntax.Untyped(Timestamps.format(nearest, ZoneOffset.UTC));
-  }
-
-  Expression bind(Syntax.Quantified quantified) {
-    String symbol = quantified.symbol();
-    Syntax value = quantified.value();
-    boolean all = quantified.all();
-    ValueType type = binder.bind(value).type();
-    List<Syntax> elements = ArrayValues.elements(binder, quantified.candidates(), type);
-    if (elements.isEmpty()) {
-      return all ? Constant.TRUE : Constant.FALSE;
-    }
-    if (all ? symbol.equals("<>") || symbol.equals("!=") : symbol.equals("=")) {
-      Expression in = in(Stream.concat(Stream.of(value), elements.stream()).toList());
-      return all ? not(in) : in;
-    }
-    return Calls.join(
-        all ? Operation.AND : Operation.OR,
-        elements.stream()
-            .map(element -> binder.bind(quantified.against(element), BOOLEAN, "ANY or ALL"))
-            .toList());
+  Expression compare(String symbol, List<Expression> sides) {
+    return Comparisons.of(symbol, sides.get(0), sides.get(1), binder.context().zone());
   }
 
   private Expression in(List<Syntax> operands) {
-    List<Expression> values = binder.unify(operands, "IN");
-    Expression wanted = values.getFirst();
-    List<Expression> listed = new ArrayList<>(List.of(wanted));
-    List<Expression> choices = new ArrayList<>();
-    for (Expression candidate : values.subList(1, values.size())) {
-      if (candidate instanceof Constant constant && constant.hasValue()) {
-        listed.add(candidate);
-      } else {
-        choices.add(Calls.test(Operation.EQUAL, wanted, candidate));
-      }
-    }
-    if (listed.size() > 1) {
-      choices.add(Calls.call(listed.size() == 2 ? Operation.EQUAL : Operation.IN, BOOLEAN, listed));
-    }
-    return Calls.join(Operation.OR, choices);
+    Expression value =
+        binder.isUntyped(operands.getFirst())
+            ? binder.unify(operands, "IN").getFirst()
+            : binder.bind(operands.getFirst());
+    List<Expression> candidates =
+        operands.stream().skip(1).map(candidate -> beside(value, candidate)).toList();
+    return Comparisons.in(value, candidates, binder.context().zone());
   }
 
-  private static Expression distinct(List<Expression> sides) {
+  private Expression distinct(List<Expression> sides) {
     return orElse(
-        Calls.call(Operation.NOT_EQUAL, BOOLEAN, sides),
+        compare("<>", sides),
         Calls.test(
             Operation.NOT_EQUAL,
             Calls.test(Operation.IS_NULL, sides.get(0)),
@@ -207,9 +137,25 @@ final class Operators {
     return symbol.startsWith("!") ? not(match) : match;
   }
 
-  private Expression concatenate(Expression left, Expression right) {
+  private Expression similar(List<Syntax> operands) {
+    List<Expression> texts =
+        operands.stream().map(each -> binder.bind(each, TEXT, "SIMILAR TO")).toList();
+    Expression pattern = Calls.call(Operation.SIMILAR_TO_ESCAPE, TEXT, texts.get(1), texts.get(2));
+    return Calls.test(Operation.MATCHES, texts.get(0), pattern);
+  }
+
+  private Expression concatenate(List<Syntax> operands) {
+    Expression left = binder.bind(operands.get(0));
+    Expression right =
+        binder.bindPreferring(operands.get(1), left.type().isArray() ? left.type() : TEXT);
+    if (right.type().isArray() && binder.isUntyped(operands.get(0))) {
+      left = binder.bindPreferring(operands.get(0), right.type());
+    }
+    if (left.type().isArray() || right.type().isArray()) {
+      return new ArrayFunctions(binder).concatenate(left, right);
+    }
     if (left.type() != TEXT && right.type() != TEXT) {
-      throw ArithmeticOperators.noSuchOperator(left.type(), "||", right.type());
+      throw Overloads.noSuchOperator("||", List.of(left.type().sqlName(), right.type().sqlName()));
     }
     ZoneId zone = binder.context().zone();
     return Calls.call(

@@ -1,30 +1,34 @@
 package io.tallow.sql.bind;
 
+import static io.tallow.model.expression.ValueType.DATE;
 import static io.tallow.model.expression.ValueType.DOUBLE;
+import static io.tallow.model.expression.ValueType.INTERVAL;
+import static io.tallow.model.expression.ValueType.LOCAL_TIMESTAMP;
+import static io.tallow.model.expression.ValueType.TEXT;
+import static io.tallow.model.expression.ValueType.TIME;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Interval;
-import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
-import io.tallow.sql.api.Settings;
+import io.tallow.model.expression.Values;
+import io.tallow.model.expression.Zones;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.TimeRange;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Set;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the functions on times. */
+/** Binds the functions on times that take a constant width, field or zone. */
 final class TimeFunctions {
-  private static final Set<String> KEEP_THEIR_KIND =
-      Set.of("date_trunc", "date_bin", "time_bucket", "min", "max", "coalesce");
-
   private final Arguments arguments;
   private final Binder binder;
   private final Context context;
@@ -38,38 +42,76 @@ final class TimeFunctions {
   /** Returns null if the function is not one of these. */
   @Nullable Expression bind() {
     return switch (arguments.call().name()) {
-      case "now", "current_timestamp", "localtimestamp", "statement_timestamp" -> now();
-      case "current_date" -> Calendar.truncate("day", now(), context.zone());
-      case "date" ->
-          Calendar.truncate("day", arguments.expect(1, 1).get(0, TIMESTAMP), context.zone());
-      case "date_trunc" ->
-          Calendar.truncate(
-              arguments.expect(2, 3).text(0, "day"),
-              arguments.get(1, TIMESTAMP),
-              arguments.count() == 3 ? zone(2) : context.zone());
+      case "now", "statement_timestamp", "transaction_timestamp", "clock_timestamp" ->
+          now(TIMESTAMP, 0);
+      case "current_timestamp" -> now(TIMESTAMP, 1);
+      case "localtimestamp" -> now(LOCAL_TIMESTAMP, 1);
+      case "localtime" -> now(TIME, 1);
+      case "current_date" -> now(DATE, 0);
+      case "date_trunc" -> truncate();
       case "date_bin" -> dateBin();
       case "time_bucket" -> timeBucket();
       case "time_bucket_gapfill" -> gapFillBucket();
       case "locf" -> fill(Plan.Fill.PREVIOUS, arguments.expect(1, 1).get(0));
       case "interpolate" -> fill(Plan.Fill.LINEAR, arguments.expect(1, 1).get(0, DOUBLE));
-      case "extract", "date_part" -> extract();
-      case "to_timestamp" -> fromEpoch(arguments.expect(1, 1).get(0, DOUBLE));
+      case "extract" -> extract(false);
+      case "date_part" -> Calls.convert(extract(true), DOUBLE);
       case "timezone" -> atTimeZone();
       default -> null;
     };
   }
 
-  private Expression now() {
-    arguments.expect(0, 0);
-    return Constant.of(TIMESTAMP, context.now());
+  private Expression now(ValueType type, int mostArguments) {
+    Expression now = binder.convert(Constant.of(TIMESTAMP, context.now()), type);
+    return arguments.expect(0, mostArguments).count() == 0
+        ? now
+        : Casts.withPrecision(now, arguments.constant(0, Calls.integer(0)).asLong());
+  }
+
+  /** An argument that keeps its type if it is one of these, and is otherwise a time. */
+  private Expression time(int index, ValueType... kept) {
+    Expression value = binder.bindPreferring(arguments.call().argument(index), TIMESTAMP);
+    return List.of(kept).contains(value.type())
+        ? value
+        : binder.require(value, TIMESTAMP, arguments.function());
   }
 
   private ZoneId zone(int index) {
-    return Settings.zoneNamed(arguments.text(index, "UTC"));
+    if (arguments.get(index).type() != INTERVAL) {
+      return Zones.abbreviatedOrNamed(arguments.text(index, "UTC"));
+    }
+    Interval offset = interval(index);
+    if (offset.months() != 0 || offset.days() != 0 || offset.time().abs().toHours() >= 18) {
+      throw Errors.invalid("an interval that gives a zone must be under 18 hours");
+    }
+    return ZoneOffset.ofTotalSeconds(offset.seconds().intValue());
+  }
+
+  private Interval interval(int index) {
+    Constant standIn = Values.constant(INTERVAL, new Interval(0, 0, Timestamps.HOUR));
+    return (Interval) Objects.requireNonNull(Values.of(arguments.constant(index, standIn)));
   }
 
   private Interval width() {
-    return Intervals.width(binder, arguments.call().argument(0), arguments.function());
+    Interval width = interval(0);
+    if (width.compareTo(Interval.ZERO) <= 0) {
+      throw Errors.invalid(
+          "the width given to " + arguments.function() + " must be greater than zero");
+    }
+    if (width.months() != 0 && (width.days() != 0 || !width.time().isZero())) {
+      throw Errors.unsupported("a bucket width that mixes months with days or time");
+    }
+    return width;
+  }
+
+  private Expression truncate() {
+    String unit = arguments.expect(2, 3).text(0, "day");
+    if (arguments.count() == 3) {
+      return Calendar.truncate(unit, time(1), zone(2));
+    }
+    Expression value = time(1, LOCAL_TIMESTAMP, INTERVAL, TIME);
+    return Calendar.truncate(
+        unit, value.type() == TIME ? Calls.convert(value, INTERVAL) : value, context.zone());
   }
 
   private Expression dateBin() {
@@ -78,32 +120,50 @@ final class TimeFunctions {
     if (width.months() != 0) {
       throw Errors.unsupported("date_bin over months or years (use time_bucket)");
     }
-    long origin = arguments.count() == 3 ? arguments.time(2) : 0;
-    return Calls.bucket(arguments.get(1, TIMESTAMP), width.totalNanos(), origin);
+    boolean hasOrigin = arguments.count() == 3;
+    boolean zonedOrigin =
+        hasOrigin
+            && !binder.isUntyped(arguments.call().argument(2))
+            && arguments.get(2).type() == TIMESTAMP;
+    Expression time = zonedOrigin ? time(1) : time(1, LOCAL_TIMESTAMP);
+    long origin = hasOrigin ? arguments.constant(2, Constant.of(time.type(), 0)).asLong() : 0;
+    return Calendar.bucket(width, time, ZoneOffset.UTC, origin);
   }
 
-  /** {@code time_bucket(width, time [, zone] [, origin])}. */
+  /** {@code time_bucket(width, time [, zone] [, origin or offset])}. */
   private Expression timeBucket() {
-    arguments.expect(2, 4);
+    int count = arguments.expect(2, 4).count();
     Interval width = width();
-    boolean zoned = arguments.count() == 4 || (arguments.count() == 3 && isZone(2));
+    boolean zoned = count == 4 || (count == 3 && isZone(2));
     ZoneId zone = zoned ? zone(2) : ZoneOffset.UTC;
+    Expression value = zoned ? time(1) : time(1, LOCAL_TIMESTAMP, DATE);
+    Expression time = value.type() == DATE ? Calls.convert(value, LOCAL_TIMESTAMP) : value;
     long origin = Calendar.DEFAULT_ORIGIN;
-    if (arguments.count() == (zoned ? 4 : 3)) {
+    if (count == (zoned ? 4 : 3)) {
       if (width.months() != 0) {
-        throw Errors.unsupported("an origin for buckets of months");
+        throw Errors.unsupported("an origin or an offset for buckets of months");
       }
-      Constant given = Constant.of(TIMESTAMP, arguments.time(arguments.count() - 1));
-      origin = Evaluator.fold(Calendar.toLocal(given, zone)).asLong();
+      origin = origin(count - 1, time.type(), zone, width);
     }
-    return Calendar.bucket(width, arguments.get(1, TIMESTAMP), zone, origin);
+    return Calls.convert(Calendar.bucket(width, time, zone, origin), value.type());
+  }
+
+  private long origin(int index, ValueType type, ZoneId zone, Interval width) {
+    if (arguments.get(index).type() == INTERVAL) {
+      if (interval(index).months() != 0) {
+        throw Errors.unsupported("an offset of months");
+      }
+      return Calendar.DEFAULT_ORIGIN % width.totalNanos()
+          + interval(index).totalNanos() % width.totalNanos();
+    }
+    Constant given = arguments.constant(index, Constant.of(type, 0));
+    return Evaluator.fold(Calendar.toLocal(given, zone)).asLong();
   }
 
   private boolean isZone(int index) {
     Syntax argument = arguments.call().argument(index);
     String text = binder.isUntyped(argument) ? binder.textOf(argument) : null;
-    return arguments.get(index).type() == ValueType.TEXT
-        && (text == null || !text.matches("\\s*\\d.*"));
+    return arguments.get(index).type() == TEXT && (text == null || !text.matches("\\s*\\d.*"));
   }
 
   /** {@code time_bucket_gapfill(width, time [, zone] [, start, finish])}. */
@@ -132,45 +192,19 @@ final class TimeFunctions {
     return binder.grouping().filled(fill, value);
   }
 
-  private Expression extract() {
-    Expression value = binder.bindPreferring(arguments.expect(2, 2).call().argument(1), TIMESTAMP);
+  private Expression extract(boolean datesHaveTimes) {
+    String field = arguments.expect(2, 2).text(0, "epoch");
+    Expression value = time(1, LOCAL_TIMESTAMP, DATE, TIME, INTERVAL);
+    boolean widens = datesHaveTimes && value.type() == DATE;
     return Calendar.extract(
-        arguments.text(0, "epoch"),
-        value.type() == ValueType.INTERVAL ? value : arguments.get(1, TIMESTAMP),
-        context.zone());
+        field, widens ? Calls.convert(value, LOCAL_TIMESTAMP) : value, context.zone());
   }
 
-  /** Goes by way of microseconds, which is all that a double of seconds since 1970 can hold. */
-  private static Expression fromEpoch(Expression seconds) {
-    if (Calendar.timeOfEpoch(seconds) instanceof Expression.Bucket bucket) {
-      return bucket;
-    }
-    Expression micros = Calls.call(Operation.MULTIPLY, DOUBLE, seconds, Constant.of(1e6));
-    return Calls.call(
-        Operation.MULTIPLY,
-        TIMESTAMP,
-        Calls.convert(micros, ValueType.BIGINT),
-        Calls.integer(1000));
-  }
-
-  /** There is no type without a zone, so a wall-clock reading is held in the session's zone. */
   private Expression atTimeZone() {
-    Expression time = arguments.expect(2, 2).get(1, TIMESTAMP);
-    return isWallClock(arguments.call().argument(1))
-        ? Calendar.fromLocal(Calendar.toLocal(time, context.zone()), zone(0))
-        : Calendar.fromLocal(Calendar.toLocal(time, zone(0)), context.zone());
-  }
-
-  /** Whether PostgreSQL would type this as a timestamp without time zone. */
-  private static boolean isWallClock(Syntax syntax) {
-    return switch (syntax) {
-      case Syntax.Cast cast -> cast.type().name().equals("timestamp");
-      case Syntax.Operator operator ->
-          operator.operands().stream().anyMatch(TimeFunctions::isWallClock);
-      case Syntax.Call call when call.name().equals("timezone") -> !isWallClock(call.argument(1));
-      case Syntax.Call call when KEEP_THEIR_KIND.contains(call.name()) ->
-          call.arguments().stream().limit(2).anyMatch(TimeFunctions::isWallClock);
-      default -> false;
-    };
+    arguments.expect(2, 2);
+    Expression time = time(1, LOCAL_TIMESTAMP);
+    return time.type() == TIMESTAMP
+        ? Calendar.toLocal(time, zone(0))
+        : Calendar.fromLocal(time, zone(0));
   }
 }

@@ -36,7 +36,7 @@ final class NewTable {
     }
     List<Definition.NewColumn> times =
         create.columns().stream()
-            .filter(column -> column.type().type() == ValueType.TIMESTAMP)
+            .filter(column -> column.type().stored() == ValueType.TIMESTAMP)
             .toList();
     for (Definition.NewColumn column : create.columns()) {
       String name = column.name().text();
@@ -72,10 +72,7 @@ final class NewTable {
   }
 
   static ColumnDefinition column(String name, Definition.NewColumn column, boolean inKey) {
-    ValueType type = column.type().type();
-    if (type == ValueType.INTERVAL || List.of("date", "numeric").contains(column.type().name())) {
-      throw Errors.unsupported("a column of type " + column.type().name());
-    }
+    ValueType type = column.type().stored();
     if (column.notNull() && !(inKey && type == ValueType.TIMESTAMP)) {
       throw Errors.unsupported(
           "NOT NULL on " + column.name() + ", since any write may leave a tag or a field out,");

@@ -22,9 +22,14 @@ final class Options {
   private static final int LONGEST_YEAR = 366;
   private static final int LONGEST_MONTH = 31;
 
-  /** PostgreSQL reads a bare number as seconds, and as minutes the M that is months elsewhere. */
-  private static final Pattern DOUBTFUL_UNIT =
-      Pattern.compile("[\\d.\\s]+|[^Pp]*[\\d.\\s]M(?![A-Za-z]).*");
+  /**
+   * Every number needs its unit, or a place in a whole clock time. A lone m is minutes to
+   * PostgreSQL and months to many people, so it passes only after hours, as in 1h30m.
+   */
+  private static final Pattern CLEAR_UNITS =
+      Pattern.compile(
+          "(?i)\\s*+(?:p\\S++|(?:[\\s,+]*+(?:\\d++\\s++)?\\d++:\\d\\d:[\\d.]++"
+              + "|[\\s,+]*+[\\d.]++\\s*+(?:h\\s*+[\\d.]++m(?![a-z])|(?!m(?![a-z]))[a-z]++)){1,12})\\s*+");
 
   private final Map<String, String> unread;
 
@@ -85,7 +90,7 @@ final class Options {
     if (List.of("none", "forever", "null", "0").contains(text.toLowerCase(Locale.ROOT))) {
       return 0;
     }
-    Interval length = DOUBTFUL_UNIT.matcher(text).matches() ? null : Interval.parse(text);
+    Interval length = CLEAR_UNITS.matcher(text).matches() ? Interval.parse(text) : null;
     if (length == null || length.totalNanos() < 0) {
       throw Errors.invalid(
           option

@@ -87,7 +87,9 @@ record KeySort(Vector column, Plan.SortKey key) {
     if (column instanceof Vector.Texts texts) {
       Object2IntOpenHashMap<String> byText = new Object2IntOpenHashMap<>(expected);
       byText.defaultReturnValue(ABSENT);
-      return row -> byText.putIfAbsent(texts.get(row), row);
+      return key.type().isPacked()
+          ? row -> byText.putIfAbsent(ValueOrder.identity(key.type(), texts.get(row)), row)
+          : row -> byText.putIfAbsent(texts.get(row), row);
     }
     Long2IntOpenHashMap byRank = new Long2IntOpenHashMap(expected);
     byRank.defaultReturnValue(ABSENT);
@@ -124,6 +126,8 @@ record KeySort(Vector column, Plan.SortKey key) {
       case Vector.Longs longs ->
           longs.values()[row] ^ (key.type() == ValueType.UNSIGNED ? Long.MIN_VALUE : 0);
       case Vector.Doubles doubles -> ValueOrder.rank(doubles.values()[row]);
+      case Vector.Texts texts when key.type().isPacked() ->
+          ValueOrder.rank(key.type(), texts.get(row));
       case Vector.Texts texts -> leadingCharacters(texts.get(row), sharedPrefix);
     };
   }

@@ -24,15 +24,35 @@ public record TypeName(
   }
 
   public ValueType type() {
-    return switch (name) {
-      case "float8", "float4", "numeric" -> ValueType.DOUBLE;
-      case "int8", "int4", "int2" -> ValueType.BIGINT;
-      case "uint8" -> ValueType.UNSIGNED;
-      case "bool" -> ValueType.BOOLEAN;
-      case "text", "varchar" -> ValueType.TEXT;
-      case "timestamp", "timestamptz", "date" -> ValueType.TIMESTAMP;
-      case "interval" -> ValueType.INTERVAL;
-      default -> throw Errors.unsupported("type \"" + name + "\"");
+    ValueType type =
+        switch (name) {
+          case "float8" -> ValueType.DOUBLE;
+          case "float4" -> ValueType.REAL;
+          case "numeric" -> ValueType.NUMERIC;
+          case "int8" -> ValueType.BIGINT;
+          case "int4" -> ValueType.INTEGER;
+          case "int2" -> ValueType.SMALLINT;
+          case "uint8" -> ValueType.UNSIGNED;
+          case "bool" -> ValueType.BOOLEAN;
+          case "text", "varchar" -> ValueType.TEXT;
+          case "timestamptz" -> ValueType.TIMESTAMP;
+          case "timestamp" -> ValueType.LOCAL_TIMESTAMP;
+          case "date" -> ValueType.DATE;
+          case "time" -> ValueType.TIME;
+          case "interval" -> ValueType.INTERVAL;
+          default -> throw Errors.unsupported("type \"" + name + "\"");
+        };
+    return array ? type.array() : type;
+  }
+
+  /** The type that a column declared so stores. */
+  public ValueType stored() {
+    return switch (type()) {
+      case BOOLEAN, UNSIGNED, TEXT -> type();
+      case SMALLINT, INTEGER, BIGINT -> ValueType.BIGINT;
+      case REAL, DOUBLE -> ValueType.DOUBLE;
+      case TIMESTAMP, LOCAL_TIMESTAMP -> ValueType.TIMESTAMP;
+      default -> throw Errors.unsupported("a column of type " + name + (array ? "[]" : ""));
     };
   }
 }

@@ -1,0 +1,113 @@
+package io.tallow.model.expression;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import io.tallow.model.memory.Scratch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that take apart what a regular expression matches. */
+final class RegexFunctions {
+  private String source = "";
+  private @Nullable Pattern compiled;
+
+  RowFunction of(Operation operation) {
+    return switch (operation) {
+      case REGEXP_SUBSTRING -> this::substring;
+      case REGEXP_MATCH -> this::groups;
+      case REGEXP_REPLACE -> this::replace;
+      case SIMILAR_TO_ESCAPE -> row -> ofSimilarTo(row.text(0), row.text(1));
+      default -> throw new IllegalArgumentException(operation.name());
+    };
+  }
+
+  private Matcher matcher(Row row, String flags, String known) {
+    if (!flags.chars().allMatch(flag -> known.indexOf(flag) >= 0)) {
+      throw Failures.unsupported("\"" + Failures.shortened(flags) + "\" as a pattern's options");
+    }
+    String wanted = (flags.contains("i") ? "(?i)" : "") + row.text(1);
+    if (compiled == null || !wanted.equals(source)) {
+      // PostgreSQL takes the longest match, unless a quantifier asks for less.
+      boolean reluctant = wanted.matches("(?s).*[*+?}]\\?.*");
+      // The operator refuses a pattern that is invalid or too large.
+      Expression text = Expression.Constant.of(wanted);
+      Evaluator.fold(Expression.Call.of(Operation.MATCHES, ValueType.BOOLEAN, text, text));
+      compiled = Pattern.compile(wanted, Pattern.DOTALL | (reluctant ? 0 : Pattern.LONGEST_MATCH));
+      source = wanted;
+    }
+    return compiled.matcher(row.text(0));
+  }
+
+  private @Nullable String substring(Row row) {
+    Matcher match = matcher(row, "", "");
+    return match.find() ? match.group(Math.min(1, match.groupCount())) : null;
+  }
+
+  private @Nullable Object groups(Row row) {
+    Matcher match = matcher(row, row.text(2), "i");
+    if (!match.find()) {
+      return null;
+    }
+    List<@Nullable Object> groups = new ArrayList<>();
+    for (int group = Math.min(1, match.groupCount()); group <= match.groupCount(); group++) {
+      groups.add(match.group(group));
+    }
+    return groups;
+  }
+
+  private String replace(Row row) {
+    Matcher match = matcher(row, row.text(3), "ig");
+    boolean everyMatch = row.text(3).contains("g");
+    StringBuilder result = new StringBuilder();
+    int copied = 0;
+    for (boolean more = true; more && match.find(); more = everyMatch) {
+      Scratch.check();
+      expand(row.text(2), match, result.append(row.text(0), copied, match.start()));
+      copied = match.end();
+    }
+    return result.append(row.text(0), copied, row.text(0).length()).toString();
+  }
+
+  /** \1 to \9 stand for groups, and \& for the whole match. */
+  private static void expand(String replacement, Matcher match, StringBuilder result) {
+    for (int at = 0; at < replacement.length(); at++) {
+      boolean escapes = replacement.charAt(at) == '\\' && at + 1 < replacement.length();
+      int group = escapes ? "&123456789".indexOf(replacement.charAt(at + 1)) : -1;
+      if (group < 0) {
+        result.append(replacement.charAt(at));
+      } else if (group <= match.groupCount() && match.group(group) != null) {
+        result.append(match.group(group));
+      }
+      at += group >= 0 || replacement.startsWith("\\\\", at) ? 1 : 0;
+      TextLimits.checkValue(result.length());
+    }
+  }
+
+  private static String ofSimilarTo(String pattern, String escape) {
+    if (escape.codePoints().count() > 1) {
+      throw Failures.invalidArgument("an escape string must be empty or one character");
+    }
+    StringBuilder regex = new StringBuilder("^(?:");
+    boolean escaped = false;
+    int brackets = 0;
+    for (int code : pattern.codePoints().toArray()) {
+      String character = Character.toString(code);
+      if (escaped) {
+        regex.append('\\').append(character);
+      } else if (!character.equals(escape)) {
+        brackets += code == '[' ? 1 : code == ']' && brackets > 0 ? -1 : 0;
+        regex.append(
+            switch (brackets > 0 && code != '\\' ? "" : character) {
+              case "%" -> ".*";
+              case "_" -> ".";
+              case "(" -> "(?:";
+              case "\\", ".", "^", "$" -> "\\" + character;
+              default -> character;
+            });
+      }
+      escaped = !escaped && character.equals(escape);
+    }
+    return regex.append(")$").toString();
+  }
+}

@@ -1,0 +1,32 @@
+package io.tallow.model.expression;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.Scratch;
+
+/** Nested calls grow text and arrays exponentially, so what each call builds is capped. */
+public final class TextLimits {
+  private static final long LONGEST_VALUE = 1 << 22;
+  private static final long MOST_IN_BATCH = 1 << 26;
+
+  private TextLimits() {}
+
+  /** Call this before building a value that can be much longer than its parts. */
+  public static void checkValue(long characters) {
+    if (characters > LONGEST_VALUE) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "an expression computes a value of more than " + LONGEST_VALUE + " characters of text");
+    }
+  }
+
+  /** Counts a new value, which brings a call's values to {@code total} characters. */
+  static void count(long characters, long total) {
+    Scratch.chargeText(characters);
+    if (total > MOST_IN_BATCH) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "an expression computes more than " + MOST_IN_BATCH + " characters of text");
+    }
+  }
+}

@@ -21,6 +21,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
+      - alert: HostInDoubt
+        expr: sum by (doubted_host, health) (tallow_nodes_in_doubt{health!="dead"}) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.doubted_host }} is in doubt ({{ $labels.health }}); `tallow nodes list` says why"
       - alert: ProcedureStuck
         expr: tallow_procedure_oldest_seconds > 300
         for: 1m

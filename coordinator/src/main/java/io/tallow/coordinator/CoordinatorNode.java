@@ -16,7 +16,6 @@ import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.SyncTimer;
-import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -59,14 +58,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   private Probe.Reply state() {
-    return new Probe.Reply(
-        config.self().bootId(),
-        0,
-        true,
-        List.of(),
-        null,
-        syncTimer.usualMillis(),
-        WitnessedClock.UNKNOWN);
+    return new Probe.Reply(config.self().bootId(), 0, true, List.of())
+        .withSyncMillis(syncTimer.usualMillis());
   }
 
   /** Call it on the loop. */

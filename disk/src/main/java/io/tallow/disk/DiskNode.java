@@ -31,7 +31,6 @@ import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.SyncTimer;
-import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
@@ -145,14 +144,8 @@ public final class DiskNode {
               upkeep.missingCopies(),
               objects.regionCount(),
               condition.freeBytes());
-      return new Probe.Reply(
-          self.bootId(),
-          0,
-          condition.isHealthy(),
-          List.of(),
-          health,
-          syncTimer.usualMillis(),
-          WitnessedClock.UNKNOWN);
+      return new Probe.Reply(self.bootId(), 0, condition.isHealthy(), List.of(), health)
+          .withSyncMillis(syncTimer.usualMillis());
     }
 
     CompletableFuture<?> handle(Request<?> request) {

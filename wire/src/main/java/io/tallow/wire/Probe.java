@@ -39,6 +39,7 @@ public record Probe(
    * @param disk what only a disk node reports
    * @param syncMillis how long a sync usually takes on a coordinator, or on a disk node that stands
    *     aside
+   * @param busy whether its loop has been behind with its own work since the last reply
    * @param wallNanos the node's wall clock, which {@link Presence} fills in
    */
   public record Reply(
@@ -48,6 +49,7 @@ public record Probe(
       List<Complaint> complaints,
       @Nullable DiskHealth disk,
       long syncMillis,
+      boolean busy,
       long wallNanos) {
     public Reply(
         long bootId,
@@ -55,19 +57,23 @@ public record Probe(
         boolean healthy,
         List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, complaints, disk, 0, WitnessedClock.UNKNOWN);
+      this(bootId, lease, healthy, complaints, disk, 0, false, WitnessedClock.UNKNOWN);
     }
 
     public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
       this(bootId, lease, healthy, complaints, null);
     }
 
-    public Reply with(List<Complaint> found) {
-      return new Reply(bootId, lease, healthy, found, disk, syncMillis, wallNanos);
+    public Reply withSyncMillis(long millis) {
+      return new Reply(bootId, lease, healthy, complaints, disk, millis, busy, wallNanos);
+    }
+
+    public Reply with(List<Complaint> found, boolean wasBusy) {
+      return new Reply(bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos);
     }
 
     Reply at(long nowNanos) {
-      return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, nowNanos);
+      return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos);
     }
   }
 }

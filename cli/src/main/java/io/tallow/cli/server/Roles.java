@@ -85,7 +85,7 @@ final class Roles {
     var peers = new PeerNetwork(loop, direct);
     if (self.role() == Role.STORAGE || self.role() == Role.GATEWAY) {
       var own = new NettyLoop("pulse");
-      new Pulse(loop, own, transport.network(own, self.address()), self, peers::leader).start();
+      new Pulse(loop, peers, own, transport.network(own, self.address()), self).start();
     }
     return peers;
   }

@@ -1,11 +1,13 @@
 package io.tallow.coordinator.health;
 
 import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,10 +23,18 @@ final class Blame {
   private final Map<String, Finding> hosts = new HashMap<>();
   private final String leaderHost;
   private final int mostImpaired;
+  private final long now;
 
   /** Only nodes that answer the leader count, as witnesses or as the accused. */
-  Blame(Map<Address, NodeWatch> nodes, List<NodeWatch> witnesses, String leaderHost, int hosts) {
-    this.leaderHost = leaderHost;
+  Blame(
+      Map<Address, NodeWatch> nodes,
+      List<NodeWatch> witnesses,
+      NodeIdentity leader,
+      int hosts,
+      long now) {
+    this.now = now;
+    leaderHost = leader.host();
+    Set<NodeWatch> slowToLeader = new HashSet<>();
     mostImpaired = Math.max(1, hosts / 3);
     Map<String, Set<String>> cuts = new TreeMap<>();
     for (NodeWatch witness : witnesses) {
@@ -40,11 +50,16 @@ final class Blame {
           cuts.computeIfAbsent(accused.identity.host(), _ -> new TreeSet<>()).add(from);
         } else {
           slowTo.computeIfAbsent(accused, _ -> new TreeSet<>()).add(from);
+          if (witness.identity.name().equals(leader.name())) {
+            slowToLeader.add(accused);
+          }
         }
       }
     }
     // One witness may be wrong. The leader's word is enough, as nobody else calls an idle node.
-    slowTo.values().removeIf(from -> from.size() < 2 && !from.contains(leaderHost));
+    slowTo
+        .entrySet()
+        .removeIf(to -> to.getValue().size() < 2 && !slowToLeader.contains(to.getKey()));
     if (slowTo.keySet().stream().map(node -> node.identity.host()).distinct().count()
         > mostImpaired) {
       slowTo.clear();
@@ -54,7 +69,7 @@ final class Blame {
 
   Finding of(NodeWatch node) {
     Set<String> witnesses = slowTo.get(node);
-    return witnesses == null
+    return witnesses == null || isBusy(node)
         ? Finding.HEALTHY
         : new Finding(Verdict.SLOW, "it answers " + list(witnesses) + " late");
   }
@@ -67,13 +82,18 @@ final class Blame {
     }
     List<NodeWatch> slow = host.nodes.stream().filter(slowTo::containsKey).toList();
     List<Role> roles = slow.stream().map(node -> node.identity.role()).distinct().toList();
-    if (roles.size() < 2 && slow.size() * 2 <= host.nodes.size()) {
+    long idle = slow.stream().filter(node -> !isBusy(node)).count();
+    if (idle == 0 || (roles.size() < 2 && idle * 2 <= host.nodes.size())) {
       return cut;
     }
     Set<String> witnesses = new TreeSet<>();
     slow.forEach(node -> witnesses.addAll(slowTo.getOrDefault(node, Set.of())));
     return cut.orWorse(
         new Finding(Verdict.SLOW, host.name + " answers " + list(witnesses) + " late"));
+  }
+
+  private boolean isBusy(NodeWatch node) {
+    return now < node.busyUntil;
   }
 
   /** Blames the host with the most cuts, and so on until every cut has one end blamed. */

@@ -74,6 +74,9 @@ final class Health {
           node.reply = reply;
           node.gone = false;
           node.dueAt = now + hold;
+          if (reply.busy()) {
+            node.busyUntil = now + timings.busyMemory();
+          }
           if (reply.healthy() || node.identity.role() != Role.STORAGE) {
             node.uselessSince = NodeWatch.NEVER;
           } else if (node.uselessSince == NodeWatch.NEVER) {
@@ -82,19 +85,9 @@ final class Health {
         });
   }
 
-  /** A witness has reached the node. */
+  /** A witness has reached the node, or its process has said that it runs. */
   void seen(String name, long now) {
     note(name, node -> showedLife(node, 0, now));
-  }
-
-  /** The node's process says that it runs, and that its loop has too much to do. */
-  void busy(String name, long now) {
-    note(
-        name,
-        node -> {
-          showedLife(node, 0, now);
-          node.busyAt = now;
-        });
   }
 
   /** A witness that was asked at this time has not reached the node. */

@@ -169,7 +169,7 @@ public final class Liveness {
   public void busy(String node, long bootId) {
     NodeWatch watch = health.find(node);
     if (watch != null && watch.identity.bootId() == bootId) {
-      health.busy(node, clock.now());
+      health.seen(node, clock.now());
     }
   }
 
@@ -185,7 +185,7 @@ public final class Liveness {
   void review() {
     clock.tick();
     long now = clock.now();
-    new Review(health, config.self().host(), now).run(this::isDraining, this::isUntried);
+    new Review(health, config.self(), now).run(this::isDraining, this::isUntried);
     Map<Role, List<Verdict>> verdicts = new EnumMap<>(Role.class);
     for (NodeWatch node : health.nodes()) {
       if (health.isUp(node, now)) {

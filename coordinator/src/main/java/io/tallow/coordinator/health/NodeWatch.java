@@ -21,7 +21,8 @@ final class NodeWatch {
   /** When a witness began a try that got no answer. */
   long missedAt = NEVER;
 
-  long busyAt = NEVER;
+  /** Until when its lateness is put down to its own work, which is the balancer's business. */
+  long busyUntil = NEVER;
 
   /** Since when a storage node has said that it cannot reach its disks. */
   long uselessSince = NEVER;

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,9 +18,6 @@ final class Review {
   private static final Finding TROUBLED = new Finding(Verdict.SUSPECT, "it cannot write");
   private static final Finding SLOW_DISK = new Finding(Verdict.SLOW, "its disk is slow");
 
-  /** A node that is late for work of its own is the balancer's business for this long. */
-  private static final long BUSY_NANOS = Duration.ofSeconds(10).toNanos();
-
   private static final long SLOW_SYNC_MILLIS = 100;
   private static final int TIMES_THE_USUAL = 4;
 
@@ -32,7 +29,7 @@ final class Review {
   private final boolean disksAreToBlame;
   private final long usualSyncMillis;
 
-  Review(Health health, String leaderHost, long now) {
+  Review(Health health, NodeIdentity leader, long now) {
     this.health = health;
     this.timings = health.timings;
     this.now = now;
@@ -56,7 +53,7 @@ final class Review {
       }
       storage += node.identity.role() == Role.STORAGE ? 1 : 0;
     }
-    blame = new Blame(health.byAddress, witnesses, leaderHost, health.hosts().size());
+    blame = new Blame(health.byAddress, witnesses, leader, health.hosts().size(), now);
     disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
     usualSyncMillis = syncs.stream().sorted().skip(syncs.size() / 3).findFirst().orElse(0L);
     commonStrain = commonStrain();
@@ -174,7 +171,7 @@ final class Review {
         return USELESS;
       }
     }
-    Finding finding = now - node.busyAt < BUSY_NANOS ? Finding.HEALTHY : blame.of(node);
+    Finding finding = blame.of(node);
     Probe.Reply reply = node.reply;
     if (reply != null && hasSlowDisk(reply)) {
       finding = finding.orWorse(SLOW_DISK);

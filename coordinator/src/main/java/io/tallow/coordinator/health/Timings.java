@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param silence the same for one process, which may only be collecting garbage
  * @param patience the longest wait for a node that is busy, or for any node of a strained cluster
  * @param strainHalfLife how fast a silence that ended well is forgotten
+ * @param busyMemory how long after it was last busy a node is not held to be slow
  * @param probation the first wait for a trial region, which doubles with each relapse
  * @param trial how long that region must be served without a complaint
  * @param forgiveness the time in good health that clears a record
@@ -24,6 +25,7 @@ public record Timings(
     long silence,
     long patience,
     long strainHalfLife,
+    long busyMemory,
     long probation,
     long trial,
     long forgiveness) {
@@ -37,6 +39,7 @@ public record Timings(
         nanos,
         nanos * 5,
         Duration.ofSeconds(3).toNanos(),
+        Duration.ofSeconds(8).toNanos(),
         Duration.ofSeconds(5).toNanos(),
         Duration.ofSeconds(5).toNanos(),
         Duration.ofMinutes(30).toNanos());

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Six hosts, h1 to h6, each with a storage node s and a disk node d. The leader is on h1. */
+/** Six hosts, h1 to h6, each with a storage node s and a disk node d. s1 stands for the leader. */
 class HealthTest {
   private static final int STEP_MILLIS = 50;
 
@@ -181,16 +181,18 @@ class HealthTest {
       now += step;
       for (String name : names) {
         if (busy.contains(name)) {
-          health.busy(name, now);
+          health.seen(name, now);
         }
         if (!silent.contains(name)) {
           var found = complaints.getOrDefault(name, List.of());
-          health.answered(name, new Probe.Reply(1, 0, !diskless.contains(name), found), step, now);
+          var reply = new Probe.Reply(1, 0, !diskless.contains(name), List.of());
+          health.answered(name, reply.with(found, busy.contains(name)), step, now);
         } else if (witnessesAnswer) {
           health.missed(name, now - health.timings.witnessWait());
         }
       }
-      new Review(health, "h1", now).run(_ -> false, untried::contains);
+      new Review(health, Objects.requireNonNull(health.find("s1")).identity, now)
+          .run(_ -> false, untried::contains);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class PeerNetwork implements Network {
   private final Loop loop;
   private final Network direct;
   private final long sender;
+  private final AtomicBoolean busy = new AtomicBoolean();
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
   private List<Probe.Complaint> complaints = List.of();
   private List<Address> watched = List.of();
@@ -46,8 +48,13 @@ public final class PeerNetwork implements Network {
   }
 
   /** The coordinator that last probed this node. Any thread may ask. */
-  public @Nullable Address leader() {
+  @Nullable Address leader() {
     return leader;
+  }
+
+  /** Has the next answer to a probe say that the loop was behind with its work. Any thread. */
+  void noteBusy() {
+    busy.set(true);
   }
 
   @Override
@@ -83,7 +90,9 @@ public final class PeerNetwork implements Network {
   private CompletableFuture<?> testify(Probe probe, Handler handler) {
     leader = probe.leader();
     watched = probe.advice().watch();
-    return handler.handle(probe).thenApply(reply -> ((Probe.Reply) reply).with(complaints));
+    return handler
+        .handle(probe)
+        .thenApply(reply -> ((Probe.Reply) reply).with(complaints, busy.getAndSet(false)));
   }
 
   private Peer peer(Address address) {

@@ -7,35 +7,35 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the leader, from a thread of its own, when a node's loop is too busy to answer. A thread
- * that mostly sleeps is run promptly even on a saturated host, and not at all in a stopped process.
+ * Tells a busy node from one that is starved or stopped, by watching its loop from another thread.
+ * A thread that mostly sleeps is run promptly on a saturated host, and not in a stopped process.
  */
 public final class Pulse {
-  private static final Duration BEAT = Duration.ofMillis(100);
+  private static final Duration BEAT = Duration.ofMillis(60);
+  private static final long PUNCTUAL_NANOS = BEAT.toNanos() * 3 / 2;
+
+  /** A loop that is stuck for so many beats may be missing its probes. */
+  private static final int BEATS_A_REPORT = 3;
+
   private static final Duration CALL_LIMIT = Duration.ofSeconds(1);
 
   private final Executor watched;
+  private final PeerNetwork peers;
   private final Loop own;
   private final Network network;
-  private final CoordinatorRequest.Busy busy;
-  private final Supplier<@Nullable Address> leader;
+  private final CoordinatorRequest.Busy report;
   private volatile boolean waiting;
+  private int beatsWaited;
+  private long lastBeat;
 
-  public Pulse(
-      Executor watched,
-      Loop own,
-      Network network,
-      NodeIdentity self,
-      Supplier<@Nullable Address> leader) {
+  public Pulse(Executor watched, PeerNetwork peers, Loop own, Network network, NodeIdentity self) {
     this.watched = watched;
+    this.peers = peers;
     this.own = own;
     this.network = network;
-    this.busy = new CoordinatorRequest.Busy(self.name(), self.bootId());
-    this.leader = leader;
+    this.report = new CoordinatorRequest.Busy(self.name(), self.bootId());
   }
 
   public void start() {
@@ -44,12 +44,21 @@ public final class Pulse {
 
   private void beat() {
     own.schedule(BEAT, this::beat);
-    Address to = leader.get();
+    long now = own.nanoTime();
+    boolean punctual = now - lastBeat < PUNCTUAL_NANOS;
+    lastBeat = now;
     if (!waiting) {
+      beatsWaited = 0;
       waiting = true;
       watched.execute(() -> waiting = false);
-    } else if (to != null) {
-      network.call(to, busy, CALL_LIMIT);
+      return;
+    }
+    if (punctual) {
+      peers.noteBusy();
+    }
+    Address leader = peers.leader();
+    if (++beatsWaited % BEATS_A_REPORT == 0 && leader != null) {
+      network.call(leader, report, CALL_LIMIT);
     }
   }
 }

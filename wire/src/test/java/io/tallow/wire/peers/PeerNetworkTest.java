@@ -14,12 +14,15 @@ import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +35,8 @@ class PeerNetworkTest {
   private final Machine leader = world.machine("leader");
   private final Machine other = world.machine("other");
   private final List<Request<?>> handled = new ArrayList<>();
-  private final Network network = start(caller);
+  private final Map<Machine, Loop> loops = new HashMap<>();
+  private final PeerNetwork network = start(caller);
   private final Network fromLeader = start(leader);
 
   PeerNetworkTest() {
@@ -127,22 +131,25 @@ class PeerNetworkTest {
 
   @Test
   void aPulseIsHeardOnlyWhileTheLoopIsStuck() {
-    Environment stuck = target.boot();
     Environment own = world.machine("second thread").boot();
-    var self = new NodeIdentity("target", Role.STORAGE, "h", target.address(), 7);
-    new Pulse(stuck.loop(), own.loop(), own.network(), self, leader::address).start();
+    var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
+    new Pulse(loops.get(caller), network, own.loop(), own.network(), self).start();
     world.runFor(LIMIT);
     assertThat(handled).isEmpty();
+    assertThat(probe().busy()).isFalse();
 
-    target.pause();
+    caller.pause();
     world.runFor(Duration.ofMillis(250));
+    caller.resume();
 
-    assertThat(handled).containsOnly(new CoordinatorRequest.Busy("target", 7));
+    assertThat(handled).containsOnly(new CoordinatorRequest.Busy("caller", 7));
+    assertThat(probe().busy()).isTrue();
   }
 
-  private Network start(Machine machine) {
+  private PeerNetwork start(Machine machine) {
     Environment environment = machine.boot();
-    Network peers = new PeerNetwork(environment.loop(), environment.network());
+    loops.put(machine, environment.loop());
+    var peers = new PeerNetwork(environment.loop(), environment.network());
     peers.serve(request -> {
       if (request instanceof Probe) {
         return CompletableFuture.completedFuture(new Probe.Reply(0, 0, true, List.of()));
@@ -173,7 +180,11 @@ class PeerNetworkTest {
   }
 
   private List<Probe.Complaint> complaints() {
+    return probe().complaints();
+  }
+
+  private Probe.Reply probe() {
     var probe = new Probe(leader.address(), 0, 0, 0, 0);
-    return world.await(fromLeader.call(caller.address(), probe, LIMIT)).complaints();
+    return world.await(fromLeader.call(caller.address(), probe, LIMIT));
   }
 }

@@ -2,8 +2,10 @@ package io.tallow.cli.server;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.tallow.cli.Logging;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.CoordinatorNode;
+import io.tallow.coordinator.drill.Drill;
 import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.coordinator.raft.RatisConsensus;
@@ -32,6 +34,7 @@ import io.tallow.wire.peers.Pulse;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -96,6 +99,7 @@ final class Roles {
     NettyNetwork peerNetwork = transport.network(peerLoop, NodeKind.raftAddress(self.address()));
     if (!whole) {
       peerNetwork.listen(options.network.listen());
+      drill(environment.volume());
     }
     List<Peer> members =
         IntStream.range(0, coordinators.size())
@@ -110,6 +114,15 @@ final class Roles {
     begin(environment.loop(), node::start);
     return new RunningNode(
         environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);
+  }
+
+  /** On a thread of its own, whose log is not shown. It is over in a few seconds. */
+  private static void drill(Volume volume) {
+    var loop = new NettyLoop(Logging.UNLOGGED_THREADS);
+    CompletableFuture.supplyAsync(() -> new Drill(loop, volume), loop)
+        .thenCompose(Drill::run)
+        .orTimeout(1, TimeUnit.MINUTES)
+        .whenComplete((_, _) -> loop.close());
   }
 
   private CoordinatorConfig coordinatorConfig(NodeIdentity self) {

@@ -16,7 +16,7 @@ onSessionEnd(() => epochs.clear());
 
 export async function showCluster() {
   const [nodes, regions, report] = await Promise.all([
-    records("SELECT node, role, host, state, is_leader, regions FROM system.nodes"),
+    records("SELECT node, role, host, state, is_leader, regions, health, doubt FROM system.nodes"),
     records("SELECT database, table_name, region_id, node, epoch, state FROM system.regions"),
     call("GET", "admin/procedures", { finished: SHOWN_ROWS }),
   ]);
@@ -63,6 +63,7 @@ function nodeRow(node, regions) {
   const detail = node.is_leader ? "leader" : holdsRegions ? count(node.regions, "region") : "";
   return element("div", { className: "node" },
     element("div", {}, span("", node.node), span("faint", detail), stateLabel(node.state)),
+    ...(node.doubt ? [element("div", {}, stateLabel(node.health), span("faint", `: ${node.doubt}`))] : []),
     regionCells(regions));
 }
 

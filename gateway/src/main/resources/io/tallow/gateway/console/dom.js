@@ -24,7 +24,7 @@ export function table(headings, rows) {
 }
 
 const GOOD = ["up", "open", "succeeded"];
-const BAD = ["down", "unhealthy", "failing_over", "failed", "rolled_back"];
+const BAD = ["down", "unhealthy", "dead", "slow", "cut_off", "failing_over", "failed", "rolled_back"];
 
 export const toneOf = (state) => (GOOD.includes(state) ? "good" : BAD.includes(state) ? "bad" : "busy");
 

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** Runs one {@link Race} after another against real gateways. */
 final class Races {
-  private static final int WRITERS = 4;
+  private static final int WRITERS = 12;
   private static final int MOST_REQUESTS_EACH = 40;
 
   /** Some 20 MB of JSON, which the sockets cannot hold, so later pages wait for the reader. */

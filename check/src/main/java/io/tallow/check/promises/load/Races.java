@@ -1,10 +1,12 @@
 package io.tallow.check.promises.load;
 
+import io.tallow.check.client.Pause;
 import io.tallow.check.faults.Parallel;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,8 +14,9 @@ import java.util.stream.IntStream;
 
 /** Runs one {@link Race} after another against real gateways. */
 final class Races {
-  private static final int WRITERS = 12;
-  private static final int MOST_REQUESTS_EACH = 40;
+  private static final int WRITERS = 8;
+  private static final Duration HEAD_START = Duration.ofMillis(30);
+  private static final int MOST_REQUESTS_EACH = 60;
 
   /** Some 20 MB of JSON, which the sockets cannot hold, so later pages wait for the reader. */
   private static final int PAGED_TIMES = 1000;
@@ -107,6 +110,7 @@ final class Races {
                 }))
             .toList();
     try {
+      Pause.sleep(HEAD_START);
       if (decide(database, race.change()).call().succeeded()) {
         String twins = race.changed();
         gateways.once(gateways.next(), client -> client.write(database, twins));

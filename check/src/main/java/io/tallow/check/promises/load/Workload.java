@@ -16,7 +16,7 @@ public final class Workload {
   private static final double WRITES_PER_CHANGING_TABLE = 15;
   private static final double QUERIES_PER_CHANGING_TABLE = 20;
 
-  private static final double RACES_PER_SECOND = 1;
+  private static final double RACES_PER_SECOND = 2;
 
   private final Gateways gateways;
   private final String database = "check_" + RunClock.now() / 1000;

@@ -54,3 +54,20 @@ two idle cores adds about 0.13 ms. Untried: spelling the rows on two threads, an
 put an encoding of the gateway's into the engine, and do nothing for a cluster, where texts cross the wire.
 
 The first query about a field is 2 to 4 times slower than QuestDB's, since it has to make the index. The benchmark now times that too.
+
+## Rows from the future
+
+A query for current values must end at `now()`, or a turbine whose clock says 2100 wins for ever. But the index holds only the very last
+values, so one such row in a run turned it off. Keeping an entry until the next future row would suit 2100, but not a clock that is an hour
+ahead, whose rows come due every second. So `SeriesAhead` scans without the end, sets aside the series that go past it, and reads those by key.
+
+Medians of 600 scans of 6,000 series in five runs and a memtable, on a busy machine:
+
+| The query | Before, in two runs | After |
+|---|---|---|
+| Has no end | 0.22 and 0.31 ms | 0.13 ms, by the same code |
+| Ends at now, and no series is ahead | 0.20 and 0.26 ms | 0.14 ms, by the same code |
+| 1 series is ahead | 2.7 and 3.3 ms | 0.24 ms |
+| 20 are | 3.1 and 3.4 ms | 0.40 ms |
+| 150 are | 3.9 and 7.3 ms | 2.8 ms |
+| All are, as with forecasts | 14 and 15 ms | 19 ms: the first pass is wasted |

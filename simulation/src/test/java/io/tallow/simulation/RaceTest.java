@@ -3,11 +3,15 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.promises.load.Race;
+import io.tallow.coordinator.state.Region;
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Operation;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +29,40 @@ final class RaceTest {
     assertThat(
             SimulationTest.failuresOf(SimulationTest.seeds("1-16"), seed -> new Run(seed).play()))
         .isEmpty();
+  }
+
+  @Test
+  void writesThatCrossSplitsAreStoredWholeWithoutAnError() {
+    var stage = new Stage(1);
+    var client = new TextClient(stage.world, stage.cluster);
+    client.decide(null, "CREATE DATABASE south WITH (regions = 2)");
+    stage.await(client.write("south", splitLines(0)));
+    List<CompletableFuture<Answer>> writes = new ArrayList<>();
+
+    long databaseId = stage.state().catalog().findDatabase("south").id();
+    for (Region region : List.copyOf(stage.state().regionsOf(databaseId))) {
+      stage.start(new Operation.SplitRegion(region.id()));
+      for (int i = 0; i < 100; i++) {
+        writes.add(client.write("south", splitLines(writes.size() + 1)));
+        stage.world.runFor(Duration.ofMillis(2));
+      }
+    }
+
+    assertThat(writes).allMatch(write -> stage.await(write).status() == 204);
+    assertThat(stage.state().regionsOf(databaseId)).hasSize(4);
+    for (int farm = 0; farm < 16; farm++) {
+      String query =
+          "SELECT count(*) FROM t WHERE farm = 'f%d' AND n = 1000000000000 + time_n AND note = farm";
+      assertThat(client.decide("south", query.formatted(farm)).rows().integer(0, 0)).isEqualTo(201);
+    }
+  }
+
+  private static String splitLines(int time) {
+    return IntStream.range(0, 16)
+        .mapToObj(farm ->
+            "t,farm=f%d n=%di,time_n=%di,note=\"f%d\" %d"
+                .formatted(farm, 1_000_000_000_000L + time, time, farm, time))
+        .collect(Collectors.joining("\n"));
   }
 
   private static final class Run {

@@ -58,7 +58,9 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   final Map<ObjectName, byte[]> objects = new TreeMap<>();
   CompletableFuture<Done> disksAnswer = CompletableFuture.completedFuture(Done.DONE);
   Predicate<CommitManifest> acceptsCommit = _ -> true;
+  CompletableFuture<Done> coordinatorAnswers = CompletableFuture.completedFuture(Done.DONE);
   long currentVersion = 1;
+  long commandedVersion = 1;
   long lease;
   long ttlNanos;
   List<LogSpan> replay = List.of();
@@ -70,7 +72,10 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
 
   Bench(long unflushedLimit) {
     caller = world.machine("coordinator").boot().network();
-    caller.serve(request -> CompletableFuture.completedFuture(answer(request)));
+    caller.serve(request -> {
+      Object answer = answer(request);
+      return coordinatorAnswers.thenApply(_ -> answer);
+    });
     Environment environment = world.machine("storage").boot();
     Loop loop = environment.loop();
     new StorageNode(
@@ -133,7 +138,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
             index,
             goal,
             KeyRange.ALL,
-            schema(1, ttlNanos),
+            schema(commandedVersion, ttlNanos),
             mark,
             PLACEMENT,
             null,

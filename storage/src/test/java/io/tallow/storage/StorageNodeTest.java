@@ -73,6 +73,21 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aScanThatWaitedIsNotAnsweredUnderALaterVersionsTtl() {
+    world.await(bench.command(10, Goal.SERVE, Mark.FULL));
+    bench.coordinatorAnswers = new CompletableFuture<>();
+    CompletableFuture<Outcome> scan = bench.scan(1);
+    world.runFor(Duration.ofMillis(50));
+
+    bench.commandedVersion = 2;
+    bench.ttlNanos = 1;
+    bench.serve(11);
+    bench.coordinatorAnswers.complete(Done.DONE);
+
+    assertThat(world.await(scan)).isEqualTo(Outcome.STALE_SCHEMA);
+  }
+
+  @Test
   void aReleaseWaitsForWritesThatAreInTheLog() {
     bench.serve(10);
     bench.disksAnswer = new CompletableFuture<>();

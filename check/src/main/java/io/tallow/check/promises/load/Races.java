@@ -18,7 +18,10 @@ final class Races {
   private static final Duration HEAD_START = Duration.ofMillis(30);
   private static final int MOST_REQUESTS_EACH = 60;
 
-  /** Some 20 MB of JSON, which the sockets cannot hold, so later pages wait for the reader. */
+  /**
+   * Some 20 MB of JSON, which the sockets cannot hold, so later pages wait for the reader. That is
+   * costly, so most rounds go without.
+   */
   private static final int PAGED_TIMES = 1000;
 
   private final Gateways gateways;
@@ -42,7 +45,8 @@ final class Races {
 
   /** Calls must not overlap. */
   void runOne(int gateway) throws IOException {
-    var race = new Race(rounds++, PAGED_TIMES);
+    int round = rounds++;
+    var race = new Race(round, round % 4 == 0 ? PAGED_TIMES : 0);
     String database = prefix + race.database();
     if (!decide(database, race.creation()).call().succeeded()) {
       return; // Upkeep cancels some procedures.

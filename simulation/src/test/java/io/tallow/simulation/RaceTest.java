@@ -52,8 +52,9 @@ final class RaceTest {
     assertThat(stage.state().regionsOf(databaseId)).hasSize(4);
     for (int farm = 0; farm < 16; farm++) {
       String query =
-          "SELECT count(*) FROM t WHERE farm = 'f%d' AND n = 1000000000000 + time_n AND note = farm";
-      assertThat(client.decide("south", query.formatted(farm)).rows().integer(0, 0)).isEqualTo(201);
+          "SELECT count(*) FROM t WHERE farm = 'f%d' AND n = 1000000000000 + time_n AND note = farm"
+              .formatted(farm);
+      assertThat(client.decide("south", query).rows().integer(0, 0)).isEqualTo(201);
     }
   }
 

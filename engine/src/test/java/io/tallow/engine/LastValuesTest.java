@@ -40,6 +40,34 @@ class LastValuesTest {
     checkTwice(TURBINE);
   }
 
+  @Test
+  void aFewSeriesWithLaterRowsCostOnlyThemselves() {
+    write(1, "north", 0, 1000);
+    write(1_000_000, "north", 7, 10);
+    write(1_000_000, "south", 0, 1);
+    region.flush(Turbines.SCHEMA, 2);
+    write(3, "north", 0, 500);
+    write(6, "north", 8, 12);
+
+    for (long now = 2; now < 8; now++) {
+      checkTwice(lastValues(TURBINE).within(0, now));
+      checkTwice(lastValues(FARM).within(2, now));
+    }
+    region.flush(Turbines.SCHEMA, 8);
+    checkTwice(lastValues(TURBINE).within(0, 9));
+    assertThat(region.rowsRead(lastValues(TURBINE).within(0, 10))).isEqualTo(3);
+  }
+
+  @Test
+  void forecastsForEverySeriesAreNotCurrentValues() {
+    write(1, "north", 0, 300);
+    write(100, "north", 0, 300);
+    region.flush(Turbines.SCHEMA, 2);
+
+    checkTwice(lastValues(TURBINE).within(0, 50));
+    checkTwice(lastValues(TURBINE).within(0, 100));
+  }
+
   private void write(long time, String farm, int firstTurbine, int endTurbine) {
     List<Object[]> rows =
         IntStream.range(firstTurbine, endTurbine)
@@ -53,8 +81,15 @@ class LastValuesTest {
   }
 
   private void checkTwice(Expression... keys) {
+    checkTwice(lastValues(keys));
+  }
+
+  private static ScanPlan lastValues(Expression... keys) {
     List<Aggregate> last = List.of(Turbines.aggregate(Aggregate.Function.LAST, POWER));
-    ScanPlan plan = Turbines.plan(new ScanPlan.Groups(List.of(keys), last, 1000));
+    return Turbines.plan(new ScanPlan.Groups(List.of(keys), last, 2000));
+  }
+
+  private void checkTwice(ScanPlan plan) {
     for (int time = 0; time < 2; time++) {
       assertThat(region.query(plan)).containsExactlyInAnyOrderElementsOf(reference.query(plan));
     }

@@ -25,10 +25,13 @@ public final class Manifest {
   private final List<StoredObject> objects;
   private final List<StoredObject> digest;
   private final int digestedRuns;
+  private final long maxTime;
 
   private Manifest(List<Run> runs, List<StoredObject> digest, int digestedRuns) {
     this.runs = runs;
     this.objects = Run.objectsOf(runs);
+    this.maxTime =
+        objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(Long.MIN_VALUE);
     this.digest = digestedRuns == 0 ? List.of() : digest;
     this.digestedRuns = digest.isEmpty() ? 0 : digestedRuns;
   }
@@ -59,6 +62,11 @@ public final class Manifest {
   /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
   public long minTime() {
     return minTimeOf(objects);
+  }
+
+  /** Returns the latest time in any object, or {@code Long.MIN_VALUE}. */
+  public long maxTime() {
+    return maxTime;
   }
 
   static long minTimeOf(List<StoredObject> objects) {

@@ -17,10 +17,12 @@ import io.tallow.model.scan.ScanStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers plans that need only each series' last values, a whole slice at a time. */
 final class LatestCollector extends Collector {
   private final LatestIndex.Reader index;
+  private final @Nullable SeriesAhead ahead;
   private final Aggregator aggregator;
 
   /** For each aggregate, the column of its times, and the newest of those so far. */
@@ -30,9 +32,14 @@ final class LatestCollector extends Collector {
   private boolean hasUsedTurn;
 
   LatestCollector(
-      ScanColumns columns, Reservation memory, ScanPlan.Groups plan, LatestIndex.Reader index) {
+      ScanColumns columns,
+      Reservation memory,
+      ScanPlan.Groups plan,
+      LatestIndex.Reader index,
+      @Nullable SeriesAhead ahead) {
     super(columns, memory);
     this.index = index;
+    this.ahead = ahead;
     timeIds = new int[plan.aggregates().size()];
     newestFound = new long[timeIds.length];
     Arrays.fill(newestFound, Long.MIN_VALUE);
@@ -73,7 +80,8 @@ final class LatestCollector extends Collector {
   }
 
   private void add(LatestRows latest, long minTime) {
-    Rows rows = latest.since(minTime, columns);
+    Rows rows =
+        latest.between(minTime, ahead == null ? Long.MAX_VALUE : ahead.setAside(latest), columns);
     Expression filter = columns.plan.seriesFilter();
     Rows wanted = filter == null ? rows : rows.subset(Evaluator.select(filter, rows));
     if (columns.hasOneGroup()) {

@@ -19,7 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,13 +168,26 @@ final class LatestRows {
     return scratch;
   }
 
-  /** Returns the series that have a row from some time on, without any older value. */
-  Rows since(long minTime, ScanColumns plan) {
+  /** Returns the series whose last row is between two times, without any older value. */
+  Rows between(long minTime, long maxTime, ScanColumns plan) {
     Rows all = Rows.of(size(), id -> column(id, minTime, plan));
-    boolean[] gone = nulls(0, minTime);
-    return gone == null
-        ? all
-        : all.subset(IntStream.range(0, size()).filter(place -> !gone[place]).toArray());
+    long[] times = columns[0].times;
+    int[] places = new int[size()];
+    int count = 0;
+    for (int place = 0; place < places.length; place++) {
+      if (!absent[0][place] && times[place] >= minTime && times[place] <= maxTime) {
+        places[count++] = place;
+      }
+    }
+    return count == places.length ? all : all.subset(Arrays.copyOf(places, count));
+  }
+
+  void forEachKeyAfter(long time, LongConsumer action) {
+    for (int place = 0, size = size(); place < size; place++) {
+      if (!absent[0][place] && columns[0].times[place] > time) {
+        action.accept(series.keys.getLong(place));
+      }
+    }
   }
 
   private Vector column(int id, long minTime, ScanColumns plan) {

@@ -11,9 +11,11 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** One pass of a plan over some regions: at once if it is small, else spread over the workers. */
 final class Scan {
@@ -34,6 +36,8 @@ final class Scan {
   private final LatestIndex.Reader lastValues;
   private final Cutter tileCutter;
   private final Cutter sliceCutter;
+  private @Nullable SeriesAhead setAside;
+  private long @Nullable [] onlyKeys;
 
   Scan(
       ScanPlan plan,
@@ -54,13 +58,38 @@ final class Scan {
     sliceCutter = new Cutter(allotment.pieceBytes() / Math.min(2, smaller), columns.order());
   }
 
+  /** A scan for one group needs no index, since it stops at the newest values. */
+  boolean usesLastValues() {
+    return columns.needsOnlyLast() && !columns.hasOneGroup();
+  }
+
+  Scan settingAside(SeriesAhead ahead) {
+    setAside = ahead;
+    return this;
+  }
+
+  /** The keys must be ascending, and among the plan's. */
+  Scan onlyOver(long[] keys) {
+    onlyKeys = keys;
+    return this;
+  }
+
+  private List<KeyRange> keyRanges(KeyRange within) {
+    return onlyKeys == null
+        ? plan.keyRanges(within)
+        : Arrays.stream(onlyKeys)
+            .filter(within::contains)
+            .mapToObj(key -> new KeyRange(key, key))
+            .toList();
+  }
+
   CompletableFuture<ScanResult> run(List<RegionView> views) {
     TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
     List<Tile> tiles = new ArrayList<>(views.size());
     long indexBytes = 0;
     boolean isDeep = false;
     for (RegionView view : views) {
-      List<KeyRange> ranges = plan.keyRanges(view.range());
+      List<KeyRange> ranges = keyRanges(view.range());
       if (!ranges.isEmpty()) {
         KeyRange keys = new KeyRange(ranges.getFirst().first(), ranges.getLast().last());
         Tile tile =
@@ -139,7 +168,7 @@ final class Scan {
   private List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
     WorkEstimate estimate = WorkEstimate.of(columns, tile.view(), objects, tile.selection());
     List<Slice> slices = new ArrayList<>();
-    for (KeyRange keys : plan.keyRanges(tile.selection().keys())) {
+    for (KeyRange keys : keyRanges(tile.selection().keys())) {
       slices.addAll(
           Slice.cut(tile.view(), objects, tile.selection().withKeys(keys), sliceCutter, estimate));
     }
@@ -205,7 +234,7 @@ final class Scan {
     Reservation memory = allotment.memory();
     return switch (plan.output()) {
       case ScanPlan.Groups groups when columns.needsOnlyLast() ->
-          new LatestCollector(columns, memory, groups, lastValues);
+          new LatestCollector(columns, memory, groups, lastValues, setAside);
       case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups, summaries);
       case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() -> {
         long bytes = Math.min(PAGE_BYTES, memory.largest() / 12);

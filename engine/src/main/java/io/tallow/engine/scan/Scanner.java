@@ -6,6 +6,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Runs plans over snapshots, with the summaries and last values that all scans share. */
 public final class Scanner {
@@ -24,10 +25,16 @@ public final class Scanner {
       ScanPlan plan, List<RegionView> views, Allotment allotment) {
     return completedFuture(plan)
         .thenCompose(_ ->
-            WideningScan.run(
-                plan,
-                views,
-                allotment,
-                each -> new Scan(each, allotment, parallelism, summaries, latest).run(views)));
+            WideningScan.run(plan, views, allotment, each -> scanOnce(each, views, allotment)));
+  }
+
+  private CompletableFuture<ScanResult> scanOnce(
+      ScanPlan plan, List<RegionView> views, Allotment allotment) {
+    Function<ScanPlan, Scan> scans =
+        each -> new Scan(each, allotment, parallelism, summaries, latest);
+    Scan scan = scans.apply(plan);
+    return scan.usesLastValues() && SeriesAhead.areLikely(plan, views)
+        ? new SeriesAhead(plan).run(views, allotment.memory(), scans)
+        : scan.run(views);
   }
 }

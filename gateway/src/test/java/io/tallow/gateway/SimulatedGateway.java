@@ -15,6 +15,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.peers.PeerNetwork;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
@@ -47,7 +48,7 @@ public final class SimulatedGateway {
     router =
         new Router(
             own.loop(),
-            own.network(),
+            new PeerNetwork(own.loop(), own.network()),
             identity("gateway", Role.GATEWAY),
             List.of(coordinatorMachine.address()));
     writer = new Writer(router, 2);

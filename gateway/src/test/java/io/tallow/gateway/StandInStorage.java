@@ -4,11 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.RowBatchReader;
-import io.tallow.wire.Done;
-import io.tallow.wire.PeerRequest;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.peers.PeerService;
 import io.tallow.wire.runtime.Network;
 import java.util.List;
 import java.util.Map;
@@ -31,16 +30,16 @@ public final class StandInStorage {
   public volatile CompletableFuture<Void> gate = completedFuture(null);
 
   public StandInStorage(Network network) {
-    network.serve(request -> {
-      if (request instanceof PeerRequest.Ping) {
-        return completedFuture(Done.DONE);
-      }
-      if (request instanceof StorageRequest.Write write) {
-        List<Outcome> outcomes = write.batches().stream().map(this::take).toList();
-        return gate.thenApply(_ -> new StorageRequest.Written(outcomes));
-      }
-      return completedFuture(nextAnswer());
-    });
+    network.serve(
+        new PeerService(
+            network,
+            request -> {
+              if (request instanceof StorageRequest.Write write) {
+                List<Outcome> outcomes = write.batches().stream().map(this::take).toList();
+                return gate.thenApply(_ -> new StorageRequest.Written(outcomes));
+              }
+              return completedFuture(nextAnswer());
+            }));
   }
 
   private Outcome take(Batch batch) {

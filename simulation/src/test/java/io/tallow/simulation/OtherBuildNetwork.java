@@ -24,6 +24,11 @@ record OtherBuildNetwork(Network real, VersionRange versions) implements Network
   }
 
   @Override
+  public boolean isUnreachable(Address node) {
+    return real.isUnreachable(node);
+  }
+
+  @Override
   public void serve(Handler handler) {
     real.serve(handler);
   }

@@ -7,6 +7,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
 
-  private final StorageNodes nodes;
+  private final Network network;
   private final Errand errand;
   private final Function<List<Target>, StorageRequest<R>> request;
   private final Function<R, Outcome> outcomeOf;
@@ -32,13 +33,13 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
 
   ReadDelivery(
       CatalogMirror mirror,
-      StorageNodes nodes,
+      Network network,
       List<Part> parts,
       Function<List<Target>, StorageRequest<R>> request,
       Function<R, Outcome> outcomeOf,
       Errand errand) {
     super(mirror, parts, errand.deadline());
-    this.nodes = nodes;
+    this.network = network;
     this.errand = errand;
     this.request = request;
     this.outcomeOf = outcomeOf;
@@ -71,13 +72,13 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   }
 
   private boolean isBlocked(Part part) {
-    return !part.settled && (part.call == null || nodes.isUnreachable(part.call.node));
+    return !part.settled && (part.call == null || network.isUnreachable(part.call.node.address()));
   }
 
   @Override
   void send(Call call) {
     CompletableFuture<R> reply =
-        nodes.call(call.node, request.apply(call.targets()), deadline.remaining());
+        network.call(call.node.address(), request.apply(call.targets()), deadline.remaining());
     call.reply = reply;
     var observer = errand.observer().sent(call.node);
     reply.whenComplete((value, failure) -> {

@@ -52,7 +52,6 @@ public final class Router {
   private final NodeIdentity self;
   private final CoordinatorClient coordinator;
   private final CatalogMirror mirror;
-  private final StorageNodes nodes;
 
   private final Presence presence;
   private final Fitness fitness;
@@ -67,7 +66,6 @@ public final class Router {
     coordinator = new CoordinatorClient(loop, network, coordinators);
     mirror = new CatalogMirror(loop, coordinator);
     clock = new WitnessedClock(loop);
-    nodes = new StorageNodes(loop, network);
     fitness = new Fitness(loop, network, self, mirror);
 
     presence =
@@ -130,7 +128,7 @@ public final class Router {
 
   /** Stores batches. It fails with UNAVAILABLE at the deadline, when any may yet be stored. */
   public CompletableFuture<Delivered> write(Job job, List<RegionBatch> batches, Deadline deadline) {
-    return run(new WriteDelivery(mirror, nodes, job, batches, deadline));
+    return run(new WriteDelivery(mirror, network, job, batches, deadline));
   }
 
   /**
@@ -201,7 +199,7 @@ public final class Router {
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
     }
-    return run(new ReadDelivery<>(mirror, nodes, parts, request, outcomeOf, errand));
+    return run(new ReadDelivery<>(mirror, network, parts, request, outcomeOf, errand));
   }
 
   private <T> CompletableFuture<T> run(Delivery<T> delivery) {

@@ -10,6 +10,7 @@ import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.CallFailure;
+import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,7 +23,7 @@ final class WriteDelivery extends Delivery<Delivered> {
   private static final Duration LAST_WORD = Duration.ofMillis(250);
 
   private final CatalogMirror mirror;
-  private final StorageNodes nodes;
+  private final Network network;
   private final Job job;
   private final List<RegionBatch> batches;
   private final List<Target> stored = new ArrayList<>();
@@ -32,14 +33,14 @@ final class WriteDelivery extends Delivery<Delivered> {
 
   WriteDelivery(
       CatalogMirror mirror,
-      StorageNodes nodes,
+      Network network,
       Job job,
       List<RegionBatch> batches,
       Deadline deadline) {
     super(mirror, partsOf(batches), deadline);
     this.job = job;
     this.mirror = mirror;
-    this.nodes = nodes;
+    this.network = network;
     this.batches = batches;
   }
 
@@ -57,9 +58,9 @@ final class WriteDelivery extends Delivery<Delivered> {
     call.parts.forEach(
         part -> content.add(new Batch(part.target, batches.get(part.position).rows())));
     int millis = (int) deadline.remaining().toMillis();
-    nodes
+    network
         .call(
-            call.node,
+            call.node.address(),
             new Write(content, new Caller(job.tenant(), job.id(), millis, millis)),
             deadline.remaining())
         .whenComplete((written, failure) -> answered(call, written, failure));

@@ -50,6 +50,7 @@ final class Peer {
   private @Nullable Address offeredRelay;
   private long relayedSince;
   private long heardAt;
+  private long silentSince;
   private long neededAt;
   private boolean failing;
   private boolean sampling;
@@ -88,6 +89,10 @@ final class Peer {
 
   boolean isCut(long now) {
     return relay != null && now - relayedSince > CUT_NANOS;
+  }
+
+  boolean isUnreachable(long now) {
+    return silentTicks > 0 && now - silentSince > LATELY_NANOS;
   }
 
   boolean couldRelay(long now) {
@@ -129,7 +134,10 @@ final class Peer {
       turnTo(offeredRelay);
       return true;
     }
-    if (++silentTicks > EAGER_SEARCHES && silentTicks % EAGER_SEARCHES != 0) {
+    if (silentTicks++ == 0) {
+      silentSince = now;
+    }
+    if (silentTicks > EAGER_SEARCHES && silentTicks % EAGER_SEARCHES != 0) {
       return false;
     }
     ping(relay);

@@ -87,6 +87,12 @@ public final class PeerNetwork implements Network {
     direct.connect(to);
   }
 
+  @Override
+  public boolean isUnreachable(Address node) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.isUnreachable(loop.nanoTime());
+  }
+
   private CompletableFuture<?> testify(Probe probe, Handler handler) {
     leader = probe.leader();
     watched = probe.advice().watch();

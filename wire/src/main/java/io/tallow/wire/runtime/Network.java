@@ -31,6 +31,11 @@ public interface Network {
   /** Opens the connection that a later call would need, where that takes time. */
   default void connect(Address to) {}
 
+  /** Whether a node that is being called has answered nothing, pings included, for some seconds. */
+  default boolean isUnreachable(Address node) {
+    return false;
+  }
+
   /** Makes cancelling a derived future cancel the call that it came from. Returns the first. */
   static <T> CompletableFuture<T> passCancel(
       CompletableFuture<T> derived, CompletableFuture<?> call) {

@@ -17,6 +17,7 @@
     <module>storage</module>
     <module>sql</module>
     <module>gateway</module>
+    <module>client</module>
     <module>check</module>
     <module>cli</module>
     <module>simulation</module>
@@ -78,6 +79,11 @@
       <dependency>
         <groupId>io.tallow</groupId>
         <artifactId>tallow-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallow</groupId>
+        <artifactId>tallow-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,6 +10,10 @@
   <description>Load, faults, history checking and benchmarks, through public interfaces only</description>
   <dependencies>
     <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>io.tallow</groupId>
+      <artifactId>tallow-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
       <artifactId>tallow-check</artifactId>
     </dependency>
     <dependency>

@@ -1,7 +1,7 @@
 package io.tallow.cli;
 
-import io.tallow.check.client.Json;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Json;
+import io.tallow.client.Rows;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import io.tallow.gateway.ingest.LineEncoder;
 import io.tallow.gateway.ingest.RowSource;
 import io.tallow.gateway.ingest.Writer;

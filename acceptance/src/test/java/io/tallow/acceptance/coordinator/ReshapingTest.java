@@ -2,11 +2,11 @@ package io.tallow.acceptance.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Programs;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

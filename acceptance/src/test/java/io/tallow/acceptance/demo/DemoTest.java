@@ -2,7 +2,7 @@ package io.tallow.acceptance.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.Programs;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

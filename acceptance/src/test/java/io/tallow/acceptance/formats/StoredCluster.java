@@ -1,9 +1,9 @@
 package io.tallow.acceptance.formats;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Reply;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -5,9 +5,9 @@ import static io.tallow.acceptance.formats.StoredCluster.SECONDS;
 import static io.tallow.acceptance.formats.StoredCluster.TURBINES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

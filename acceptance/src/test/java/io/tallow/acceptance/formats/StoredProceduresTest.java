@@ -5,10 +5,10 @@ import static io.tallow.acceptance.formats.StoredProcedures.ROWS;
 import static io.tallow.acceptance.formats.StoredProcedures.administer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Folders;
+import io.tallow.client.Pause;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

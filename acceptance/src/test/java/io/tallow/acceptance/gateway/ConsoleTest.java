@@ -3,10 +3,10 @@ package io.tallow.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Sql;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.client.Pause;
+import io.tallow.client.Sql;
+import io.tallow.client.TallowClient;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

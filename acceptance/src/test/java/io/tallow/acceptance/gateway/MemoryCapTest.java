@@ -3,9 +3,9 @@ package io.tallow.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.TallowClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.tallow.acceptance.gateway;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Json;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Json;
+import io.tallow.client.Programs;
+import io.tallow.client.Reply;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

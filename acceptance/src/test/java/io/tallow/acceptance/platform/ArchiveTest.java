@@ -2,10 +2,10 @@ package io.tallow.acceptance.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

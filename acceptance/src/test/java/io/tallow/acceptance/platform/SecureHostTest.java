@@ -5,11 +5,11 @@ import static io.tallow.acceptance.platform.Tallow.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.check.client.ClusterFile;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.ClusterFile;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.TallowClient;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
 import java.net.URI;

@@ -2,7 +2,7 @@ package io.tallow.acceptance.platform;
 
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.tallow.check.client.Programs;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

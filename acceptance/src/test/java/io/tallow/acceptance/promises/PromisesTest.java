@@ -3,8 +3,8 @@ package io.tallow.acceptance.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallow.check.client.Programs;
 import io.tallow.check.faults.PrivateNetwork;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

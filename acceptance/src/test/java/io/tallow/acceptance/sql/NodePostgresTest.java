@@ -2,7 +2,7 @@ package io.tallow.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.Programs;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tallow.acceptance.sql;
 
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.Programs;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.tallow.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tallow.acceptance.sql;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

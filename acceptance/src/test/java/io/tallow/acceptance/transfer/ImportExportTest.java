@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.check.bench.load.SingleServer;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Programs;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.Programs;
+import io.tallow.client.Folders;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

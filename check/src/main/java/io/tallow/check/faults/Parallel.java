@@ -1,6 +1,6 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.Pause;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.Pause;
 import io.tallow.check.faults.Node.Role;
 import io.tallow.check.faults.Round.Strike;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Workload;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.ClusterControl;
-import io.tallow.check.client.ClusterFile;
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.LocalCluster;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterControl;
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.check.cluster.LocalCluster;
 import io.tallow.check.faults.PrivateNetwork.Drop;
+import io.tallow.client.ClusterFile;
+import io.tallow.client.Pause;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.Pause;
+import io.tallow.client.Folders;
+import io.tallow.client.Pause;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.Programs;
+import io.tallow.client.Programs;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

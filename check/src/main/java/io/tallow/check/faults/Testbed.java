@@ -1,9 +1,9 @@
 package io.tallow.check.faults;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.Programs;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.Node.Role;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.tallow.check.hostile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.Parallel;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
+import io.tallow.client.TallowClient;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

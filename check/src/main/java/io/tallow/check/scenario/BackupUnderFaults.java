@@ -2,8 +2,7 @@ package io.tallow.check.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Pause;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
@@ -12,6 +11,7 @@ import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

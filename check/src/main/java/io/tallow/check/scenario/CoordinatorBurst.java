@@ -2,9 +2,7 @@ package io.tallow.check.scenario;
 
 import static io.tallow.check.faults.FaultKind.KILL;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.Pause;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Node.Role;
 import io.tallow.check.faults.Parallel;
@@ -12,6 +10,8 @@ import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Folders;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

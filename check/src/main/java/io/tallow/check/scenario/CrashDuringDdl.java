@@ -3,8 +3,7 @@ package io.tallow.check.scenario;
 import static io.tallow.check.faults.FaultKind.KILL;
 import static io.tallow.check.faults.FaultKind.PAUSE;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Pause;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Node.Role;
@@ -16,6 +15,7 @@ import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.promises.verdict.Verdict;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

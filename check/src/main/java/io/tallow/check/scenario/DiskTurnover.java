@@ -1,6 +1,6 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.ClusterShape;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;

@@ -4,7 +4,7 @@ import static io.tallow.check.faults.FaultKind.EMPTY_DISK;
 import static io.tallow.check.faults.FaultKind.KILL;
 import static io.tallow.check.faults.FaultKind.OLD_DISK;
 
-import io.tallow.check.client.ClusterShape;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;

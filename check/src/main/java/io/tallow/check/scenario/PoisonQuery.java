@@ -1,14 +1,14 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Parallel;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.load.LoadProfile;
+import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
+import io.tallow.client.Reply;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

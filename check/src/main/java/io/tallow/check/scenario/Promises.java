@@ -1,8 +1,6 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.TallowClient;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.FakeClock;
 import io.tallow.check.faults.FaultKind;
 import io.tallow.check.faults.Node;
@@ -22,6 +20,8 @@ import io.tallow.check.promises.load.Gateways;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.promises.load.Workload;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Pause;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package io.tallow.check.scenario;
 
 import static io.tallow.check.faults.FaultKind.KILL;
 
-import io.tallow.check.client.Pause;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Parallel;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.check.promises.verdict.Verdict;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.Pause;
 import io.tallow.check.faults.Injector;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Testbed;
@@ -9,6 +8,7 @@ import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Gateways;
 import io.tallow.check.promises.load.Workload;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -3,8 +3,7 @@ package io.tallow.check.scenario;
 import static io.tallow.check.faults.FaultKind.CUT_FROM_COORDINATORS;
 import static io.tallow.check.faults.FaultKind.PAUSE;
 
-import io.tallow.check.client.ClusterShape;
-import io.tallow.check.client.Pause;
+import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Node.Role;
@@ -14,6 +13,7 @@ import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

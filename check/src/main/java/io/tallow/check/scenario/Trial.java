@@ -1,7 +1,5 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.TallowClient;
 import io.tallow.check.faults.Injector;
 import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.history.History;
@@ -12,6 +10,8 @@ import io.tallow.check.promises.load.Gateways;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.promises.load.Workload;
 import io.tallow.check.promises.verdict.Verdict;
+import io.tallow.client.Folders;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

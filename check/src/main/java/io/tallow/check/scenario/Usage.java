@@ -1,10 +1,10 @@
 package io.tallow.check.scenario;
 
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.Programs;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.NodeProcess;
 import io.tallow.check.faults.Testbed;
+import io.tallow.client.Folders;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.tallow.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.GatewayOptions;
-import io.tallow.check.client.Json;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.GatewayOptions;
+import io.tallow.client.Json;
+import io.tallow.client.Reply;
+import io.tallow.client.TallowClient;
 import io.tallow.wire.Reports.Procedure;
 import java.io.IOException;
 import java.net.URLEncoder;

@@ -1,9 +1,9 @@
 package io.tallow.cli.admin;
 
-import io.tallow.check.client.Pause;
 import io.tallow.cli.Output;
 import io.tallow.cli.Units;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest;
 import io.tallow.wire.RaftRequest.Standing;

@@ -1,7 +1,7 @@
 package io.tallow.cli.admin;
 
-import io.tallow.check.client.GatewayOptions;
 import io.tallow.cli.Output;
+import io.tallow.client.GatewayOptions;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,7 @@
 package io.tallow.cli.admin;
 
-import io.tallow.check.client.Reply;
 import io.tallow.cli.Output;
+import io.tallow.client.Reply;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Reports.Procedure;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.tallow.cli.admin;
 
-import io.tallow.check.client.GatewayOptions;
-import io.tallow.check.client.TallowClient;
 import io.tallow.cli.Output;
+import io.tallow.client.GatewayOptions;
+import io.tallow.client.TallowClient;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

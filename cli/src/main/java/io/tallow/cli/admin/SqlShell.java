@@ -1,8 +1,8 @@
 package io.tallow.cli.admin;
 
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
 import io.tallow.cli.Output;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.tallow.cli.admin;
 
-import io.tallow.check.client.Json;
 import io.tallow.cli.Output;
+import io.tallow.client.Json;
 import io.tallow.wire.Token;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,11 +3,11 @@ package io.tallow.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.check.client.ClusterFile;
-import io.tallow.check.client.Json;
-import io.tallow.check.client.Pause;
 import io.tallow.cli.DurableFiles;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.client.ClusterFile;
+import io.tallow.client.Json;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.check.client.Pause;
 import io.tallow.cli.admin.NodeClient;
+import io.tallow.client.Pause;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;

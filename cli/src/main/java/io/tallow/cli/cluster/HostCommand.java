@@ -3,12 +3,12 @@ package io.tallow.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.check.client.Pause;
 import io.tallow.cli.ConfigFile;
 import io.tallow.cli.Units;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
+import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

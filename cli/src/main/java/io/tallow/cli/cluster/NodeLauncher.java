@@ -1,9 +1,9 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.check.client.Pause;
 import io.tallow.cli.ConfigFile;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
+import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import java.io.BufferedReader;
 import java.io.IOException;

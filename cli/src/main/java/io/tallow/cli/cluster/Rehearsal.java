@@ -1,11 +1,11 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.TallowClient;
 import io.tallow.cli.Tallow;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.check.client.Pause;
 import io.tallow.cli.Units;
 import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.client.Pause;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;

@@ -1,6 +1,6 @@
 package io.tallow.cli.server;
 
-import io.tallow.check.client.Pause;
+import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;

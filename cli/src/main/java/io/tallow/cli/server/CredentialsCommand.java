@@ -2,8 +2,8 @@ package io.tallow.cli.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tallow.check.client.Programs;
 import io.tallow.cli.DurableFiles;
+import io.tallow.client.Programs;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package io.tallow.cli.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.check.client.Pause;
 import io.tallow.cli.DurableFiles;
+import io.tallow.client.Pause;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
 import java.io.StringWriter;

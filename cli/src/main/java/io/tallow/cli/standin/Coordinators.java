@@ -1,8 +1,8 @@
 package io.tallow.cli.standin;
 
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Programs;
 import io.tallow.cli.server.ClusterIds;
+import io.tallow.client.Pause;
+import io.tallow.client.Programs;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;

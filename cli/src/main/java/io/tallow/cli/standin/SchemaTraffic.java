@@ -1,7 +1,7 @@
 package io.tallow.cli.standin;
 
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Pause;
+import io.tallow.client.Pause;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;

@@ -1,6 +1,6 @@
 package io.tallow.cli.standin;
 
-import io.tallow.check.client.Pause;
+import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorClient;

@@ -1,8 +1,8 @@
 package io.tallow.cli.transfer;
 
-import io.tallow.check.client.Sql;
-import io.tallow.check.client.TallowClient;
 import io.tallow.cli.transfer.TableShape.Field;
+import io.tallow.client.Sql;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package io.tallow.cli.transfer;
 
 import static io.tallow.cli.transfer.TransferException.quote;
 
-import io.tallow.check.client.Parallel;
 import io.tallow.cli.transfer.CsvFile.Line;
 import io.tallow.cli.transfer.TableShape.Field;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;

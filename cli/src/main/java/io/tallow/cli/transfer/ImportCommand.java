@@ -2,9 +2,9 @@ package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.GatewayOptions;
-import io.tallow.check.client.ScratchFolder;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.GatewayOptions;
+import io.tallow.client.ScratchFolder;
+import io.tallow.client.TallowClient;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package io.tallow.cli.transfer;
 
-import io.tallow.check.client.Parallel;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

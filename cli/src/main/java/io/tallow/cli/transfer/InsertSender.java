@@ -1,7 +1,7 @@
 package io.tallow.cli.transfer;
 
-import io.tallow.check.client.Sql;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Sql;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 
 /** Sends the rows that line protocol cannot carry, as INSERT statements. */

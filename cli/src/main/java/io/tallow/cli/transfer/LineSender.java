@@ -2,9 +2,9 @@ package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.Parallel;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Parallel;
+import io.tallow.client.Reply;
+import io.tallow.client.TallowClient;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.tallow.cli.transfer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import io.tallow.check.client.ScratchFolder;
+import io.tallow.client.ScratchFolder;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -2,10 +2,10 @@ package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.Parallel;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.Sql;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Parallel;
+import io.tallow.client.Rows;
+import io.tallow.client.Sql;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -2,10 +2,10 @@ package io.tallow.cli.transfer;
 
 import static java.util.stream.Collectors.joining;
 
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.Sql;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
+import io.tallow.client.Sql;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

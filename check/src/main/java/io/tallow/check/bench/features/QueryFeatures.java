@@ -1,6 +1,6 @@
 package io.tallow.check.bench.features;
 
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

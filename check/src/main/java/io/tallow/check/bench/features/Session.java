@@ -5,7 +5,7 @@ import io.tallow.check.bench.load.Endpoint;
 import io.tallow.check.bench.load.Figures;
 import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.tallow.check.bench.features;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.bench.load.Request;
-import io.tallow.check.client.Programs;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import io.tallow.check.bench.data.Hashes;
 import io.tallow.check.bench.data.LineBuffer;
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.Times;
-import io.tallow.check.client.Parallel;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

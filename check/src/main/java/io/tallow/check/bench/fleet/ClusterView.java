@@ -3,8 +3,8 @@ package io.tallow.check.bench.fleet;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.bench.load.Gateways;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.Sql;
+import io.tallow.client.Rows;
+import io.tallow.client.Sql;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

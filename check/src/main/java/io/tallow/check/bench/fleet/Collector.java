@@ -5,7 +5,7 @@ import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Endpoint;
 import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.bench.load.Request;
-import io.tallow.check.client.Reply;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tallow.check.bench.fleet;
 
-import io.tallow.check.client.Json;
+import io.tallow.client.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

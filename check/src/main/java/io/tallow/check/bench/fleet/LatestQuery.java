@@ -2,7 +2,7 @@ package io.tallow.check.bench.fleet;
 
 import io.tallow.check.bench.data.Field;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.util.List;
 import java.util.stream.Collectors;
 

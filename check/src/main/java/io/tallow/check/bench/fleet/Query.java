@@ -2,7 +2,7 @@ package io.tallow.check.bench.fleet;
 
 import io.tallow.check.bench.load.Times;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.util.Collections;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package io.tallow.check.bench.fleet;
 
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.bench.data.Field;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.util.List;
 
 /** Every row of one turbine, in order of time. */

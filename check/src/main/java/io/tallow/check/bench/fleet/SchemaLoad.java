@@ -3,7 +3,7 @@ package io.tallow.check.bench.fleet;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Request;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Reply;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import io.tallow.check.bench.fleet.ClusterView.Region;
-import io.tallow.check.client.ClusterFile;
-import io.tallow.check.client.ClusterFile.Node;
+import io.tallow.client.ClusterFile;
+import io.tallow.client.ClusterFile.Node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.tallow.check.bench.data.Hashes;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Request;
-import io.tallow.check.client.Parallel;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.tallow.check.bench.load;
 
-import io.tallow.check.client.Pause;
+import io.tallow.client.Pause;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;

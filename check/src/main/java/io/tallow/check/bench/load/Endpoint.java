@@ -2,7 +2,7 @@ package io.tallow.check.bench.load;
 
 import static java.util.Objects.requireNonNullElseGet;
 
-import io.tallow.check.client.Reply;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;

@@ -1,9 +1,9 @@
 package io.tallow.check.bench.load;
 
-import io.tallow.check.client.Parallel;
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

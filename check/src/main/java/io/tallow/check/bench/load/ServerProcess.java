@@ -1,6 +1,6 @@
 package io.tallow.check.bench.load;
 
-import io.tallow.check.client.Pause;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

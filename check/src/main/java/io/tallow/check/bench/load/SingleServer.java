@@ -1,8 +1,8 @@
 package io.tallow.check.bench.load;
 
-import io.tallow.check.client.Ports;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.TallowClient;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

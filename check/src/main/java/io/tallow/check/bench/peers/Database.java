@@ -3,7 +3,7 @@ package io.tallow.check.bench.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.check.bench.data.LineBuffer;
-import io.tallow.check.client.Reply;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;

@@ -2,7 +2,7 @@ package io.tallow.check.bench.peers;
 
 import io.tallow.check.bench.data.LineBuffer;
 import io.tallow.check.bench.load.Clock;
-import io.tallow.check.client.Parallel;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.Stream;

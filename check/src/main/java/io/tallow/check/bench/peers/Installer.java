@@ -1,6 +1,6 @@
 package io.tallow.check.bench.peers;
 
-import io.tallow.check.client.Programs;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.bench.load.Clock;
-import io.tallow.check.client.Programs;
-import io.tallow.check.client.ScratchFolder;
+import io.tallow.client.Programs;
+import io.tallow.client.ScratchFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigInteger;

@@ -1,8 +1,8 @@
 package io.tallow.check.bench.peers;
 
 import io.tallow.check.bench.load.ServerProcess;
-import io.tallow.check.client.Folders;
-import io.tallow.check.client.Pause;
+import io.tallow.client.Folders;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.tallow.check.bench.peers;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Figures;
 import io.tallow.check.bench.peers.Scoreboard.Measure;
-import io.tallow.check.client.Reply;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package io.tallow.check.promises.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.check.client.Json;
+import io.tallow.client.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,8 +1,8 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Request.Owner;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;

@@ -1,6 +1,5 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.Request.Change;
 import io.tallow.check.promises.history.Request.ShapeRead;
@@ -10,6 +9,7 @@ import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.history.Shape;
 import io.tallow.check.promises.load.ChangePlanner.Plan;
 import io.tallow.check.promises.load.Gateways.Exchange;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Pause;
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
-import io.tallow.check.client.TallowClient;
 import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Pause;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

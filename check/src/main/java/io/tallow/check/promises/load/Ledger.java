@@ -1,12 +1,12 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Reply;
-import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.Request.Read;
 import io.tallow.check.promises.history.Request.Write;
 import io.tallow.check.promises.load.Gateways.Exchange;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Request.Read;
 import io.tallow.check.promises.history.Request.Row;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Rows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,11 +3,11 @@ package io.tallow.check.promises.load;
 import static io.tallow.check.promises.history.RunClock.SECOND;
 import static io.tallow.check.promises.load.LedgerFormat.DEVICES;
 
-import io.tallow.check.client.Pause;
 import io.tallow.check.promises.history.Request.Read;
 import io.tallow.check.promises.history.Request.Row;
 import io.tallow.check.promises.history.Request.Write;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;

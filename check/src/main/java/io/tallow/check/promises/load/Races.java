@@ -1,10 +1,10 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Pause;
 import io.tallow.check.faults.Parallel;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.load.Gateways.Exchange;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

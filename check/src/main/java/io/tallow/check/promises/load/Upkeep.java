@@ -1,12 +1,12 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Rows;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.Request;
 import io.tallow.check.promises.history.Request.Owners;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Gateways.Attempt;
 import io.tallow.check.promises.load.Gateways.Exchange;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.client.Pause;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

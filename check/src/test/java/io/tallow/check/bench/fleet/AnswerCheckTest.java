@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.tallow.check.bench.data.LineBuffer;
 import io.tallow.check.bench.fleet.TotalsQuery.Grouping;
 import io.tallow.check.bench.load.WrongAnswerException;
-import io.tallow.check.client.Rows;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,6 +1,12 @@
-package io.tallow.check.client;
+package io.tallow.check.cluster;
 
-import io.tallow.check.client.ClusterFile.Node;
+import io.tallow.client.ClusterFile;
+import io.tallow.client.ClusterFile.Node;
+import io.tallow.client.Folders;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.tallow.check.client;
+package io.tallow.check.cluster;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package io.tallow.check.client;
+package io.tallow.client;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.tallow.check.client;
+package io.tallow.client;
 
 /** Quoting, so that names and values stay text inside a statement. */
 public final class Sql {

@@ -1,5 +1,6 @@
-package io.tallow.check.client;
+package io.tallow.check.cluster;
 
+import io.tallow.client.ClusterFile;
 import java.io.Closeable;
 import java.io.IOException;
 

@@ -7,8 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tallow-check</artifactId>
-  <description>Load, faults, history checking and benchmarks, through public interfaces only</description>
+  <description>Load, faults, history checking and benchmarks</description>
   <dependencies>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-wire</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.tallow</groupId>
       <artifactId>tallow-client</artifactId>

@@ -16,7 +16,6 @@ import io.tallow.cli.cluster.HostCommand;
 import io.tallow.cli.cluster.OptimizeCommand;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
-import io.tallow.cli.standin.CoordinatorBenchCommand;
 import io.tallow.cli.transfer.ExportCommand;
 import io.tallow.cli.transfer.ImportCommand;
 import io.tallow.model.TallowException;
@@ -95,11 +94,6 @@ public final class Tallow {
             .toList();
     if (!List.of(arguments).equals(List.of("--version"))) {
       (named.isEmpty() ? subcommands() : named).forEach(commandLine::addSubcommand);
-    }
-    CommandLine bench = commandLine.getSubcommands().get("bench");
-    if (bench != null) {
-      // The other benchmarks use public interfaces only, so they live in another module.
-      bench.addSubcommand(CoordinatorBenchCommand.class);
     }
     addHelp(commandLine);
     commandLine

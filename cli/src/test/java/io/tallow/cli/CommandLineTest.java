@@ -2,6 +2,7 @@ package io.tallow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.cli.common.Output;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

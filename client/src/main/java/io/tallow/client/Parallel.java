@@ -32,6 +32,38 @@ public final class Parallel {
     }
   }
 
+  /** Takes all items at once, and finishes them all before it throws the first failure. */
+  public static <T> void forEach(List<T> items, Action<T> action) throws IOException {
+    var running = new ArrayList<Future<T>>();
+    for (T item : items) {
+      running.add(
+          start(() -> {
+            action.apply(item);
+            return item;
+          }));
+    }
+    results(running);
+  }
+
+  /** Waits for all, and then throws the first failure if there was one. */
+  public static <R> List<R> results(List<Future<R>> running) throws IOException {
+    var results = new ArrayList<R>();
+    IOException first = null;
+    for (Future<R> future : running) {
+      try {
+        results.add(future.get());
+      } catch (ExecutionException failure) {
+        first = first == null ? new IOException(failure.getMessage(), failure.getCause()) : first;
+      } catch (InterruptedException interrupted) {
+        throw Pause.interrupted();
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+    return results;
+  }
+
   /** Runs a task on a thread of its own. */
   public static <T> Future<T> start(Callable<T> work) {
     var task = new FutureTask<>(work);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.memtable.PagePool;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;

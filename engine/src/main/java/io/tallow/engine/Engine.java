@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.memory.MemoryBudget;

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.object.ObjectBuilder;
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.Cutter;

@@ -2,6 +2,7 @@ package io.tallow.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ObjectName;
 import java.util.Arrays;
 import java.util.Map;

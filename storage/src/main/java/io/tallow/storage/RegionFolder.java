@@ -1,6 +1,6 @@
 package io.tallow.storage;
 
-import io.tallow.engine.RegionObjects;
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;

@@ -1,5 +1,6 @@
 package io.tallow.check.bench;
 
+import io.tallow.check.bench.coordinator.CoordinatorBenchCommand;
 import io.tallow.check.bench.features.FeaturesCommand;
 import io.tallow.check.bench.fleet.FleetCommand;
 import io.tallow.check.bench.fleet.ReportCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       ReportCommand.class,
       PeersCommand.class,
-      FeaturesCommand.class
+      FeaturesCommand.class,
+      CoordinatorBenchCommand.class
     })
 public final class BenchCommand {}

@@ -5,6 +5,7 @@ import io.tallow.check.faults.PrivateNetwork.Drop;
 import io.tallow.check.promises.history.Fault;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.RunClock;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

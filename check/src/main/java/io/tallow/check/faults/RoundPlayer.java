@@ -4,6 +4,7 @@ import io.tallow.check.faults.Node.Role;
 import io.tallow.check.faults.Round.Strike;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Workload;
+import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,11 +3,11 @@ package io.tallow.check.scenario;
 import static io.tallow.check.faults.FaultKind.KILL;
 
 import io.tallow.check.faults.Injector.Active;
-import io.tallow.check.faults.Parallel;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.check.promises.verdict.Verdict;
+import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.tallow.check.scenario;
 
 import io.tallow.check.cluster.ClusterShape;
-import io.tallow.check.faults.Parallel;
 import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tallow.cli.admin;
 
-import io.tallow.cli.Output;
-import io.tallow.cli.Units;
+import io.tallow.cli.common.Output;
+import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;

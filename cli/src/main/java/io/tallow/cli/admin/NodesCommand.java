@@ -1,6 +1,6 @@
 package io.tallow.cli.admin;
 
-import io.tallow.cli.Output;
+import io.tallow.cli.common.Output;
 import io.tallow.client.GatewayOptions;
 import java.io.IOException;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package io.tallow.cli.admin;
 
-import io.tallow.cli.Output;
+import io.tallow.cli.common.Output;
 import io.tallow.client.Reply;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Reports.Procedure;

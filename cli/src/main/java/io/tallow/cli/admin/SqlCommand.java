@@ -1,6 +1,6 @@
 package io.tallow.cli.admin;
 
-import io.tallow.cli.Output;
+import io.tallow.cli.common.Output;
 import io.tallow.client.GatewayOptions;
 import io.tallow.client.TallowClient;
 import java.io.Console;

@@ -1,6 +1,6 @@
 package io.tallow.cli.admin;
 
-import io.tallow.cli.Output;
+import io.tallow.cli.common.Output;
 import io.tallow.client.Json;
 import io.tallow.wire.Token;
 import java.io.IOException;

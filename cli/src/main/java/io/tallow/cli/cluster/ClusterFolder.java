@@ -3,7 +3,7 @@ package io.tallow.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.cli.DurableFiles;
+import io.tallow.cli.common.DurableFiles;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;

@@ -3,8 +3,8 @@ package io.tallow.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.cli.ConfigFile;
-import io.tallow.cli.Units;
+import io.tallow.cli.common.ConfigFile;
+import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;

@@ -1,6 +1,6 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.cli.ConfigFile;
+import io.tallow.cli.common.ConfigFile;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.client.Pause;

@@ -1,8 +1,8 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.cli.Tallow;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.ServerCommand;
 import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.TallowClient;
@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import picocli.CommandLine;
 
 /**
  * A small cluster inside this JVM, over real sockets, that does a little of everything. The JVM
@@ -43,9 +44,12 @@ final class Rehearsal {
             0,
             List.of());
     for (Member node : layout.nodes()) {
-      String[] arguments =
-          NodeLauncher.arguments(layout, node, folder.resolve(node.name())).toArray(String[]::new);
-      Thread.ofPlatform().daemon().start(() -> Tallow.commandLine(arguments).execute(arguments));
+      String[] options =
+          NodeLauncher.arguments(layout, node, folder.resolve(node.name())).stream()
+              .skip(1)
+              .toArray(String[]::new);
+      var server = new CommandLine(new ServerCommand()).setCaseInsensitiveEnumValuesAllowed(true);
+      Thread.ofPlatform().daemon().start(() -> server.execute(options));
     }
     try (var health = new Health(new ClusterFolder(), layout)) {
       Pause.until(

@@ -1,6 +1,6 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.cli.Output;
+import io.tallow.cli.common.Output;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.wire.Reports;
 import java.io.IOException;

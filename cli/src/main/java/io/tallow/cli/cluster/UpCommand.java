@@ -1,7 +1,7 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.cli.ConfigFile;
-import io.tallow.cli.Units;
+import io.tallow.cli.common.ConfigFile;
+import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;

@@ -2,7 +2,7 @@ package io.tallow.cli.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tallow.cli.DurableFiles;
+import io.tallow.cli.common.DurableFiles;
 import io.tallow.client.Programs;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;

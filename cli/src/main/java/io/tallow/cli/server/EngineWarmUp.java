@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.engine.Engine;
-import io.tallow.engine.RegionObjects;
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;

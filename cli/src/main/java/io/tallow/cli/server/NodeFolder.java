@@ -3,7 +3,7 @@ package io.tallow.cli.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.cli.DurableFiles;
+import io.tallow.cli.common.DurableFiles;
 import io.tallow.client.Pause;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;

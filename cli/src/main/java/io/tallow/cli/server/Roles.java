@@ -2,7 +2,7 @@ package io.tallow.cli.server;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.tallow.cli.Logging;
+import io.tallow.cli.common.Logging;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.CoordinatorNode;
 import io.tallow.coordinator.drill.Drill;

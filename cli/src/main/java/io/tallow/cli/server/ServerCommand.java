@@ -1,6 +1,6 @@
 package io.tallow.cli.server;
 
-import io.tallow.cli.ConfigFile;
+import io.tallow.cli.common.ConfigFile;
 import io.tallow.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.tallow.cli.server;
 
-import io.tallow.cli.Units;
+import io.tallow.cli.common.Units;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,6 +1,5 @@
 package io.tallow.engine.object;
 
-import io.tallow.engine.RegionObjects;
 import io.tallow.engine.series.Extent;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;

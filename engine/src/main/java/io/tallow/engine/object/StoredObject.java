@@ -2,7 +2,6 @@ package io.tallow.engine.object;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.engine.RegionObjects;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;

@@ -1,9 +1,9 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.faults.Parallel;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.load.Gateways.Exchange;
+import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import java.io.IOException;
 import java.time.Duration;

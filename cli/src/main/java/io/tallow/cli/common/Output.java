@@ -1,4 +1,4 @@
-package io.tallow.cli;
+package io.tallow.cli.common;
 
 import io.tallow.client.Json;
 import io.tallow.client.Rows;

@@ -1,6 +1,5 @@
-package io.tallow.cli.standin;
+package io.tallow.check.bench.coordinator;
 
-import io.tallow.cli.server.ClusterIds;
 import io.tallow.client.Pause;
 import io.tallow.client.Programs;
 import io.tallow.model.TallowException;
@@ -9,6 +8,7 @@ import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Reports;
+import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
@@ -60,9 +60,8 @@ final class Coordinators implements AutoCloseable {
       process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
       processes.add(process.redirectOutput(Path.of(own + ".log").toFile()).start());
     }
-    ClusterIds ids = new ClusterIds(loop, network, addresses);
-    Pause.until("the coordinators to start", LIMIT, () -> ids.ask().isPresent());
-    transport.join(ids.ask().orElseThrow());
+    Pause.until("the coordinators to start", LIMIT, () -> !clusterId().isEmpty());
+    transport.join(clusterId());
     Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
   }
 
@@ -96,6 +95,16 @@ final class Coordinators implements AutoCloseable {
     Runtime.getRuntime().removeShutdownHook(stopAtExit);
     stop();
     loop.close();
+  }
+
+  /** Empty until the first coordinator has founded the cluster. */
+  private String clusterId() {
+    return CompletableFuture.completedFuture(addresses.getFirst())
+        .thenComposeAsync(network::greet, loop)
+        .thenApply(Hello::clusterId)
+        .orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS)
+        .exceptionally(_ -> "")
+        .join();
   }
 
   private <R> CompletableFuture<R> insist(CoordinatorRequest<R> request) {

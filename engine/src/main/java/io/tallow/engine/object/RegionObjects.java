@@ -1,4 +1,4 @@
-package io.tallow.engine;
+package io.tallow.engine.object;
 
 import io.tallow.model.ObjectName;
 import java.util.concurrent.CompletableFuture;

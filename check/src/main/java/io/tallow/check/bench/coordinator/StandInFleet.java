@@ -1,4 +1,4 @@
-package io.tallow.cli.standin;
+package io.tallow.check.bench.coordinator;
 
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;

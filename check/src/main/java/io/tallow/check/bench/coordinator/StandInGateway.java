@@ -1,4 +1,4 @@
-package io.tallow.cli.standin;
+package io.tallow.check.bench.coordinator;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;

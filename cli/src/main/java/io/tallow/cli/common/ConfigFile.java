@@ -1,4 +1,4 @@
-package io.tallow.cli;
+package io.tallow.cli.common;
 
 import java.io.IOException;
 import java.io.Reader;

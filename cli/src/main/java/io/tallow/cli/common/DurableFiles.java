@@ -1,4 +1,4 @@
-package io.tallow.cli;
+package io.tallow.cli.common;
 
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.tallow.cli;
+package io.tallow.cli.common;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;

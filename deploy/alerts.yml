@@ -39,6 +39,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some data has fewer copies than it should"
+      - alert: RegionHeld
+        expr: tallow_region_held > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Region {{ $labels.region }} gets no {{ $labels.work }}, since two owners were lost during one"
       - alert: LinesRefused
         expr: sum(rate(tallow_lines_refused_total[5m])) > 0
         for: 15m

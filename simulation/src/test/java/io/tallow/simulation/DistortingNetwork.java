@@ -5,15 +5,22 @@ import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** A storage node's network, on which a test can change what the node confirms of its regions. */
-record DistortingNetwork(Network real, UnaryOperator<RegionStatus> distortion) implements Network {
+/**
+ * A storage node's network, on which a test can drop calls, and change what the node confirms of
+ * its regions.
+ */
+record DistortingNetwork(
+    Network real, UnaryOperator<RegionStatus> distortion, Predicate<Request<?>> isDropped)
+    implements Network {
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-    return real.call(to, request, timeout);
+    return isDropped.test(request) ? new CompletableFuture<>() : real.call(to, request, timeout);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +18,7 @@ record OtherBuildNetwork(Network real, VersionRange versions) implements Network
         switch (request) {
           case CoordinatorRequest.Register r -> new CoordinatorRequest.Register(r.node(), versions);
           case CoordinatorRequest.AcquireLease r ->
-              new CoordinatorRequest.AcquireLease(r.node(), r.attempt(), versions);
+              new CoordinatorRequest.AcquireLease(r.node(), r.attempt(), versions, r.mostRegions());
           default -> request;
         };
     return real.call(to, (Request<R>) sent, timeout);

@@ -19,6 +19,7 @@ import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.fair.SharedWorkers;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,11 @@ import org.slf4j.LoggerFactory;
 /** Wires the real nodes to simulated machines. */
 final class SimulatedCluster {
   private static final int HOSTS = 4;
+
+  /** What storage nodes that start from now on can hold. */
+  int mostRegions = 10_000;
+
+  private BiPredicate<Machine, Request<?>> droppedCalls = (_, _) -> false;
 
   private record Node(String name, Role role, String host) {}
 
@@ -109,6 +116,10 @@ final class SimulatedCluster {
   /** Changes what every storage node says of its regions from now on. */
   void distortConfirmations(UnaryOperator<RegionStatus> change) {
     distortion = change;
+  }
+
+  void dropStorageCalls(BiPredicate<Machine, Request<?>> isDropped) {
+    droppedCalls = isDropped;
   }
 
   ClusterState committedState() {
@@ -196,7 +207,13 @@ final class SimulatedCluster {
               environment.volume());
     }
     Loop loop = environment.loop();
-    Network network = environment.network();
+    Network network =
+        node.role() != Role.STORAGE
+            ? environment.network()
+            : new DistortingNetwork(
+                environment.network(),
+                status -> distortion.apply(status),
+                request -> droppedCalls.test(machine, request));
     NodeIdentity identity =
         new NodeIdentity(
             node.name(), node.role(), node.host(), machine.address(), world.random().nextLong());
@@ -214,11 +231,8 @@ final class SimulatedCluster {
               .exceptionally(failure -> exitAndRestart(machine, failure));
       case STORAGE ->
           new StorageNode(
-                  new Environment(
-                      loop,
-                      new DistortingNetwork(network, status -> distortion.apply(status)),
-                      environment.volume()),
-                  new StorageConfig(identity, 64 << 20, flushAge, 1 << 10, 2),
+                  new Environment(loop, network, environment.volume()),
+                  new StorageConfig(identity, 64 << 20, flushAge, 1 << 10, 2, mostRegions),
                   client,
                   new QuorumLog(loop, network, client),
                   new ReplicatedObjects(loop, network),

@@ -99,7 +99,7 @@ final class Compactor {
     long longest = Math.min(LONGEST_REST_NANOS, ttl == 0 ? Long.MAX_VALUE : ttl / LOOKS_PER_TTL);
     plan(region, Math.max(shortestRest(), Math.min(2 * look.restNanos, longest)));
     region.folder().collectGarbage(region.store().liveObjects());
-    CompletableFuture<Boolean> compaction = rewriter.compact(false);
+    CompletableFuture<Boolean> compaction = rewriter.compactUnlessHeld();
     if (!compaction.isDone()) {
       isRunning = true;
       compaction.thenAccept(committed -> {

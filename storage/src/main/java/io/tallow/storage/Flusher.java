@@ -136,7 +136,10 @@ final class Flusher {
       Unflushed next = due.remove();
       if (next.isDue(now)) {
         running++;
-        rewriters.apply(next.region).flush().thenAccept(committed -> ended(next, now, committed));
+        rewriters
+            .apply(next.region)
+            .flushUnlessHeld()
+            .thenAccept(committed -> ended(next, now, committed));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs a lease's background work. None of it looks at a region that has nothing due. */
 final class Housekeeper {
@@ -59,9 +60,11 @@ final class Housekeeper {
         return completedFuture(Outcome.NOT_SERVING);
       }
       Rewriter rewriter = rewriterOf(region);
-      all = all.thenCompose(done -> done ? rewriter.flush() : completedFuture(false));
+      Supplier<CompletableFuture<Boolean>> flush =
+          request.mayBeHeld() ? rewriter::flushUnlessHeld : rewriter::flush;
+      all = all.thenCompose(done -> done ? flush.get() : completedFuture(false));
       if (request.compact()) {
-        all = all.thenCompose(done -> done ? rewriter.compact(true) : completedFuture(false));
+        all = all.thenCompose(done -> done ? rewriter.compactFully() : completedFuture(false));
       }
     }
     return all.thenApply(done -> done ? Outcome.DONE : Outcome.BUSY);

@@ -120,7 +120,7 @@ final class ProcedureWork {
   private CompletableFuture<Done> flush(Region region) {
     return housekeeper
         .rewriterOf(region)
-        .flush()
+        .flushUnlessHeld()
         .thenApply(committed -> {
           if (!committed || region.state() == RegionState.CLOSED) {
             throw unavailable(region.spec().regionId(), "could not flush");

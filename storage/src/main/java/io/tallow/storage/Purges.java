@@ -25,7 +25,10 @@ record Purges(Regions regions, Housekeeper housekeeper) {
     if (region == null || region.schema().version() < target.version()) {
       return completedFuture(Outcome.NOT_SERVING);
     }
-    return housekeeper.rewriterOf(region).flush().thenCompose(flushed -> goOn(target, flushed));
+    return housekeeper
+        .rewriterOf(region)
+        .flushUnlessHeld()
+        .thenCompose(flushed -> goOn(target, flushed));
   }
 
   private CompletableFuture<Outcome> goOn(StorageRequest.Target target, boolean madeProgress) {
@@ -46,7 +49,7 @@ record Purges(Regions regions, Housekeeper housekeeper) {
     ObjectName before = region.folder().manifest();
     return housekeeper
         .rewriterOf(region)
-        .compact(false)
+        .compactUnlessHeld()
         .thenCompose(_ -> goOn(target, !Objects.equals(before, region.folder().manifest())));
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.storage;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
@@ -39,23 +40,52 @@ final class Rewriter {
 
   /** Flushes all that is applied by now. Gives false if that was not committed. */
   CompletableFuture<Boolean> flush() {
+    return inTurn(this::flushNow);
+  }
+
+  /** Rows that another owner left may be what killed it, so the leader is asked first. */
+  CompletableFuture<Boolean> flushUnlessHeld() {
+    return inTurn(
+        () -> region.tail().isInherited() ? ifPermitted(true, this::flushNow) : flushNow());
+  }
+
+  private CompletableFuture<Boolean> flushNow() {
+    if (!region.tail().isDirty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    RegionStore.Rewrite flush = region.store().flush(region.schema(), expiryClock());
+    region.tail().flushBegan();
+    return run(flush, regions.logEnd().entry())
+        .whenComplete(
+            (committed, failure) -> region.tail().flushEnded(failure == null && committed));
+  }
+
+  CompletableFuture<Boolean> compactFully() {
     return inTurn(() -> {
-      if (!region.tail().isDirty()) {
-        return CompletableFuture.completedFuture(true);
-      }
-      RegionStore.Rewrite flush = region.store().flush(region.schema(), expiryClock());
-      region.tail().flushBegan();
-      return run(flush, regions.logEnd().entry())
-          .whenComplete(
-              (committed, failure) -> region.tail().flushEnded(failure == null && committed));
+      RegionStore.Rewrite compaction = region.store().compact(region.schema(), expiryClock(), true);
+      return compaction == null ? CompletableFuture.completedFuture(true) : run(compaction, null);
     });
   }
 
-  CompletableFuture<Boolean> compact(boolean full) {
+  CompletableFuture<Boolean> compactUnlessHeld() {
     return inTurn(() -> {
-      RegionStore.Rewrite compaction = region.store().compact(region.schema(), expiryClock(), full);
-      return compaction == null ? CompletableFuture.completedFuture(true) : run(compaction, null);
+      RegionStore.Rewrite compaction =
+          region.store().compact(region.schema(), expiryClock(), false);
+      return compaction == null
+          ? CompletableFuture.completedFuture(true)
+          : ifPermitted(false, () -> run(compaction, null));
     });
+  }
+
+  private CompletableFuture<Boolean> ifPermitted(
+      boolean isFlush, Supplier<CompletableFuture<Boolean>> rewrite) {
+    return services
+        .coordinator()
+        .call(new BeginRewrite(lease, region.spec().regionId(), isFlush), COMMIT_LIMIT)
+        .thenCompose(permit ->
+            permit.granted() && region.state() != RegionState.CLOSED
+                ? rewrite.get()
+                : CompletableFuture.completedFuture(false));
   }
 
   /** A pending change may have raised the TTL already, so nothing more expires under a mark. */

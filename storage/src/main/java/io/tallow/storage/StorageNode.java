@@ -5,6 +5,7 @@ import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.AcquireLease;
 import io.tallow.wire.CoordinatorRequest.Lease;
@@ -84,7 +85,13 @@ public final class StorageNode {
   private void acquireLease() {
     services
         .coordinator()
-        .call(new AcquireLease(services.config().identity(), attempt), ACQUIRE_LIMIT)
+        .call(
+            new AcquireLease(
+                services.config().identity(),
+                attempt,
+                VersionRange.OF_THIS_BUILD,
+                services.config().mostRegions()),
+            ACQUIRE_LIMIT)
         .whenComplete((lease, failure) -> {
           if (failure == null) {
             begin(lease);

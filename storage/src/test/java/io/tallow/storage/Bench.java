@@ -98,6 +98,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
       case CoordinatorRequest.AcquireLease _ -> new CoordinatorRequest.Lease(++lease, 1);
       case CommitManifest commit ->
           new CoordinatorRequest.Committed(acceptsCommit.test(commit), PLACEMENT);
+      case CoordinatorRequest.BeginRewrite _ -> new CoordinatorRequest.Permit(true);
       case CoordinatorRequest.CheckVersions _ ->
           new CoordinatorRequest.Versions(List.of(), List.of(schema(currentVersion)));
       default -> Done.DONE;

@@ -23,11 +23,12 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * Registers a storage node under a new lease, revoking its last one.
    *
    * @param attempt counts up within one boot; repeating one returns the same lease
+   * @param mostRegions how many its memory can hold, or 0 for any number
    */
-  record AcquireLease(NodeIdentity node, long attempt, VersionRange versions)
+  record AcquireLease(NodeIdentity node, long attempt, VersionRange versions, int mostRegions)
       implements CoordinatorRequest<Lease> {
     public AcquireLease(NodeIdentity node, long attempt) {
-      this(node, attempt, VersionRange.OF_THIS_BUILD);
+      this(node, attempt, VersionRange.OF_THIS_BUILD, 0);
     }
   }
 
@@ -55,6 +56,13 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
 
   /** Only a revoked lease is refused. */
   record Rolled(boolean accepted) {}
+
+  /** Asks before a flush or a compaction in the background, so that the leader knows of it. */
+  record BeginRewrite(long lease, long regionId, boolean isFlush)
+      implements CoordinatorRequest<Permit> {}
+
+  /** It is refused for a while once such work of that region has outlived several owners. */
+  record Permit(boolean granted) {}
 
   /**
    * Commits a flush or a compaction (S14). It succeeds again if {@code manifest} is the current

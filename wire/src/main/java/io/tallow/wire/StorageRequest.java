@@ -91,7 +91,13 @@ public sealed interface StorageRequest<R> extends Request<R> {
   record Scanned(Outcome outcome, @Nullable ScanResult result) {}
 
   /** Flushes the regions, compacts them fully if asked, and answers once that is committed. */
-  record Flush(List<Target> targets, boolean compact) implements StorageRequest<Outcome> {}
+  record Flush(List<Target> targets, boolean compact, boolean mayBeHeld)
+      implements StorageRequest<Outcome> {
+    /** An operator's request, which the leader does not hold back. */
+    public Flush(List<Target> targets, boolean compact) {
+      this(targets, compact, false);
+    }
+  }
 
   /**
    * Flushes the regions, and deletes the rows from before their version's {@code expiredBefore}.

@@ -156,7 +156,8 @@ final class Roles {
               config.unflushedLimit(),
               shared.flushAge,
               config.flushBytes(),
-              config.parallelRewrites());
+              config.parallelRewrites(),
+              config.mostRegions());
     }
     int cores = Runtime.getRuntime().availableProcessors();
     var workers = new SharedWorkers(loop, cores);

@@ -16,13 +16,23 @@ final class ClusterMetrics {
 
   private ClusterMetrics() {}
 
-  static List<Metric> of(Workspace workspace, Reporter reporter) {
+  static List<Metric> of(Workspace workspace, Reporter reporter, List<FatalRewrites.Work> held) {
     List<Metric> metrics = new ArrayList<>();
     Map<String, Integer> regions = new TreeMap<>();
     REGION_STATES.forEach(state -> regions.put(state, 0));
     reporter.regions(null).regions().forEach(r -> regions.merge(r.state(), 1, Integer::sum));
     regions.forEach((state, count) ->
         metrics.add(new Metric("tallow_regions", "Regions", Map.of("state", state), count)));
+
+    for (FatalRewrites.Work work : held) {
+      var labels = Map.of("region", String.valueOf(work.regionId()), "work", work.kind());
+      metrics.add(
+          new Metric(
+              "tallow_region_held",
+              "Work that is held back, since owners were lost during it",
+              labels,
+              1));
+    }
 
     Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
     Map<Map<String, String>, Integer> doubted = new LinkedHashMap<>();

@@ -29,6 +29,7 @@ public final class Leader {
   private final Succession succession;
   private final Reconciler reconciler;
   private final CatalogFeed feed;
+  private final FatalRewrites fatalRewrites;
   private final StorageRequests storage;
   private final SchemaRequests schemas;
   private final Reporter reporter;
@@ -57,7 +58,8 @@ public final class Leader {
             term, config.self().name(), workspace.state(), workspace.liveness(), consensus);
     reconciler = new Reconciler(workspace, membership);
     feed = new CatalogFeed(workspace);
-    storage = new StorageRequests(workspace);
+    fatalRewrites = new FatalRewrites(workspace);
+    storage = new StorageRequests(workspace, fatalRewrites);
     schemas = new SchemaRequests(workspace);
     reporter = new Reporter(workspace, consensus);
     balancer =
@@ -93,7 +95,7 @@ public final class Leader {
   }
 
   public List<Metric> metrics() {
-    return ClusterMetrics.of(workspace, reporter);
+    return ClusterMetrics.of(workspace, reporter, fatalRewrites.held());
   }
 
   public boolean hasStopped() {
@@ -148,6 +150,7 @@ public final class Leader {
       case CoordinatorRequest.ChooseDisks r -> storage.chooseDisks(r);
       case CoordinatorRequest.RollSegment r -> storage.roll(r.next());
       case CoordinatorRequest.CommitManifest r -> storage.commitManifest(r);
+      case CoordinatorRequest.BeginRewrite r -> storage.beginRewrite(r);
       case CoordinatorRequest.TrimLog r -> storage.trim(r);
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);

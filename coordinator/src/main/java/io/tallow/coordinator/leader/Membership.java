@@ -74,7 +74,7 @@ final class Membership implements Prober.Listener {
       revoke(known.lease(), "it asked for a new lease");
     }
     long id = state.nextId();
-    workspace.change(new Change.LeaseGranted(id, name, request.attempt()));
+    workspace.change(new Change.LeaseGranted(id, name, request.attempt(), request.mostRegions()));
     prober.leaseGranted(request.node());
     return granted(id).whenComplete((_, _) -> workspace.term().soon(() -> prober.watch(name)));
   }

@@ -23,8 +23,10 @@ import java.util.concurrent.CompletableFuture;
 final class StorageRequests {
   private final Workspace workspace;
   private final ClusterState state;
+  private final FatalRewrites fatal;
 
-  StorageRequests(Workspace workspace) {
+  StorageRequests(Workspace workspace, FatalRewrites fatal) {
+    this.fatal = fatal;
     this.workspace = workspace;
     state = workspace.state();
   }
@@ -64,11 +66,24 @@ final class StorageRequests {
             && contents.placementVersion() == request.placementVersion()
             && Objects.equals(contents.manifest(), request.previous());
     if (valid && !repeated) {
+      fatal.committed(new FatalRewrites.Work(region.id(), request.flushedBefore() != null));
       workspace.change(
           new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()));
     }
     Placement placement = state.placement(region);
     return workspace.answer(() -> new CoordinatorRequest.Committed(valid || repeated, placement));
+  }
+
+  /** It is advice, so the answer need not wait for this leader to be confirmed. */
+  CompletableFuture<CoordinatorRequest.Permit> beginRewrite(
+      CoordinatorRequest.BeginRewrite request) {
+    Region region = state.regions().find(request.regionId());
+    boolean granted =
+        region != null
+            && state.leases().findLive(request.lease()) != null
+            && fatal.mayBegin(
+                request.lease(), new FatalRewrites.Work(region.id(), request.isFlush()));
+    return CompletableFuture.completedFuture(new CoordinatorRequest.Permit(granted));
   }
 
   CompletableFuture<Done> trim(CoordinatorRequest.TrimLog request) {

@@ -36,6 +36,7 @@ public final class OwnerChooser {
     final long lease;
     int regions;
     int taken;
+    int room;
 
     Candidate(long lease, int regions) {
       this.lease = lease;
@@ -56,6 +57,7 @@ public final class OwnerChooser {
   private int unseenFloor = -1;
 
   private int share;
+  private long roomSeen;
 
   private OwnerChooser(ClusterState state, Predicate<Lease> allowed, int count) {
     this.state = state;
@@ -70,16 +72,16 @@ public final class OwnerChooser {
 
   /**
    * Prepares to place {@code count} regions on leases that can serve and are wanted, or returns
-   * null if there are none. Nodes that are draining, or in doubt, are a last resort.
+   * null if those have too little room. Nodes that are draining, or in doubt, are a last resort.
    */
   public static @Nullable OwnerChooser among(
       ClusterState state, Liveness liveness, Predicate<Lease> wanted, int count) {
-    Predicate<Lease> able = wanted.and(liveness::canServe);
+    Predicate<Lease> able = wanted.and(liveness::canServe).and(lease -> state.roomOf(lease) > 0);
     Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
     Predicate<Lease> steady = willing.and(lease -> liveness.isTrusted(lease.node().name()));
     for (Predicate<Lease> allowed : List.of(steady, willing, able)) {
       OwnerChooser chooser = new OwnerChooser(state, allowed, count);
-      if (chooser.seeAnother()) {
+      if (chooser.seeRoomFor(Math.max(1, count))) {
         return chooser;
       }
     }
@@ -97,7 +99,8 @@ public final class OwnerChooser {
     emptiestFirst.remove(chosen);
     chosen.regions++;
     chosen.taken++;
-    if (chosen.taken < share) {
+    chosen.room--;
+    if (mayTakeMore(chosen)) {
       emptiestFirst.add(chosen);
     }
     lastChoice.put(group, chosen);
@@ -136,10 +139,22 @@ public final class OwnerChooser {
       }
     }
     while (emptiestFirst.isEmpty()) {
+      if (seen.values().stream().allMatch(each -> each.room == 0)) {
+        throw new IllegalStateException("more regions were placed than were announced");
+      }
       share += Math.max(SLACK, share / 2);
-      seen.values().stream().filter(each -> each.taken < share).forEach(emptiestFirst::add);
+      seen.values().stream().filter(this::mayTakeMore).forEach(emptiestFirst::add);
     }
     return emptiestFirst.first();
+  }
+
+  private boolean seeRoomFor(int count) {
+    while (roomSeen < count) {
+      if (!seeAnother()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean seeAnother() {
@@ -160,8 +175,10 @@ public final class OwnerChooser {
       // A host's nodes fail over one by one, and must not all pick the same survivors.
       candidate.taken =
           (int) state.regions().ownedBy(id).stream().filter(Region::isReplaying).count();
+      candidate.room = state.roomOf(lease);
+      roomSeen += candidate.room;
       seen.put(id, candidate);
-      if (candidate.taken < share) {
+      if (mayTakeMore(candidate)) {
         emptiestFirst.add(candidate);
       }
     }
@@ -169,6 +186,10 @@ public final class OwnerChooser {
   }
 
   private boolean hasRoom(Candidate candidate) {
-    return candidate.regions < ceiling && candidate.taken < share;
+    return candidate.regions < ceiling && mayTakeMore(candidate);
+  }
+
+  private boolean mayTakeMore(Candidate candidate) {
+    return candidate.taken < share && candidate.room > 0;
   }
 }

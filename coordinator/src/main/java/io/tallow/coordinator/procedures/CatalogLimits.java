@@ -1,8 +1,12 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Node;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Role;
+import java.util.LongSummaryStatistics;
 
 /** What the catalog refuses to hold. */
 public final class CatalogLimits {
@@ -26,6 +30,19 @@ public final class CatalogLimits {
     if (count > limit) {
       throw new TallowException(
           ErrorCode.LIMIT_EXCEEDED, "too many " + what + ": " + count + ", limit " + limit);
+    }
+  }
+
+  /** Keeps room for the regions of any one node that fails, unless there is no other. */
+  static void checkRoom(ClusterState state, int newRegions) {
+    LongSummaryStatistics nodes =
+        state.nodes(Role.STORAGE).stream().mapToLong(Node::capacity).summaryStatistics();
+    long room = nodes.getSum() - (nodes.getCount() > 1 ? nodes.getMax() : 0);
+    if (nodes.getCount() > 0) {
+      checkCount(
+          "regions for the memory of the storage nodes",
+          (long) state.regions().all().size() + newRegions,
+          Math.clamp(room, 0, Integer.MAX_VALUE));
     }
   }
 

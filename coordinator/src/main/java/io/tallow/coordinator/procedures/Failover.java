@@ -10,9 +10,10 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,16 +66,19 @@ public sealed interface Failover extends Task {
       }
       String node = state.leases().get(leaseId).node().name();
       boolean anywhere = !context.liveness().endedInColdStart(leaseId);
-      Map<Long, Long> heirs =
-          context.heirs().choose(regions, lease -> anywhere || lease.node().name().equals(node));
-      if (heirs == null) {
-        return context.waitForNodes(anywhere ? "a storage node" : node + " to start again");
+      Predicate<Lease> wanted = lease -> anywhere || lease.node().name().equals(node);
+      // If the other nodes cannot hold them all, the rest wait: they would run out of memory too.
+      for (int count = regions.size(); count > 0; count /= 2) {
+        Map<Long, Long> heirs = context.heirs().choose(regions.subList(0, count), wanted);
+        if (heirs != null) {
+          List<Change> changes = new ArrayList<>();
+          heirs.forEach((region, heir) -> changes.add(new Change.RegionAssigned(region, heir)));
+          return count == regions.size()
+              ? context.done(changes)
+              : context.next(this, changes.toArray(Change[]::new));
+        }
       }
-      return context.done(
-          regions.stream()
-              .<Change>map(
-                  r -> new Change.RegionAssigned(r.id(), Objects.requireNonNull(heirs.get(r.id()))))
-              .toList());
+      return context.waitForNodes(anywhere ? "a storage node with room" : node + " to start again");
     }
   }
 }

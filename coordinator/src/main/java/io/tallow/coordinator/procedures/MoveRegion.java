@@ -41,6 +41,7 @@ public sealed interface MoveRegion extends Task {
       return lease != null
               && context.liveness().canServe(lease)
               && !context.state().isDraining(lease)
+              && context.state().roomOf(lease) > 0
           ? lease.id()
           : null;
     }

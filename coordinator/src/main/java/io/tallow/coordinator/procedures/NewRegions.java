@@ -28,6 +28,7 @@ final class NewRegions {
       List<KeyRange> ranges,
       long firstId,
       Function<List<Change>, Outcome<Task, Change>> then) {
+    CatalogLimits.checkRoom(context.state(), ranges.size());
     OwnerChooser owners = context.owners(ranges.size());
     if (owners == null) {
       return context.waitForNodes("a storage node");
@@ -42,6 +43,7 @@ final class NewRegions {
       List<KeyRange> ranges,
       long firstId,
       Function<List<Change>, Outcome<Task, Change>> then) {
+    CatalogLimits.checkRoom(context.state(), ranges.size());
     return place(context, table, ranges, firstId, _ -> Tenure.NO_OWNER, then);
   }
 

@@ -67,7 +67,7 @@ final class RegionSteps {
         context,
         region,
         "flush",
-        target -> new StorageRequest.Flush(List.of(target), false),
+        target -> new StorageRequest.Flush(List.of(target), false, true),
         _ -> context.next(next));
   }
 

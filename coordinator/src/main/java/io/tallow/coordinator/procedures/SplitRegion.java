@@ -131,7 +131,7 @@ public sealed interface SplitRegion extends Task {
       if (home == null) {
         throw interrupted(parent.id(), "no storage node is usable");
       }
-      OwnerChooser elsewhere = context.owners(lease -> lease.id() != home, 1);
+      OwnerChooser elsewhere = context.owners(lease -> lease.id() != home, children.size());
       List<Change> changes = new ArrayList<>(List.of(new Change.RegionRemoved(parent.id())));
       for (Region child : children) {
         // The lower half stays with its group; the upper half takes its load elsewhere.

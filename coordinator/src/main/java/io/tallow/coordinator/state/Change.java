@@ -31,7 +31,7 @@ public sealed interface Change {
 
   record NodeRemoved(String node) implements Change {}
 
-  record LeaseGranted(long id, String node, long attempt) implements Change {}
+  record LeaseGranted(long id, String node, long attempt, int mostRegions) implements Change {}
 
   record LeaseRevoked(long id) implements Change {}
 

@@ -141,6 +141,12 @@ public final class ClusterState {
         .toList();
   }
 
+  /** Returns how many more regions a lease's node can hold. */
+  public int roomOf(Lease lease) {
+    Node node = findNode(lease.node().name());
+    return node == null ? 0 : Math.max(0, node.capacity() - regions().countOwnedBy(lease.id()));
+  }
+
   public boolean isDraining(Lease lease) {
     Node node = nodes.get(lease.node().name());
     return node != null && node.draining();

@@ -1,0 +1,86 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Work that is too much for one storage node must not be handed on until it has killed them all.
+ */
+class FatalWorkTest {
+  private final Stage stage = new Stage(1);
+
+  @Test
+  void aCompactionThatKillsItsOwnerIsHeldAfterTwo() {
+    long poisoned = stage.region().id();
+    List<Machine> killed =
+        killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() == null);
+    for (int wait = 0; wait < 10 && killed.size() < 2; wait++) {
+      stage.world.runFor(Duration.ofSeconds(20));
+    }
+    stage.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(killed).hasSize(2);
+    stage.settle();
+  }
+
+  @Test
+  void aFlushOfInheritedRowsThatKillsItsOwnerIsHeldAfterTwoHeirs() {
+    long poisoned = stage.region().id();
+    List<Machine> killed =
+        killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() != null);
+    stage.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(killed).hasSize(3);
+    stage.settle();
+  }
+
+  private List<Machine> killOnCommit(Predicate<CoordinatorRequest.CommitManifest> isFatal) {
+    List<Machine> killed = new ArrayList<>();
+    stage.cluster.dropStorageCalls((machine, request) -> {
+      boolean dies =
+          request instanceof CoordinatorRequest.CommitManifest commit && isFatal.test(commit);
+      if (dies) {
+        killed.add(machine);
+        stage.world.schedule(
+            Duration.ZERO, () -> stage.killForAWhile(machine, Duration.ofSeconds(2)));
+      }
+      return dies;
+    });
+    return killed;
+  }
+
+  @Test
+  void nodesTakeNoMoreRegionsThanTheyCanHold() {
+    int most = 6;
+    List<Machine> nodes = stage.cluster.machines(Role.STORAGE);
+    stage.cluster.mostRegions = most;
+    for (Machine node : nodes) {
+      stage.killForAWhile(node, Duration.ofSeconds(1));
+      stage.world.runFor(Duration.ofSeconds(5));
+    }
+    stage.settle();
+    int room = most * (nodes.size() - 1) - stage.state().regions().all().size();
+    assertThatThrownBy(() -> stage.await(stage.change(Stage.createTable("more", room + 1))))
+        .hasMessageContaining("too many regions for the memory of the storage nodes");
+    stage.await(stage.change(Stage.createTable("more", room)));
+
+    nodes.subList(1, nodes.size()).forEach(Machine::kill);
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.state().regions().all())
+        .filteredOn((Region region) -> stage.state().leases().findLive(region.lease()) != null)
+        .hasSize(most);
+
+    nodes.forEach(stage.cluster::bootIfDown);
+    stage.settle();
+  }
+}

@@ -7,7 +7,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 public sealed interface AlterAction {
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements AlterAction {}
 
-  record DropColumn(String column, boolean ifExists) implements AlterAction {}
+  /** To cascade is to drop the views that use the column too. */
+  record DropColumn(String column, boolean ifExists, boolean cascade) implements AlterAction {
+    public DropColumn(String column, boolean ifExists) {
+      this(column, ifExists, false);
+    }
+  }
 
   record RenameColumn(String column, String newName) implements AlterAction {}
 

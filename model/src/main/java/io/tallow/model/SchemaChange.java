@@ -49,5 +49,17 @@ public sealed interface SchemaChange {
 
   record TruncateTable(String database, String table) implements SchemaChange {}
 
-  record DropTable(String database, String table, boolean ifExists) implements SchemaChange {}
+  /** To cascade is to drop the views that read the table too. */
+  record DropTable(String database, String table, boolean ifExists, boolean cascade)
+      implements SchemaChange {
+    public DropTable(String database, String table, boolean ifExists) {
+      this(database, table, ifExists, false);
+    }
+  }
+
+  record CreateView(String database, String name, View view, boolean orReplace)
+      implements SchemaChange {}
+
+  record DropView(String database, String name, boolean ifExists, boolean cascade)
+      implements SchemaChange {}
 }

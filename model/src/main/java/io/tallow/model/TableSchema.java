@@ -1,10 +1,11 @@
 package io.tallow.model;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of a table.
+ * One immutable version of a table or a view.
  *
  * @param additiveSince every version after this one only added columns, so a write planned against
  *     it or a later one still means the same
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param ttlNanos how long rows are kept, or 0 for ever
  * @param expiredBefore rows before this time stay gone even if the TTL is raised; {@code
  *     Long.MIN_VALUE} when none has expired, or once they are deleted
+ * @param view null for a table. A view has no stored columns and no regions.
  */
 public record TableSchema(
     long id,
@@ -24,8 +26,43 @@ public record TableSchema(
     int firstTagId,
     int nextColumnId,
     long ttlNanos,
-    long expiredBefore) {
+    long expiredBefore,
+    @Nullable View view) {
   public static final int NO_TAG = -1;
+
+  /** The name of the time column of a table that shows none. All its rows have the time 0. */
+  public static final String HIDDEN_TIME = "";
+
+  /** A table. */
+  public TableSchema(
+      long id,
+      long databaseId,
+      String name,
+      long version,
+      long additiveSince,
+      List<Column> columns,
+      int firstTagId,
+      int nextColumnId,
+      long ttlNanos,
+      long expiredBefore) {
+    this(
+        id,
+        databaseId,
+        name,
+        version,
+        additiveSince,
+        columns,
+        firstTagId,
+        nextColumnId,
+        ttlNanos,
+        expiredBefore,
+        null);
+  }
+
+  public static TableSchema ofView(long id, long databaseId, String name, long version, View view) {
+    return new TableSchema(
+        id, databaseId, name, version, version, List.of(), NO_TAG, 0, 0, Long.MIN_VALUE, view);
+  }
 
   public TableSchema {
     columns = List.copyOf(columns);
@@ -57,7 +94,62 @@ public record TableSchema(
         firstTagId,
         nextColumnId,
         newTtlNanos,
-        newExpiredBefore);
+        newExpiredBefore,
+        view);
+  }
+
+  /** Returns this if it is a table, and else refuses the statement. */
+  public TableSchema requireTable() {
+    if (view != null) {
+      throw new TallowException(
+          ErrorCode.WRONG_OBJECT_TYPE, "\"" + name + "\" is a view, not a table");
+    }
+    return this;
+  }
+
+  public boolean isView() {
+    return view != null;
+  }
+
+  /** Whether this is a table that users see a time column of. */
+  public boolean hasTime() {
+    return view == null && !timeColumn().name().equals(HIDDEN_TIME);
+  }
+
+  /** The columns that users see. */
+  public List<Column> visibleColumns() {
+    return view != null || hasTime() ? columns : columns.subList(1, columns.size());
+  }
+
+  /** The primary key, in the order of its declaration as far as that matters. */
+  public List<Column> key() {
+    return visibleColumns().stream()
+        .filter(column -> column.role() != ColumnRole.FIELD)
+        .sorted(
+            Comparator.comparing((Column column) -> column.role() == ColumnRole.TIME)
+                .thenComparing(column -> column.id() != firstTagId))
+        .toList();
+  }
+
+  /** Whether every row must have a value for the column. */
+  public boolean requires(Column column) {
+    return column.role() == (hasTime() ? ColumnRole.TIME : ColumnRole.TAG);
+  }
+
+  /** Returns a version that differs only in its number, so that older plans are made again. */
+  public TableSchema nextVersion() {
+    return new TableSchema(
+        id,
+        databaseId,
+        name,
+        version + 1,
+        additiveSince,
+        columns,
+        firstTagId,
+        nextColumnId,
+        ttlNanos,
+        expiredBefore,
+        view);
   }
 
   /** Returns the earliest time that a row may have at this wall-clock time. */

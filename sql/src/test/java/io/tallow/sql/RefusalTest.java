@@ -64,7 +64,8 @@ class RefusalTest {
           INSERT INTO fleet (time, energy) VALUES (now(), -1) @ out of range
           DROP TABLE system.nodes @ system table
           CREATE TABLE t (time TIMESTAMP, farm TEXT) @ PRIMARY KEY
-          CREATE TABLE t (farm TEXT, PRIMARY KEY (farm)) @ one TIMESTAMP
+          CREATE TABLE t (farm TEXT, built TIMESTAMP, PRIMARY KEY (farm)) @ one TIMESTAMP
+          CREATE TABLE t (farm TEXT) @ PRIMARY KEY
           CREATE TABLE t (time TIMESTAMP, id BIGINT, PRIMARY KEY (id, time)) @ must be TEXT
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY, v FLOAT8 NOT NULL) @ NOT NULL
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k TEXT TAG NOT NULL) @ NOT NULL

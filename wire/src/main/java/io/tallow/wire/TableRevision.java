@@ -60,6 +60,7 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
         table.firstTagId(),
         table.nextColumnId(),
         table.ttlNanos(),
-        table.expiredBefore());
+        table.expiredBefore(),
+        table.view());
   }
 }

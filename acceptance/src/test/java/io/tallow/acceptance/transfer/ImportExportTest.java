@@ -73,6 +73,33 @@ class ImportExportTest {
   }
 
   @Test
+  void aTableWithoutTimeIsImportedExportedAndRestored() throws IOException {
+    Path file = file("assets.csv", "turbine;rated;built\n#1;;\nt02;2050,5;2020-01-01\n");
+    tallow("import", file, "--table=assets", "--no-time", "--tags=turbine");
+    tallow("import", file("more.csv", "turbine,node\nt02,N1\n"), "--table=assets");
+    assertThatThrownBy(() ->
+            tallow("import", file("keyless.csv", "turbine,node\nt03,N1\n,N2\n"), "--table=assets"))
+        .hasMessageContaining("line 3: a column of its key has no value");
+    assertThatThrownBy(() ->
+            tallow("import", file("twice.csv", "turbine,node\nt03,N1\nt03,N2\n"), "--table=assets"))
+        .hasMessageContaining("lines 2 and 3 differ");
+
+    Path exported = folder.resolve("exported.csv");
+    tallow("export", exported, "--table=assets");
+    assertThat(exported)
+        .hasContent("turbine,rated,built,node\n\"#1\",,,\nt02,2050.5,2020-01-01,N1");
+    tallow("import", exported, "--table=assets_again", "--no-time", "--tags=turbine");
+    assertThat(all("d", "assets_again")).isEqualTo(all("d", "assets"));
+
+    Path backup = folder.resolve("backup");
+    tallow("backup", backup);
+    Programs.run(
+        Programs.tallow(
+            List.of("restore", backup.toString(), "--db=restored", "--url=" + client.url())));
+    assertThat(all("restored", "assets")).isEqualTo(all("d", "assets"));
+  }
+
+  @Test
   void aLargeUnevenTableSurvivesLineProtocol() throws IOException {
     var lines = new StringBuilder();
     for (long row = 0; row < 200_000; row++) {
@@ -216,7 +243,7 @@ class ImportExportTest {
   }
 
   private static Rows all(String database, String table) throws IOException {
-    return client.execute(database, "SELECT * FROM " + table + " ORDER BY time");
+    return client.execute(database, "SELECT * FROM " + table + " ORDER BY 1");
   }
 
   private static String tallow(String command, Path file, String... options) throws IOException {

@@ -22,9 +22,16 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
   private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#{3,}|#N/A|#[A-Z/0]+[!?]");
 
   static CsvHeader find(SourceFile source, CsvOptions options) throws IOException {
+    if (options.noTime && options.header == null) {
+      // Without times, nothing tells a title from the names or from a row.
+      options.header = 1;
+    }
     Candidate best = HeaderSearch.find(source, options);
     FileTop top = best.top();
     List<String> names = names(best.line());
+    if (options.noTime) {
+      return new CsvHeader(top, best.line(), names, TimeColumns.NONE, List.of());
+    }
     TimeColumns time = new TimeChoice(best, names, options).choose();
     boolean certain = options.header != null || options.time != null || best.namesItsTime();
     List<Line> units = UnitLines.under(top, best.line(), time, certain);
@@ -80,7 +87,8 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
 
   private boolean isComment(Line other) {
     String first = other.cells().getFirst();
-    return first.startsWith("#")
+    return !time.isNone()
+        && first.startsWith("#")
         && (other.filledCells() == 1
             || (time.contains(0) && !SPREADSHEET_ERROR.matcher(first).matches()));
   }

@@ -11,8 +11,18 @@ import java.util.Optional;
 record CsvImport(TallowClient client, String database, String table, Progress progress) {
   /** Returns the number of rows. */
   long run(SourceFile file, CsvOptions options) throws IOException {
-    CsvHeader header = CsvHeader.find(file, options);
     Optional<TableShape> existing = TableShape.describe(client, database, table);
+    if (existing.isPresent() && existing.get().time() == null) {
+      options.noTime = true;
+    } else if (existing.isPresent() && options.noTime) {
+      throw new TransferException("--no-time: table " + table + " has a time column");
+    }
+    if (options.noTime
+        && (options.time != null || (existing.isEmpty() && options.tags.isEmpty()))) {
+      throw new TransferException(
+          "a table without a time column takes no --time, and a new one needs --tags for its key");
+    }
+    CsvHeader header = CsvHeader.find(file, options);
     CsvRows rows = new CsvSurvey(header, options, progress).run(table, existing);
     if (rows.count() == 0) {
       return 0;

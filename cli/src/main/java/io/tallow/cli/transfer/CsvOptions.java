@@ -21,6 +21,9 @@ final class CsvOptions {
       description = "The column of times, or several that make one, such as Date,Time.")
   @Nullable String time;
 
+  @Option(names = "--no-time", description = "The table has no time column; --tags is its key.")
+  boolean noTime;
+
   @Option(
       names = "--tags",
       split = ",",
@@ -91,7 +94,7 @@ final class CsvOptions {
   }
 
   List<TimeSpelling> timeSpellings() {
-    return TimeSpelling.candidates(timeFormat, zoneOrUtc());
+    return TimeSpelling.candidates(noTime ? null : timeFormat, zoneOrUtc());
   }
 
   /** Whether the user has said that a column is a tag or a field. */

@@ -30,6 +30,7 @@ final class CsvSurvey {
   private final Map<Integer, ValueType> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
   private final BitSet skipped = new BitSet();
+  private List<Integer> tags = List.of();
   private long rows;
 
   CsvSurvey(CsvHeader header, CsvOptions options, Progress progress) throws TransferException {
@@ -50,7 +51,7 @@ final class CsvSurvey {
 
   /** Returns the file's rows, as they fit the table if it exists. */
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
-    List<Integer> tags = tagColumns(existing);
+    tags = tagColumns(existing);
     StatedZone.check(header, options);
     for (Line units : header.units()) {
       progress.note("passed over line %d, which describes the columns".formatted(units.number()));
@@ -90,7 +91,7 @@ final class CsvSurvey {
     var shape =
         new TableShape(
             table,
-            existing.map(TableShape::time).orElse("time"),
+            options.noTime ? null : existing.map(TableShape::time).orElse("time"),
             tags.stream().map(header.names()::get).toList(),
             fields);
     var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
@@ -123,6 +124,13 @@ final class CsvSurvey {
         .forEach(tag -> positions.add(header.names().indexOf(tag)));
     if (positions.stream().anyMatch(header.time()::contains)) {
       throw new TransferException("--tags: the time column cannot be a tag");
+    }
+    if (options.noTime
+        && existing.isPresent()
+        && !header.names().containsAll(existing.get().tags())) {
+      throw new TransferException(
+          "the file needs every column of the table's key: "
+              + CsvHeader.list(existing.get().tags()));
     }
     return List.copyOf(positions);
   }
@@ -176,6 +184,12 @@ final class CsvSurvey {
     if (!fits) {
       return "it has %d cells, and the header in line %d has %d"
           .formatted(cells.size(), header.line().number(), named);
+    }
+    if (options.noTime
+        && tags.stream()
+            .map(line::cell)
+            .anyMatch(cell -> cell.isEmpty() || options.missing.contains(cell))) {
+      return "a column of its key has no value";
     }
     String time = header.time().text(line);
     try {

@@ -85,6 +85,10 @@ public final class ExportCommand implements Callable<Integer> {
         TableShape.describe(client, database, table)
             .orElseThrow(
                 () -> new TransferException("there is no table " + table + " in " + database));
+    if (chosen == Format.LINES && shape.time() == null) {
+      throw new TransferException(
+          table + " has no time column, which line protocol needs; export as CSV");
+    }
     var progress = new Progress(command.commandLine().getErr());
     var reader = new TableReader(client, database, shape, filter, progress);
     // Not System.out, which hides a full disk and a closed pipe.
@@ -130,9 +134,11 @@ public final class ExportCommand implements Callable<Integer> {
     var records = new ArrayList<List<String>>(rows.size());
     for (Row row : rows) {
       var cells = new ArrayList<String>(1 + types.size());
-      cells.add(times.computeIfAbsent(row.time(), Instant::toString));
       for (String value : row.values()) {
-        cells.add(value == null ? "" : cell(value, types.get(cells.size() - 1)));
+        cells.add(value == null ? "" : cell(value, types.get(cells.size())));
+      }
+      if (shape.time() != null) {
+        cells.addFirst(times.computeIfAbsent(row.time(), Instant::toString));
       }
       records.add(cells);
     }

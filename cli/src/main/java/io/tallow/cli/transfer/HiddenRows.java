@@ -51,6 +51,9 @@ record HiddenRows(CsvHeader header, CsvOptions options) {
   }
 
   private boolean isDated(Line line) {
+    if (header.time().isNone()) {
+      return line.cells().size() > 1 && line.cells().size() == header.names().size();
+    }
     return line.cells().size() > 1 && header.top().isTime(header.time().text(line));
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.cli.transfer;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
+import java.util.StringJoiner;
 
 /** Sends the rows that line protocol cannot carry, as INSERT statements. */
 final class InsertSender {
@@ -20,10 +21,12 @@ final class InsertSender {
   }
 
   boolean addAndIsFull(Row row) {
-    tuples.append(tuples.isEmpty() ? "(" : ", (").append(Sql.literal(row.time()));
-    row.values()
-        .forEach(value -> tuples.append(", ").append(value == null ? "NULL" : Sql.literal(value)));
-    return tuples.append(')').length() >= STATEMENT_SIZE;
+    var tuple = new StringJoiner(", ", tuples.isEmpty() ? "(" : ", (", ")");
+    if (shape.time() != null) {
+      tuple.add(Sql.literal(row.time()));
+    }
+    row.values().forEach(value -> tuple.add(value == null ? "NULL" : Sql.literal(value)));
+    return tuples.append(tuple).length() >= STATEMENT_SIZE;
   }
 
   void flush() throws IOException {

@@ -20,7 +20,8 @@ final class LineWriter {
     tagKeys = shape.tags().stream().map(tag -> "," + escape(tag) + "=").toList();
     fieldKeys = shape.fields().stream().map(field -> escape(field.name()) + "=").toList();
     namesFit =
-        !shape.name().startsWith("#")
+        shape.time() != null
+            && !shape.name().startsWith("#")
             && fits(shape.name())
             && shape.columnNames().stream().allMatch(LineWriter::fits);
   }

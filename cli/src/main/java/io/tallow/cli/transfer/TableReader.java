@@ -1,6 +1,7 @@
 package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.tallow.client.Parallel;
 import io.tallow.client.Rows;
@@ -55,14 +56,19 @@ final class TableReader {
               done += page.rows();
               progress.show("exporting", done, total);
             });
-    cut("(" + filter + ")", condition -> pages.start(() -> fetch(condition, speller)));
+    Parallel.Action<String> start = condition -> pages.start(() -> fetch(condition, speller));
+    if (shape.time() == null) {
+      start.apply("(" + filter + ")");
+    } else {
+      cut("(" + filter + ")", start);
+    }
     pages.finish();
     return done;
   }
 
   /** Cuts a stretch until its parts are small, however unevenly the rows are spread. */
   private void cut(String condition, Parallel.Action<String> pages) throws IOException {
-    String time = Sql.name(shape.time());
+    String time = Sql.name(requireNonNull(shape.time()));
     Rows extent = select("count(*), min(%s), max(%1$s)".formatted(time), condition);
     long count = extent.integer(0, 0);
     total = Math.max(total, count);
@@ -88,18 +94,22 @@ final class TableReader {
   }
 
   private Spelled fetch(String condition, Speller speller) throws IOException {
-    Rows page = select(shape.quotedColumns(), condition + " ORDER BY " + Sql.name(shape.time()));
+    int firstTag = shape.time() == null ? 0 : 1;
+    Rows page = select(shape.quotedColumns(), condition + " ORDER BY 1");
     var rows = new ArrayList<Row>(page.size());
-    int firstField = 1 + shape.tags().size();
+    int firstField = firstTag + shape.tags().size();
     Instant time = Instant.EPOCH;
     for (int row = 0; row < page.size(); row++) {
-      if (row == 0 || !page.text(row, 0).equals(page.text(row - 1, 0))) {
+      if (firstTag > 0 && (row == 0 || !page.text(row, 0).equals(page.text(row - 1, 0)))) {
         time = page.time(row, 0);
       }
       var values = new ArrayList<@Nullable String>();
       page.rows().get(row).forEach(cell -> values.add(cell == null ? null : cell.toString()));
       rows.add(
-          new Row(time, values.subList(1, firstField), values.subList(firstField, values.size())));
+          new Row(
+              time,
+              values.subList(firstTag, firstField),
+              values.subList(firstField, values.size())));
     }
     return new Spelled(speller.spell(rows).getBytes(UTF_8), rows.size());
   }

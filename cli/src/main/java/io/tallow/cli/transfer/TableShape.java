@@ -10,9 +10,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A table's columns. A row of it is a time, and then one value for each tag and each field. */
-record TableShape(String name, String time, List<String> tags, List<Field> fields) {
+/**
+ * A table's columns. A row of it is a time, if it has one, and then one value for each tag and each
+ * field.
+ */
+record TableShape(String name, @Nullable String time, List<String> tags, List<Field> fields) {
   record Field(String name, ValueType type) {}
 
   /** Empty if the table or its database does not exist. */
@@ -23,7 +28,7 @@ record TableShape(String name, String time, List<String> tags, List<Field> field
       return Optional.empty();
     }
     Rows columns = reply.rows();
-    String time = "time";
+    String time = null;
     var tags = new ArrayList<String>();
     var fields = new ArrayList<Field>();
     for (int row = 0; row < columns.size(); row++) {
@@ -42,7 +47,7 @@ record TableShape(String name, String time, List<String> tags, List<Field> field
   }
 
   List<String> columnNames() {
-    var names = new ArrayList<>(List.of(time));
+    var names = new ArrayList<>(Stream.ofNullable(time).toList());
     names.addAll(tags);
     fields.forEach(field -> names.add(field.name()));
     return names;
@@ -53,11 +58,17 @@ record TableShape(String name, String time, List<String> tags, List<Field> field
   }
 
   String createStatement() {
-    var parts = new ArrayList<>(List.of(Sql.name(time) + " TIMESTAMP"));
+    var parts = new ArrayList<String>();
+    Stream.ofNullable(time).forEach(column -> parts.add(Sql.name(column) + " TIMESTAMP"));
     tags.forEach(tag -> parts.add(Sql.name(tag) + " TEXT"));
     fields.forEach(field -> parts.add(Sql.name(field.name()) + " " + field.type().sqlName()));
-    String key = tags.stream().map(tag -> Sql.name(tag) + ", ").collect(joining()) + Sql.name(time);
-    return "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (ttl = 'default')"
-        .formatted(Sql.name(name), String.join(", ", parts), key);
+    String key =
+        Stream.concat(tags.stream(), Stream.ofNullable(time)).map(Sql::name).collect(joining(", "));
+    return "CREATE TABLE %s (%s, PRIMARY KEY (%s))%s"
+        .formatted(
+            Sql.name(name),
+            String.join(", ", parts),
+            key,
+            time == null ? "" : " WITH (ttl = 'default')");
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.cli.transfer;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.cli.transfer.CsvFile.Line;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -18,13 +19,20 @@ record TimeColumns(List<Integer> positions, boolean ranges) {
   /** Spreadsheets write a date alone with this clock. */
   private static final Pattern MIDNIGHT = Pattern.compile("[T ]0?0:00(?::00(?:\\.0+)?)?$");
 
+  /** For a table without a time column. All its rows then share one time. */
+  static final TimeColumns NONE = new TimeColumns(List.of(), false);
+
+  boolean isNone() {
+    return positions.isEmpty();
+  }
+
   boolean contains(int position) {
     return positions.contains(position);
   }
 
   /** The time as one text. Cells that the line lacks count as empty. */
   String text(Line line) {
-    String text = joined(line);
+    String text = isNone() ? Instant.EPOCH.toString() : joined(line);
     return ranges ? TimeRanges.start(text) : text;
   }
 

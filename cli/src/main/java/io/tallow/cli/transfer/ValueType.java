@@ -13,7 +13,16 @@ enum ValueType {
 
   static ValueType ofSqlName(String name) {
     String upper = name.toUpperCase(Locale.ROOT);
-    return upper.contains("UNSIGNED") ? UNSIGNED : valueOf(upper.split(" ", 2)[0]);
+    if (upper.equals("BIGINT UNSIGNED")) {
+      return UNSIGNED;
+    }
+    // A view's columns have any type that an expression can. Their text is written as it is.
+    return switch (upper) {
+      case "DOUBLE PRECISION", "REAL", "NUMERIC" -> DOUBLE;
+      case "BIGINT", "INTEGER", "SMALLINT" -> BIGINT;
+      case "BOOLEAN" -> BOOLEAN;
+      default -> TEXT;
+    };
   }
 
   boolean isNumeric() {

@@ -8,6 +8,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.WitnessedClock;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -50,7 +51,9 @@ sealed interface AlterTable extends Task {
       if (now == WitnessedClock.UNKNOWN && altered.ttlNanos() != old.ttlNanos()) {
         return context.waitForNodes("the clock of a second host");
       }
-      return context.next(new Publish(tableId), new Change.TableAltered(altered));
+      List<Change> changes = new ArrayList<>(List.of(new Change.TableAltered(altered)));
+      changes.addAll(new Views(context.catalog(), old.databaseId()).follow(old, altered));
+      return context.next(new Publish(tableId), changes);
     }
 
     @Override
@@ -84,6 +87,7 @@ sealed interface AlterTable extends Task {
         && context.catalog().findTable(old.databaseId(), altered.name()) != null) {
       throw SchemaChanges.duplicateTable(altered.name());
     }
+    new Views(context.catalog(), old.databaseId()).check(old, altered, actions);
     boolean additive = altered.additiveSince() == old.additiveSince();
     RegionSpec.Mark mark = additive ? RegionSpec.Mark.ADDITIVE : RegionSpec.Mark.FULL;
     return context.next(new AwaitMarks(old.id(), actions), new Change.TableMarked(old.id(), mark));

@@ -158,7 +158,7 @@ public sealed interface Backup extends Task {
               .toList();
       return context.call(
           "folder " + job.folder(),
-          io -> new BackupIndex(io, job.folder()).complete(database, schemas),
+          io -> new BackupIndex(io, job.folder()).complete(database, Views.selfContained(schemas)),
           _ -> context.done());
     }
   }

@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 public final class CatalogLimits {
   public static final int NAME_LENGTH = 1024;
   public static final int COLUMNS = 4096;
+  public static final int VIEW_LENGTH = 65_536;
   public static final int REGIONS = 4096;
   public static final int TABLES = 20_000;
   public static final int DATABASES = 10_000;

@@ -3,8 +3,10 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
+import java.util.List;
 
 /**
  * Drops a table. There is nothing to publish: a marked region asks the coordinator before each
@@ -19,6 +21,10 @@ sealed interface DropTable extends Task {
               context.catalog(), request.database(), request.table(), request.ifExists());
       if (table == null) {
         return context.done();
+      }
+      if (!request.cascade()) {
+        Views views = new Views(context.catalog(), table.schema().databaseId());
+        Views.requireNone(views.reading(request.table()), "table \"" + request.table() + "\"");
       }
       return context.next(
           new AwaitMarks(table.id()), new Change.TableMarked(table.id(), RegionSpec.Mark.FULL));
@@ -41,7 +47,9 @@ sealed interface DropTable extends Task {
   record Commit(long tableId) implements DropTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(new Change.TableRemoved(tableId));
+      TableSchema table = context.catalog().table(tableId).schema();
+      return context.done(
+          new Views(context.catalog(), table.databaseId()).removalOf(List.of(table)));
     }
 
     @Override

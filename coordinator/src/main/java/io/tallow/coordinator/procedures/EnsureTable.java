@@ -32,6 +32,7 @@ public sealed interface EnsureTable extends Task {
         requireAutoCreate(database, ErrorCode.UNKNOWN_TABLE, "table", request.table());
         return CreateTable.prepare(context, database, definition(database));
       }
+      table.schema().requireTable();
       List<AlterAction> additions = new ArrayList<>();
       for (ColumnDefinition column : missing(table.schema(), request.columns())) {
         requireAutoCreate(database, ErrorCode.UNKNOWN_COLUMN, "column", column.name());

@@ -36,6 +36,8 @@ public final class SchemaChanges {
           onTables("truncate_table", c, List.of(c.table()), new TruncateTable.Plan(c));
       case SchemaChange.DropTable c ->
           onTables("drop_table", c, List.of(c.table()), new DropTable.Plan(c));
+      case SchemaChange.CreateView c -> onDatabase("create_view", c, new ChangeView.Plan(c));
+      case SchemaChange.DropView c -> onDatabase("drop_view", c, new ChangeView.Plan(c));
     };
   }
 
@@ -44,6 +46,9 @@ public final class SchemaChanges {
     Table table = catalog.findTable(catalog.database(database).id(), name);
     if (table == null && !ifExists) {
       throw unknownTable(name);
+    }
+    if (table != null) {
+      table.schema().requireTable();
     }
     return table;
   }

@@ -36,10 +36,19 @@ final class SchemaEditor {
     CatalogLimits.checkName("table", request.table());
     CatalogLimits.checkNotNegative("ttl", request.ttlNanos());
     SchemaEditor editor = new SchemaEditor(request.table(), List.of(), 0, request.ttlNanos());
-    request.columns().forEach(editor::add);
-    if (!editor.hasTimeColumn()) {
-      throw invalid("a table needs a time column");
+    if (request.columns().stream().noneMatch(column -> column.role() == ColumnRole.TIME)) {
+      if (request.firstTag() == null) {
+        throw invalid("a table needs a time column or a tag");
+      }
+      editor.columns.add(
+          new Column(
+              editor.nextColumnId++,
+              TableSchema.HIDDEN_TIME,
+              ColumnType.TIMESTAMP,
+              ColumnRole.TIME));
     }
+    request.columns().forEach(editor::add);
+    editor.checkTtl();
     int firstTagId = TableSchema.NO_TAG;
     if (request.firstTag() != null) {
       Column tag = editor.columns.get(editor.require(request.firstTag()));
@@ -94,7 +103,8 @@ final class SchemaEditor {
         source.firstTagId(),
         source.nextColumnId(),
         source.ttlNanos(),
-        source.expiredBefore());
+        source.expiredBefore(),
+        source.view());
   }
 
   private TableSchema successorOf(TableSchema old, long nowNanos) {
@@ -130,9 +140,12 @@ final class SchemaEditor {
       case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
         if (!ifNotExists || !names.contains(column.name())) {
           add(column);
+          if (column.role() == ColumnRole.TAG && !table.hasTime()) {
+            throw invalid("the key of a table without a time column cannot grow");
+          }
         }
       }
-      case AlterAction.DropColumn(String column, boolean ifExists) -> {
+      case AlterAction.DropColumn(String column, boolean ifExists, _) -> {
         if (!ifExists || names.contains(column)) {
           drop(column);
         }
@@ -156,6 +169,7 @@ final class SchemaEditor {
       case AlterAction.SetTtl(long newTtlNanos) -> {
         CatalogLimits.checkNotNegative("ttl", newTtlNanos);
         ttlNanos = newTtlNanos;
+        checkTtl();
         onlyAdded = false;
       }
     }
@@ -166,7 +180,10 @@ final class SchemaEditor {
     CatalogLimits.checkCount("columns in a table", columns.size() + 1L, CatalogLimits.COLUMNS);
     boolean isTime = column.role() == ColumnRole.TIME;
     if (isTime != (column.type() == ColumnType.TIMESTAMP) || (isTime && hasTimeColumn())) {
-      throw invalid("column \"" + column.name() + "\": a table has exactly one timestamp column");
+      throw invalid(
+          "column \""
+              + column.name()
+              + "\": a table can have only one timestamp column, as part of its key");
     }
     if (column.role() == ColumnRole.TAG && column.type() != ColumnType.TEXT) {
       throw invalid("tag \"" + column.name() + "\" must be TEXT");
@@ -181,6 +198,12 @@ final class SchemaEditor {
     }
     names.remove(columns.remove(index).name());
     onlyAdded = false;
+  }
+
+  private void checkTtl() {
+    if (ttlNanos != 0 && indexOf(TableSchema.HIDDEN_TIME) >= 0) {
+      throw invalid("a table without a time column cannot have a ttl");
+    }
   }
 
   private boolean hasTimeColumn() {

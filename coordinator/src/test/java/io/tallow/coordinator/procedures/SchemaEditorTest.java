@@ -65,7 +65,7 @@ class SchemaEditorTest {
         .hasMessageContaining("primary key");
     var secondTime = new ColumnDefinition("at", ColumnType.TIMESTAMP, ColumnRole.TIME);
     assertThatThrownBy(() -> alter(new AlterAction.AddColumn(secondTime, false)))
-        .hasMessageContaining("exactly one timestamp");
+        .hasMessageContaining("only one timestamp");
     AlterAction[] tooMany =
         IntStream.range(0, CatalogLimits.COLUMNS)
             .mapToObj(i -> new AlterAction.AddColumn(field("f" + i), false))

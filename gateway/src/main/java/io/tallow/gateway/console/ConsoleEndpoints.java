@@ -11,6 +11,7 @@ import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
+import io.tallow.model.View;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Backend.Access;
 import java.io.IOException;
@@ -113,15 +114,20 @@ public final class ConsoleEndpoints {
 
   private static ListedTable listed(TableView table) {
     TableSchema schema = table.schema();
+    View view = schema.view();
     return new ListedTable(
         schema.name(),
         schema.version(),
         table.routes().size(),
         TimeUnit.NANOSECONDS.toMillis(schema.ttlNanos()),
-        schema.columns().stream()
-            .map(column ->
-                new ListedColumn(
-                    column.name(), ValueType.of(column.type()).sqlName(), column.role()))
-            .toList());
+        view != null
+            ? view.outputs().stream()
+                .map(column -> new ListedColumn(column.name(), column.type(), ColumnRole.FIELD))
+                .toList()
+            : schema.visibleColumns().stream()
+                .map(column ->
+                    new ListedColumn(
+                        column.name(), ValueType.of(column.type()).sqlName(), column.role()))
+                .toList());
   }
 }

@@ -32,6 +32,7 @@ public final class TablePlan {
   private final @Nullable ActiveSeries activeSeries;
 
   private final boolean settled;
+  private final boolean takesLines;
   private final long earliestTime;
   private final long latestTime;
   private final long expiredBefore;
@@ -52,6 +53,7 @@ public final class TablePlan {
     this.table = table;
 
     settled = plan.hasSettled(name);
+    takesLines = table == null || table.schema().hasTime();
     earliestTime = plan.earliestTime(table);
     latestTime = plan.latestTime();
     expiredBefore = table == null ? Long.MIN_VALUE : table.schema().expiredBefore();
@@ -61,6 +63,12 @@ public final class TablePlan {
 
   /** Finds the column for a value, or gives null if there is none yet. */
   public @Nullable Column find(String column, ColumnRole role, ColumnType type) {
+    if (!takesLines && table != null) {
+      throw refuse(
+          table.schema().isView()
+              ? "'" + name + "' is a view, not a table"
+              : "table '" + name + "' has no time column; write to it with INSERT or COPY");
+    }
     Column found = table == null ? null : table.column(column);
     if (found != null) {
       requireFit(column, role, type, found.role(), found.type());

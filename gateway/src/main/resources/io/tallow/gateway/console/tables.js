@@ -21,13 +21,17 @@ function hint(databases) {
 }
 
 function tableCard({ name, version, regions, ttl_millis, columns }) {
-  const facts = [count(columns.length, "column"), count(regions, "region"), `version ${version}`,
+  // Only a view has no regions.
+  const facts = regions === 0 ? ["view", count(columns.length, "column")] : [
+    count(columns.length, "column"), count(regions, "region"), `version ${version}`,
     ttl_millis > 0 ? `kept for ${duration(ttl_millis)}` : "kept for ever"];
   const details = element("details", { className: "card" },
     element("summary", {}, element("strong", {}, name), span("faint", ` ${facts.join(" · ")}`)));
   // A database may have thousands of tables, so columns are drawn only when asked for.
   details.addEventListener("toggle", () => details.append(
-    element("button", { onclick: () => propose(lastHour(name, columns)) }, "Query the last hour"),
+    columns.some((column) => column.role === "time")
+      ? element("button", { onclick: () => propose(lastHour(name, columns)) }, "Query the last hour")
+      : element("button", { onclick: () => propose(`SELECT * FROM ${quoted(name)} LIMIT 100`) }, "Show some rows"),
     table(["Column", "Type", "Role"], columns.map((column) => [column.name, column.type, column.role])),
   ), { once: true });
   return details;

@@ -40,7 +40,7 @@ public final class InsertValues implements InsertedRows {
     ignoresCase =
         IntStream.range(0, insert.columns().size())
             .anyMatch(i -> !insert.columns().get(i).text().equals(columns.get(i).name()));
-    int timePosition = columns.indexOf(table.timeColumn());
+    List<Column> required = table.key().stream().filter(table::requires).toList();
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
     for (List<Syntax> written : insert.rows()) {
       if (written.size() != columns.size()) {
@@ -52,12 +52,13 @@ public final class InsertValues implements InsertedRows {
       for (Column column : columns) {
         row.add(value(binder, written.get(row.size()), column));
       }
-      if (!context.describing() && (timePosition < 0 || !row.get(timePosition).hasValue())) {
-        throw new TallowException(
-            ErrorCode.NOT_NULL_VIOLATION,
-            "null value in column \""
-                + table.timeColumn().name()
-                + "\" violates not-null constraint");
+      for (Column column : required) {
+        int position = columns.indexOf(column);
+        if (!context.describing() && (position < 0 || !row.get(position).hasValue())) {
+          throw new TallowException(
+              ErrorCode.NOT_NULL_VIOLATION,
+              "null value in column \"" + column.name() + "\" violates not-null constraint");
+        }
       }
       rows.add(row);
     }
@@ -102,11 +103,11 @@ public final class InsertValues implements InsertedRows {
   private static List<Column> targets(TableSchema table, Statement.Insert insert) {
     if (insert.columns().isEmpty()) {
       int given = insert.rows().getFirst().size();
-      return table.columns().subList(0, Math.min(given, table.columns().size()));
+      return table.visibleColumns().subList(0, Math.min(given, table.visibleColumns().size()));
     }
     Set<Column> columns = new LinkedHashSet<>();
     for (Name name : insert.columns()) {
-      Column column = name.find(table.columns(), Column::name);
+      Column column = name.find(table.visibleColumns(), Column::name);
       if (column == null) {
         throw new TallowException(
             ErrorCode.UNKNOWN_COLUMN,

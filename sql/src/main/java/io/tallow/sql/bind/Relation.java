@@ -31,7 +31,7 @@ public record Relation(Source source, List<Named> columns, @Nullable Name alias)
 
   public static Relation of(TableSchema table, int regions) {
     List<Named> columns = new ArrayList<>(table.columns().size());
-    for (Column column : table.columns()) {
+    for (Column column : table.visibleColumns()) {
       var value = new Expression.Column(column.id(), ValueType.of(column.type()));
       columns.add(new Named(column.name(), value));
     }

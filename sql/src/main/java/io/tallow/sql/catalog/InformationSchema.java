@@ -1,7 +1,6 @@
 package io.tallow.sql.catalog;
 
 import io.tallow.model.Column;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.ValueType;
@@ -53,8 +52,8 @@ final class InformationSchema {
     for (Database database : databases) {
       for (TableSchema table : byName(backend, database)) {
         int position = 0;
-        for (Column column : table.columns()) {
-          String nullable = column.role() == ColumnRole.TIME ? "NO" : "YES";
+        for (Column column : table.visibleColumns()) {
+          String nullable = table.requires(column) ? "NO" : "YES";
           String type = ValueType.of(column.type()).sqlName();
           rows.add(
               row(database, table, column.name(), ++position, null, nullable, type, role(column)));

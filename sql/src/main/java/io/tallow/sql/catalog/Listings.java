@@ -1,7 +1,6 @@
 package io.tallow.sql.catalog;
 
 import io.tallow.model.Column;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
@@ -16,7 +15,6 @@ import io.tallow.sql.parse.Keywords;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -115,7 +113,7 @@ public final class Listings {
 
   private static SystemTable columns(TableSchema table) {
     return described(
-        table.columns().stream()
+        table.visibleColumns().stream()
             .map(column ->
                 List.of(
                     column.name(),
@@ -138,15 +136,11 @@ public final class Listings {
 
   private String definition(TableSchema table) {
     StringJoiner parts = new StringJoiner(",\n  ", " (\n  ", "\n)");
-    List<String> key = new ArrayList<>();
-    for (Column column : table.columns()) {
+    for (Column column : table.visibleColumns()) {
       String name = Keywords.quote(column.name());
       parts.add(name + " " + ValueType.of(column.type()).sqlName().toUpperCase(Locale.ROOT));
-      if (column.role() == ColumnRole.TAG) {
-        key.add(column.id() == table.firstTagId() ? 0 : key.size(), name);
-      }
     }
-    key.add(Keywords.quote(table.timeColumn().name()));
+    List<String> key = table.key().stream().map(column -> Keywords.quote(column.name())).toList();
     parts.add("PRIMARY KEY (" + String.join(", ", key) + ")");
     String ttl = table.ttlNanos() == 0 ? "" : ", ttl = '" + Interval.format(table.ttlNanos()) + "'";
     return "CREATE TABLE %s%s WITH (regions = %d%s)"

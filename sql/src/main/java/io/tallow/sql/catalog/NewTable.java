@@ -45,9 +45,14 @@ final class NewTable {
       if ((column.inKey() || impliedTime) && !key.contains(name)) {
         key.add(name);
       }
-      columns.add(column(name, column, key.contains(name)));
+      columns.add(column(name, column, key.contains(name), times.isEmpty()));
     }
-    if (columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
+    if (times.isEmpty() && key.isEmpty()) {
+      throw invalid(
+          "a table needs a PRIMARY KEY, as in PRIMARY KEY (farm, time) or PRIMARY KEY (turbine)");
+    }
+    if (!times.isEmpty()
+        && columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
       throw invalid(
           "the primary key must have exactly one TIMESTAMP column, as in PRIMARY KEY (farm, time)");
     }
@@ -71,9 +76,10 @@ final class NewTable {
         .orElse(null);
   }
 
-  static ColumnDefinition column(String name, Definition.NewColumn column, boolean inKey) {
+  static ColumnDefinition column(
+      String name, Definition.NewColumn column, boolean inKey, boolean timeless) {
     ValueType type = column.type().stored();
-    if (column.notNull() && !(inKey && type == ValueType.TIMESTAMP)) {
+    if (column.notNull() && !(inKey && (timeless || type == ValueType.TIMESTAMP))) {
       throw Errors.unsupported(
           "NOT NULL on " + column.name() + ", since any write may leave a tag or a field out,");
     }

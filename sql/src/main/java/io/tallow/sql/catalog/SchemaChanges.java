@@ -179,7 +179,7 @@ public final class SchemaChanges {
     TableSchema table = catalog.find(database, alter.name().name());
     var columns = new ColumnNames();
     if (table != null) {
-      table.columns().forEach(column -> columns.add(column.name()));
+      table.visibleColumns().forEach(column -> columns.add(column.name()));
     }
     List<AlterAction> actions = new ArrayList<>();
     alter.actions().forEach(action -> actions.add(action(action, database, columns)));
@@ -193,7 +193,7 @@ public final class SchemaChanges {
       case Definition.AddColumn add -> {
         String name = newName(add.column().name(), columns.find(add.column().name()));
         columns.add(name);
-        ColumnDefinition column = NewTable.column(name, add.column(), add.column().inKey());
+        ColumnDefinition column = NewTable.column(name, add.column(), add.column().inKey(), false);
         if (column.role() == ColumnRole.TIME) {
           throw NewTable.invalid("only a text column can be added as a tag");
         }

@@ -1,0 +1,149 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.AlterAction;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.View;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What the views of one database depend on. */
+record Views(Catalog catalog, long databaseId) {
+  /** The views that read a table or view directly. */
+  List<TableSchema> reading(String name) {
+    return where(view -> view.reads(name));
+  }
+
+  /** Drops these tables or views, and every view that is built on them. */
+  List<Change> removalOf(List<TableSchema> roots) {
+    Map<String, List<TableSchema>> readers = new HashMap<>();
+    for (TableSchema view : where(_ -> true)) {
+      sourcesOf(view)
+          .forEach(
+              source -> readers.computeIfAbsent(source.name(), _ -> new ArrayList<>()).add(view));
+    }
+    return reach(roots, table -> readers.getOrDefault(table.name(), List.of())).stream()
+        .<Change>map(table -> new Change.TableRemoved(table.id()))
+        .toList();
+  }
+
+  /** These tables or views, and all that a query of them reads. */
+  Collection<TableSchema> below(List<TableSchema> roots) {
+    return reach(roots, this::sourcesOf);
+  }
+
+  /** What must happen to views in the entry that commits a table's next version. */
+  List<Change> follow(TableSchema old, TableSchema altered) {
+    List<Change> changes = new ArrayList<>();
+    if (!altered.name().equals(old.name())) {
+      for (TableSchema reader : reading(old.name())) {
+        View renamed = requireNonNull(reader.view()).afterRename(old.name(), altered.name());
+        changes.add(new Change.TableAltered(replaced(reader, renamed)));
+      }
+    }
+    List<TableSchema> broken =
+        lost(old, altered).stream().flatMap(column -> using(old, column).stream()).toList();
+    if (!broken.isEmpty()) {
+      changes.addAll(removalOf(broken));
+    }
+    return changes;
+  }
+
+  /** Refuses to take a column from under a view, unless the statement says CASCADE for it. */
+  void check(TableSchema old, TableSchema altered, List<AlterAction> actions) {
+    for (Column column : lost(old, altered)) {
+      if (actions.stream()
+          .noneMatch(action ->
+              action instanceof AlterAction.DropColumn drop
+                  && drop.cascade()
+                  && drop.column().equals(column.name()))) {
+        requireNone(
+            using(old, column),
+            "column \"%s\" of table \"%s\"".formatted(column.name(), old.name()));
+      }
+    }
+  }
+
+  static void requireNone(List<TableSchema> dependents, String what) {
+    if (!dependents.isEmpty()) {
+      throw new TallowException(
+          ErrorCode.HAS_DEPENDENTS,
+          "view \"%s\" depends on %s; drop the view first, or use DROP ... CASCADE"
+              .formatted(dependents.getFirst().name(), what));
+    }
+  }
+
+  static TableSchema replaced(TableSchema old, View view) {
+    return TableSchema.ofView(old.id(), old.databaseId(), old.name(), old.version() + 1, view);
+  }
+
+  /** Leaves out the views that read anything which is not in the list. */
+  static List<TableSchema> selfContained(List<TableSchema> tables) {
+    Set<String> names = tables.stream().map(TableSchema::name).collect(Collectors.toSet());
+    List<TableSchema> kept =
+        tables.stream().filter(table -> names.containsAll(sourceNames(table))).toList();
+    return kept.size() == tables.size() ? kept : selfContained(kept);
+  }
+
+  /** The columns that are gone, or have another type. */
+  private static List<Column> lost(TableSchema old, TableSchema altered) {
+    Map<Integer, ColumnType> types =
+        altered.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
+    return old.columns().stream()
+        .filter(column -> types.get(column.id()) != column.type())
+        .toList();
+  }
+
+  private List<TableSchema> using(TableSchema table, Column column) {
+    return where(view -> view.uses(table.name(), column.id()));
+  }
+
+  private List<TableSchema> where(Predicate<View> wanted) {
+    return catalog.tablesOf(databaseId).stream()
+        .map(Table::schema)
+        .filter(table -> table.view() != null && wanted.test(table.view()))
+        .toList();
+  }
+
+  private List<TableSchema> sourcesOf(TableSchema table) {
+    return sourceNames(table).stream()
+        .map(name -> requireNonNull(catalog.findTable(databaseId, name)).schema())
+        .toList();
+  }
+
+  private static List<String> sourceNames(TableSchema table) {
+    View view = table.view();
+    return view == null ? List.of() : view.sources().stream().map(View.Source::table).toList();
+  }
+
+  private static Collection<TableSchema> reach(
+      List<TableSchema> roots, Function<TableSchema, List<TableSchema>> neighbours) {
+    Map<Long, TableSchema> reached = new LinkedHashMap<>();
+    Deque<TableSchema> waiting = new ArrayDeque<>(roots);
+    while (!waiting.isEmpty()) {
+      TableSchema next = waiting.remove();
+      if (reached.put(next.id(), next) == null) {
+        waiting.addAll(neighbours.apply(next));
+      }
+    }
+    return reached.values();
+  }
+}

@@ -1,0 +1,62 @@
+package io.tallow.model;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * A stored query. It is bound afresh at each use, but against its sources as they were named when
+ * it was made, so that it follows renames and never sees a column that was added later.
+ *
+ * @param query the text, as it was written
+ * @param zone the time zone in which its literals were written
+ */
+public record View(String query, String zone, List<Output> outputs, List<Source> sources) {
+  /** A column of the view, with its type's name in SQL. Its id is its position. */
+  public record Output(String name, String type) {}
+
+  /**
+   * A table or view that the query reads, in the same database.
+   *
+   * @param writtenAs its name in the query
+   * @param table its name now
+   */
+  public record Source(String writtenAs, String table, List<Input> columns) {}
+
+  /** A column that a source had. Only one that the query does not use may be dropped. */
+  public record Input(int id, String name, boolean used) {}
+
+  /** The columns that a table or a view offers now. */
+  public static List<Input> inputsOf(TableSchema table, IntPredicate used) {
+    View view = table.view();
+    return view == null
+        ? table.visibleColumns().stream()
+            .map(column -> new Input(column.id(), column.name(), used.test(column.id())))
+            .toList()
+        : IntStream.range(0, view.outputs.size())
+            .mapToObj(id -> new Input(id, view.outputs.get(id).name(), used.test(id)))
+            .toList();
+  }
+
+  public boolean reads(String table) {
+    return sources.stream().anyMatch(source -> source.table().equals(table));
+  }
+
+  public boolean uses(String table, int columnId) {
+    return sources.stream()
+        .filter(source -> source.table().equals(table))
+        .flatMap(source -> source.columns().stream())
+        .anyMatch(column -> column.used() && column.id() == columnId);
+  }
+
+  public View afterRename(String table, String newName) {
+    List<Source> renamed =
+        sources.stream()
+            .map(old ->
+                old.table().equals(table)
+                    ? new Source(old.writtenAs(), newName, old.columns())
+                    : old)
+            .toList();
+    return new View(query, zone, outputs, renamed);
+  }
+}

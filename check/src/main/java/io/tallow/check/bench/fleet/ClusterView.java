@@ -2,12 +2,15 @@ package io.tallow.check.bench.fleet;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tallow.check.bench.fleet.FleetResult.Failover;
 import io.tallow.check.bench.load.Gateways;
 import io.tallow.client.Rows;
 import io.tallow.client.Sql;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
@@ -19,7 +22,7 @@ final class ClusterView {
   private final String database;
   // One generator is enough, and the list of procedures can be long.
   private final boolean counting;
-  private final Set<String> failovers = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Failover> failovers = new ConcurrentHashMap<>();
 
   ClusterView(Load load) {
     this.gateways = load.gateways;
@@ -58,12 +61,17 @@ final class ClusterView {
   }
 
   /** The node failovers seen so far. Only the latest 2,000 results are listed, so ask often. */
-  int countFailovers() throws IOException {
-    if (!counting) {
-      return 0;
+  List<Failover> failovers() throws IOException {
+    if (counting) {
+      Rows rows =
+          ask("SELECT id, target, submitted_at FROM system.procedures WHERE type = 'failover'");
+      for (int row = 0; row < rows.size(); row++) {
+        long start = ChronoUnit.MICROS.between(Instant.EPOCH, rows.time(row, 2));
+        failovers.put(
+            rows.integer(row, 0), new Failover(rows.text(row, 1).split(" ", 2)[0], start));
+      }
     }
-    failovers.addAll(column("SELECT id FROM system.procedures WHERE type = 'failover'"));
-    return failovers.size();
+    return List.copyOf(failovers.values());
   }
 
   private List<String> column(String query) throws IOException {

@@ -118,7 +118,7 @@ final class FaultInjector {
     String detail =
         "%s%s, %d regions, %d changes"
             .formatted(victim, struck.detail(), hit.size(), unfinishedChanges);
-    return new Fault(kind.toString(), detail, start, end, false, (int) due);
+    return new Fault(kind.toString(), detail, start, end, false, (int) due, names);
   }
 
   private Struck strike(Action action, List<Node> nodes) throws IOException {

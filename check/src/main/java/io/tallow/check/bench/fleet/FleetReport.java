@@ -3,11 +3,13 @@ package io.tallow.check.bench.fleet;
 import static io.tallow.check.bench.load.TextTable.format;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tallow.check.bench.fleet.FleetResult.Failover;
 import io.tallow.check.bench.fleet.FleetResult.Fault;
 import io.tallow.check.bench.fleet.FleetResult.Round;
 import io.tallow.check.bench.fleet.FleetResult.Usage;
 import io.tallow.check.bench.load.TextTable;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -27,6 +29,8 @@ public final class FleetReport {
   private final List<FleetResult> results;
   private final List<Fault> faults = new ArrayList<>();
   private final List<Round> rounds = new ArrayList<>();
+  private final List<Failover> failovers = new ArrayList<>();
+  private final Turmoil turmoil = new Turmoil();
 
   /** The faults are those injected from outside, which the generators know nothing of. */
   public FleetReport(List<FleetResult> results, List<Fault> outsideFaults) {
@@ -35,6 +39,8 @@ public final class FleetReport {
     for (FleetResult result : results) {
       faults.addAll(result.faults());
       rounds.addAll(result.rounds());
+      failovers.addAll(result.failedOver());
+      turmoil.add(result.seconds());
     }
   }
 
@@ -72,9 +78,14 @@ public final class FleetReport {
         format(count(Problem.OTHER_FAILURE)),
         format(retries.values().stream().mapToLong(Long::longValue).sum()),
         format(results.stream().mapToDouble(each -> each.steady().generatorCores()).sum()));
-    int failovers = results.stream().mapToInt(FleetResult::failovers).max().orElse(0);
-    int justified = faults.stream().mapToInt(Fault::failovers).sum();
-    out.printf("%d failovers, %d false%n", failovers, Math.max(0, failovers - justified));
+    List<Failover> needless = FalseFailovers.among(failovers, faults);
+    needless.stream()
+        .limit(20)
+        .forEach(each ->
+            out.printf(
+                "false failover of %s at %s%n",
+                each.node(), Instant.ofEpochMilli(each.start() / 1000)));
+    out.printf("%d failovers, %d false%n", failovers.size(), needless.size());
     out.println((passed() ? "PASSED: " : "FAILED: ") + String.join("; ", figures(roles)));
     out.flush();
   }
@@ -156,8 +167,8 @@ public final class FleetReport {
                 BlindTime.of(sorted.getFirst(), rounds),
                 BlindTime.of(sorted.get(sorted.size() / 2), rounds),
                 BlindTime.of(sorted.getLast(), rounds),
-                sorted.stream().mapToDouble(Fault::p99Millis).max().orElseThrow(),
-                sorted.stream().mapToDouble(Fault::calmSeconds).max().orElseThrow(),
+                sorted.stream().mapToDouble(turmoil::p99Millis).max().orElseThrow(),
+                sorted.stream().mapToDouble(turmoil::secondsUntilCalm).max().orElseThrow(),
                 sorted.getLast().detail()));
     return table;
   }

@@ -18,7 +18,8 @@ import org.HdrHistogram.Histogram;
  * @param latencies compressed histograms of microseconds
  * @param retries by cause
  * @param problems the first few of each kind
- * @param failovers the node failovers that began during the run
+ * @param failedOver the node failovers that began during the run
+ * @param seconds compressed histograms of all requests, by the Unix second in which they were due
  */
 public record FleetResult(
     History history,
@@ -30,7 +31,8 @@ public record FleetResult(
     Map<Problem, List<String>> problems,
     List<Round> rounds,
     List<Fault> faults,
-    int failovers,
+    List<Failover> failedOver,
+    Map<Long, byte[]> seconds,
     double backlogSeconds) {
 
   /** What the cluster holds afterwards, from which a later run can go on. */
@@ -55,12 +57,13 @@ public record FleetResult(
   /** From the start of a probe until all regions of its tenant had taken a write and answered. */
   public record Round(String tenant, long start, long end) {}
 
+  public record Failover(String node, long start) {}
+
   /**
    * A fault.
    *
    * @param failovers how many node failovers it justifies
-   * @param p99Millis of all requests that were due while it lasted
-   * @param calmSeconds until that p99 stayed under 100 ms in each second
+   * @param struck the nodes that those may be of; empty if that is not known
    */
   public record Fault(
       String kind,
@@ -69,22 +72,9 @@ public record FleetResult(
       long end,
       boolean planned,
       int failovers,
-      double p99Millis,
-      double calmSeconds) {
+      List<String> struck) {
     Fault(String kind, String detail, long start, long end, boolean planned, int failovers) {
-      this(kind, detail, start, end, planned, failovers, 0, 0);
-    }
-
-    Fault measuredBy(Turmoil turmoil) {
-      return new Fault(
-          kind,
-          detail,
-          start,
-          end,
-          planned,
-          failovers,
-          turmoil.p99Millis(start, end),
-          turmoil.secondsUntilCalm(start, end));
+      this(kind, detail, start, end, planned, failovers, List.of());
     }
   }
 
@@ -96,8 +86,8 @@ public record FleetResult(
     Files.write(file, Json.MAPPER.writeValueAsBytes(this));
   }
 
-  static Map<String, byte[]> pack(Map<String, Histogram> histograms) {
-    var packed = new TreeMap<String, byte[]>();
+  static <K> Map<K, byte[]> pack(Map<K, Histogram> histograms) {
+    var packed = new TreeMap<K, byte[]>();
     histograms.forEach((name, histogram) -> {
       var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
       int length = histogram.encodeIntoCompressedByteBuffer(buffer);

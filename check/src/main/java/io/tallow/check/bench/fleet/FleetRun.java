@@ -3,6 +3,7 @@ package io.tallow.check.bench.fleet;
 import static io.tallow.check.bench.load.TextTable.format;
 
 import io.tallow.check.bench.data.Hashes;
+import io.tallow.check.bench.fleet.FleetResult.Failover;
 import io.tallow.check.bench.fleet.FleetResult.Fault;
 import io.tallow.check.bench.fleet.FleetResult.History;
 import io.tallow.check.bench.fleet.FleetResult.Round;
@@ -46,7 +47,7 @@ public final class FleetRun implements AutoCloseable {
   private final List<TenantProbe> probes;
   private final List<Fault> faults = new ArrayList<>();
   private Steady steady = new Steady(0, 0, 0, Map.of());
-  private int earlierFailovers;
+  private List<Failover> earlierFailovers = List.of();
   private double backlogSeconds;
   private long lastProgress = Clock.now();
 
@@ -87,11 +88,11 @@ public final class FleetRun implements AutoCloseable {
     Parallel.forEach(
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
-    earlierFailovers = view.countFailovers();
+    earlierFailovers = view.failovers();
     writes.start();
     queries.start(options.queries);
     schemaChanges.start(options.changes);
-    repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::countFailovers);
+    repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::failovers);
   }
 
   /** Lets the load warm up, and then measures it. */
@@ -142,15 +143,15 @@ public final class FleetRun implements AutoCloseable {
         List<Fault> injected = injector.inject(kind);
         Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
         for (Fault fault : injected) {
-          faults.add(fault.measuredBy(load.measurements.turmoil));
+          faults.add(fault);
           say(
               "%s (%s) at %s: blind for %s s, p99 %s ms, calm after %s s",
               kind,
               fault.detail(),
               Instant.ofEpochMilli(fault.start() / 1000),
               format(BlindTime.of(fault, rounds())),
-              format(faults.getLast().p99Millis()),
-              format(faults.getLast().calmSeconds()));
+              format(load.measurements.turmoil.p99Millis(fault)),
+              format(load.measurements.turmoil.secondsUntilCalm(fault)));
         }
       }
     }
@@ -204,7 +205,8 @@ public final class FleetRun implements AutoCloseable {
         measured.problems(),
         rounds(),
         faults,
-        view.countFailovers() - earlierFailovers,
+        view.failovers().stream().filter(each -> !earlierFailovers.contains(each)).toList(),
+        measured.turmoil.pack(),
         backlogSeconds);
   }
 

@@ -1,7 +1,10 @@
 package io.tallow.check.bench.fleet;
 
+import static io.tallow.check.bench.load.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.check.bench.fleet.FleetResult.Failover;
+import io.tallow.check.bench.fleet.FleetResult.Fault;
 import io.tallow.check.bench.load.GaveUpException;
 import io.tallow.check.bench.load.WrongAnswerException;
 import java.io.IOException;
@@ -33,6 +36,37 @@ class FleetReportTest {
         .contains("2 wrong, 50 time-outs, 0 other failures", "wrong answer: a row is missing");
   }
 
+  @Test
+  void aFaultExcusesOnlyTheFailoversOfItsOwnNodesAndTime() {
+    var cut = new Fault("cut", "", 10 * SECOND, 30 * SECOND, false, 2, List.of("a", "b"));
+    var pause = new Fault("pause", "", 40 * SECOND, 41 * SECOND, false, 0, List.of("a"));
+    var bystander = new Failover("c", 12 * SECOND);
+    var paused = new Failover("a", 41 * SECOND);
+
+    assertThat(
+            FalseFailovers.among(
+                List.of(new Failover("b", 11 * SECOND), bystander, paused), List.of(cut, pause)))
+        .containsExactly(bystander, paused);
+  }
+
+  @Test
+  void aFaultMadeFromOutsideGetsTheLatenciesOfAllGenerators(@TempDir Path folder)
+      throws IOException {
+    var fast = new Measurements();
+    var slow = new Measurements();
+    fast.turmoil.record(16 * SECOND, 16 * SECOND + 1000);
+    slow.turmoil.record(12 * SECOND, 12 * SECOND + 250_000);
+    Path saved = folder.resolve("result.json");
+    resultOf(slow).write(saved);
+
+    var delay = new Fault("delay", "", 10 * SECOND, 20 * SECOND, false, 0);
+    var printed = new StringWriter();
+    new FleetReport(List.of(resultOf(fast), FleetResult.read(saved)), List.of(delay))
+        .print(new PrintWriter(printed));
+
+    assertThat(printed.toString()).containsPattern("delay .* 251 [| ]+3\\.00");
+  }
+
   private static FleetResult resultOf(Measurements measured) {
     return new FleetResult(
         new FleetResult.History("fleet", 0, 0),
@@ -44,7 +78,8 @@ class FleetReportTest {
         measured.problems(),
         List.of(),
         List.of(),
-        0,
+        List.of(),
+        measured.turmoil.pack(),
         0);
   }
 }

@@ -1,0 +1,32 @@
+package io.tallow.check.bench.fleet;
+
+import io.tallow.check.bench.fleet.FleetResult.Failover;
+import io.tallow.check.bench.fleet.FleetResult.Fault;
+import io.tallow.check.bench.load.Clock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds the failovers of nodes that were not struck. One fault cannot excuse another's. */
+final class FalseFailovers {
+  private FalseFailovers() {}
+
+  /** A failover belongs to the first fault that had not been over for a second. */
+  static List<Failover> among(List<Failover> failovers, List<Fault> faults) {
+    var unexplained = new ArrayList<>(failovers);
+    unexplained.sort(Comparator.comparingLong(Failover::start));
+    long from = Long.MIN_VALUE;
+    for (Fault fault : faults.stream().sorted(Comparator.comparingLong(Fault::start)).toList()) {
+      long after = from;
+      long until = fault.end() + Clock.SECOND;
+      unexplained.stream()
+          .filter(each -> each.start() >= after && each.start() < until)
+          .filter(each -> fault.struck().isEmpty() || fault.struck().contains(each.node()))
+          .limit(fault.failovers())
+          .toList()
+          .forEach(unexplained::remove);
+      from = until;
+    }
+    return unexplained;
+  }
+}

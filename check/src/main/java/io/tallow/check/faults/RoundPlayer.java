@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Carries out the faults of a round, and returns when all are undone. */
 public record RoundPlayer(
@@ -33,12 +34,18 @@ public record RoundPlayer(
       }
     }
     // The 30 s are promised for one failed host, so such faults stay until service has resumed.
-    long hosts =
-        aimed.stream().flatMap(one -> one.victims().stream()).map(Node::host).distinct().count();
-    Parallel.forEach(aimed, one -> carryOut(one, hosts == 1 && !round.isBrief()));
+    List<Node> victims = aimed.stream().flatMap(one -> one.victims().stream()).toList();
+    boolean held = victims.stream().map(Node::host).distinct().count() == 1 && !round.isBrief();
+    List<Node> gateways = testbed.nodes(Role.GATEWAY);
+    List<Integer> mustServe =
+        IntStream.range(0, gateways.size())
+            .filter(gateway -> held && !victims.contains(gateways.get(gateway)))
+            .boxed()
+            .toList();
+    Parallel.forEach(aimed, one -> carryOut(one, mustServe));
   }
 
-  private void carryOut(Aimed aimed, boolean holdUntilServed) throws IOException {
+  private void carryOut(Aimed aimed, List<Integer> mustServe) throws IOException {
     Pause.sleep(aimed.strike().delay());
     Injector.Active fault =
         injector.begin(
@@ -46,9 +53,7 @@ public record RoundPlayer(
             aimed.victims(),
             new SplittableRandom(aimed.strike().length().toMillis()));
     Pause.sleep(aimed.strike().length());
-    if (holdUntilServed) {
-      workload.awaitService(LONGEST_HOLD);
-    }
+    workload.awaitService(LONGEST_HOLD, mustServe);
     progress.accept(fault.end().describe());
   }
 

@@ -14,6 +14,11 @@ public record Fault(String kind, List<String> hosts, List<String> nodes, long st
     return start <= to && from <= end;
   }
 
+  /** Gateways are counted from 0 here, and from 1 in their names. */
+  public boolean mayStrikeGateway(int gateway) {
+    return nodes.isEmpty() || nodes.contains("gateway-" + (gateway + 1));
+  }
+
   @Override
   public String describe() {
     return "%s of %s, %s to %s"

@@ -15,9 +15,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses what is written to and asked of the ledger tables: unevenly, and mostly recent rows. */
 final class LedgerTraffic {
@@ -30,7 +32,12 @@ final class LedgerTraffic {
   private final Map<String, List<Integer>> farmsByTable = new LinkedHashMap<>();
   private final List<String> tables = new ArrayList<>();
   private final AtomicLong lastWritable = new AtomicLong();
-  private final Map<String, AtomicLong> lastReadable = new LinkedHashMap<>();
+
+  /** When the latest successful sweep of each kind began. */
+  private final Map<Sweep, Long> swept = new ConcurrentHashMap<>();
+
+  /** A query of one table, or with no table the write to all of them. */
+  private record Sweep(int gateway, @Nullable String table) {}
 
   LedgerTraffic(Ledger ledger, Gateways gateways, LoadProfile profile) {
     this.ledger = ledger;
@@ -54,15 +61,19 @@ final class LedgerTraffic {
       List<Integer> known = tables.isEmpty() ? List.of() : farms(tables.getLast());
       boolean same = !known.isEmpty() && regionsOf(table, known).size() == profile.regions();
       farmsByTable.put(table, same ? known : findFarmInEachRegion(table));
-      lastReadable.put(table, new AtomicLong());
       tables.add(table);
     }
   }
 
   /** Whether every region has taken a write and answered a query that began after this time. */
-  boolean servedSince(long time) {
-    return lastWritable.get() >= time
-        && lastReadable.values().stream().allMatch(start -> start.get() >= time);
+  boolean servedSince(long time, List<Integer> through) {
+    return sweptSince(time, through, null)
+        && tables.stream().allMatch(table -> sweptSince(time, through, table));
+  }
+
+  private boolean sweptSince(long time, List<Integer> through, @Nullable String table) {
+    return through.stream()
+        .anyMatch(gateway -> swept.getOrDefault(new Sweep(gateway, table), 0L) >= time);
   }
 
   void sweepWrite(int gateway, RandomGenerator random) {
@@ -71,6 +82,7 @@ final class LedgerTraffic {
         ledger.write(gateway, true, farmsByTable, rows, List.of(random.nextInt(Row.FIELDS)));
     if (write.call().succeeded()) {
       lastWritable.accumulateAndGet(write.start(), Math::max);
+      swept.merge(new Sweep(gateway, null), write.start(), Math::max);
     }
   }
 
@@ -81,9 +93,8 @@ final class LedgerTraffic {
     int from = ledger.rowAt(Math.max(oldestLiving(), acknowledged - SECOND / 5));
     int to = Math.min(ledger.rowAt(now) + DEVICES, from + 20 * DEVICES);
     Read read = ledger.read(gateway, true, table, Read.ALL_FARMS, from, to, random.nextBoolean());
-    AtomicLong last = lastReadable.get(table);
-    if (read.call().succeeded() && last != null) {
-      last.accumulateAndGet(read.start(), Math::max);
+    if (read.call().succeeded()) {
+      swept.merge(new Sweep(gateway, table), read.start(), Math::max);
     }
   }
 

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /** All recorded clients of a run. They work in databases of their own. */
 public final class Workload {
@@ -58,8 +60,19 @@ public final class Workload {
 
   /** Waits until every region has taken a write and answered a query, both begun after now. */
   public boolean awaitService(Duration limit) throws IOException {
+    List<Integer> any = IntStream.range(0, gateways.count()).boxed().toList();
+    return await(limit, since -> traffic.servedSince(since, any));
+  }
+
+  /** The same through each one of these gateways. */
+  public boolean awaitService(Duration limit, List<Integer> each) throws IOException {
+    return await(
+        limit, since -> each.stream().allMatch(one -> traffic.servedSince(since, List.of(one))));
+  }
+
+  private static boolean await(Duration limit, LongPredicate servedSince) throws IOException {
     long since = RunClock.now();
-    while (!traffic.servedSince(since)) {
+    while (!servedSince.test(since)) {
       if (RunClock.now() - since > limit.toNanos() / 1000) {
         return false;
       }

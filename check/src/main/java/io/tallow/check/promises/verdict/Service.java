@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** When all regions were serving, judged by the sweeps, which touch every one of them. */
 public final class Service {
@@ -25,11 +26,20 @@ public final class Service {
   private final long last;
 
   Service(History history) {
+    this(history, _ -> true);
+  }
+
+  /** As the clients of some gateways saw it. */
+  Service(History history, Predicate<Call> counts) {
     List<Call> sweeps =
-        history.all(Write.class).stream().filter(Write::sweep).map(Write::call).toList();
+        history.all(Write.class).stream()
+            .filter(Write::sweep)
+            .map(Write::call)
+            .filter(counts)
+            .toList();
     var readsByTable = new HashMap<String, List<Call>>();
     for (Read read : history.all(Read.class)) {
-      if (read.sweep()) {
+      if (read.sweep() && counts.test(read.call())) {
         readsByTable.computeIfAbsent(read.table(), _ -> new ArrayList<>()).add(read.call());
       }
     }

@@ -21,7 +21,7 @@ public record Verdict(History history, Service service, List<Violation> violatio
     violations.addAll(DurableWrites.check(history));
     violations.addAll(AtomicSchema.check(history));
     violations.addAll(SingleWriter.check(history));
-    violations.addAll(Recovery.check(service, history.all(Fault.class)));
+    violations.addAll(Recovery.check(history, service));
     violations.addAll(Replies.check(history));
     if (service.last() == 0) {
       violations.add(Violation.of(Promise.SCENARIO, "no load was recorded, so nothing is proved"));

@@ -40,6 +40,20 @@ class RecoveryTest {
   }
 
   @Test
+  void aGatewayThatWasNotStruckMustServeAlthoughAnotherDoes() {
+    var other = new ArrayList<Event>();
+    for (int second = 1; second <= 200; second++) {
+      var call = new Call(second * SECOND, second * SECOND + 1000, 1, 204, false, "");
+      other.add(write(1000 + second, call, true, Map.of()));
+    }
+    var ownHost = new Fault("cut", List.of("a"), List.of("gateway-1"), 10 * SECOND, 100 * SECOND);
+
+    assertThat(check(outage(10, 42).with(other), fault(10, 100, "a"))).hasSize(1);
+    assertThat(check(outage(10, 38).with(other), fault(10, 100, "a"))).isEmpty();
+    assertThat(check(outage(10, 100).with(other), ownHost)).isEmpty();
+  }
+
+  @Test
   void blindTimeRunsUntilTheNextAcknowledgedSweep() {
     long blind = new Service(outage(10, 14)).blindTime(fault(10, 20, "a"));
     assertThat(blind).isEqualTo(4 * SECOND + 1000);
@@ -95,6 +109,6 @@ class RecoveryTest {
   }
 
   private static List<Violation> check(History history, Fault... faults) {
-    return Recovery.check(new Service(history), List.of(faults));
+    return Recovery.check(history.with(List.of(faults)), new Service(history));
   }
 }

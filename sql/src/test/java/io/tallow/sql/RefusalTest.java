@@ -23,16 +23,15 @@ class RefusalTest {
       quoteCharacter = '`',
       textBlock =
           """
-          SELECT * FROM fleet a LEFT JOIN fleet b ON true @ JOIN
-          SELECT * FROM fleet, fleet @ JOIN
-          SELECT 1 UNION SELECT 2 @ UNION
-          SELECT lag(power) OVER (ORDER BY time) FROM fleet @ window function
-          SELECT * FROM fleet WHERE farm IN (SELECT 'a') @ subquery
-          SELECT (SELECT 1) @ subquery
+          SELECT * FROM fleet, fleet @ specified more than once
+          SELECT power FROM fleet a, fleet b @ ambiguous
+          SELECT * FROM fleet a ASOF JOIN fleet b ON a.farm = b.farm @ needs an inequality
+          SELECT 1 UNION SELECT 2, 3 @ same number of columns
+          SELECT lag(power) FROM fleet @ requires an OVER clause
+          SELECT 1 FROM fleet WHERE rank() OVER () = 1 @ not allowed in WHERE
+          SELECT (SELECT * FROM generate_series(1, 2)) @ more than one row
           SELECT * FROM fleet FOR UPDATE @ FOR UPDATE
           SELECT * INTO copy FROM fleet @ SELECT INTO
-          SELECT farm FROM fleet GROUP BY ROLLUP (farm) @ ROLLUP
-          SELECT * FROM generate_series(1, 2) @ generate_series
           SELECT to_number(farm, '99') FROM fleet @ to_number
           SELECT 1::jsonb @ jsonb
           SELECT 1 <-> 2 @ operator <->
@@ -93,6 +92,9 @@ class RefusalTest {
             "WITH s ( a ) AS ( SELECT time AT TIME ZONE 'UTC' , * FROM fleet ) SELECT extract ( hour FROM a ) , count ( DISTINCT farm ) FILTER ( WHERE farm LIKE 'a' ESCAPE '' ) FROM s GROUP BY 1 HAVING count ( * ) > 0",
             "SELECT time_bucket_gapfill ( INTERVAL '1 day' * 2 , time , now ( ) , now ( ) + '3 days' ) , locf ( percentile_cont ( 0.5 ) WITHIN GROUP ( ORDER BY power ) ) FROM ( SELECT * FROM fleet ) x GROUP BY 1",
             "SELECT trim ( BOTH 'a' FROM farm ) || substring ( farm FROM 1 FOR 2 ) , CAST ( power AS numeric ( 5 , 2 ) ) :: text , farm = ANY ( ARRAY [ 'a' ] ) IS NOT TRUE FROM fleet FETCH FIRST 1 ROWS ONLY",
+            "SELECT a . farm , lag ( b . power ) IGNORE NULLS OVER ( PARTITION BY a . farm ORDER BY b . time RANGE BETWEEN '1 hour' PRECEDING AND CURRENT ROW ) FROM fleet a FULL JOIN fleet b USING ( turbine )",
+            "SELECT farm , ( SELECT max ( power ) FROM fleet b WHERE b . farm = a . farm ) FROM fleet a WHERE NOT EXISTS ( SELECT 1 FROM fleet c WHERE c . time < a . time ) GROUP BY ROLLUP ( farm ) EXCEPT VALUES ( 'a' , 1 )",
+            "SELECT * FROM generate_series ( 1 , 3 ) n , LATERAL ( SELECT * FROM fleet WHERE power > n ORDER BY time DESC LIMIT 1 ) x ASOF LEFT JOIN fleet y ON x . farm = y . farm AND y . time <= x . time WHERE n IN ( SELECT 2 )",
             "INSERT INTO north . fleet ( time , farm , power ) VALUES ( now ( ) , 'a' , 1e3 ) , ( now ( ) , DEFAULT , 2 ^ 2 )",
             "CREATE TABLE IF NOT EXISTS t ( time TIMESTAMP WITH TIME ZONE , a TEXT TAG , PRIMARY KEY ( a , time ) ) WITH ( ttl = '1 day' )",
             "ALTER TABLE fleet ADD COLUMN b BIGINT UNSIGNED , DROP power , RENAME TO x , SET ( ttl = none )");

@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Objects;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
-final class KeyTable {
+public final class KeyTable {
+  public static final int ABSENT = -1;
   private static final int BYTES_PER_VALUE = 32;
 
   private final ValueType[] types;
@@ -23,14 +24,14 @@ final class KeyTable {
   private int unhashed;
   private long heapBytes;
 
-  KeyTable(List<Expression> keys) {
+  public KeyTable(List<Expression> keys) {
     types = new ValueType[keys.size()];
     Arrays.setAll(types, i -> keys.get(i).type());
     columns = new VectorBuilder[keys.size()];
     Arrays.setAll(columns, i -> new VectorBuilder(keys.get(i).type(), 8));
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -47,7 +48,7 @@ final class KeyTable {
   }
 
   /** Returns the number of each of the first rows. It works a column at a time where it can. */
-  int[] numbersOf(Vector[] values, int count) {
+  public int[] numbersOf(Vector[] values, int count) {
     if (unhashed > 0) {
       hashFirstKeys();
     }
@@ -57,6 +58,16 @@ final class KeyTable {
       numbers[row] = batch.numberOf(row, numbers[row]);
     }
     batch.keepNewKeys();
+    return numbers;
+  }
+
+  /** Like {@link #numbersOf}, but adds no key: a new one is {@link #ABSENT}. */
+  public int[] find(Vector[] values, int count) {
+    int[] numbers = hashesOf(values, count);
+    Batch batch = new Batch(values, 0);
+    for (int row = 0; row < count; row++) {
+      numbers[row] = (int) slots[batch.slotOf(row, numbers[row])] - 1;
+    }
     return numbers;
   }
 
@@ -107,14 +118,23 @@ final class KeyTable {
       Arrays.setAll(known, i -> columns[i].build());
     }
 
-    int numberOf(int row, int hash) {
+    /** The slot that holds the row's key, or the empty one where it belongs. */
+    int slotOf(int row, int hash) {
       int mask = slots.length - 1;
       int index = hash & mask;
       for (long slot = slots[index]; slot != 0; slot = slots[index]) {
         if ((int) (slot >>> 32) == hash && holds((int) slot - 1, row)) {
-          return (int) slot - 1;
+          break;
         }
         index = (index + 1) & mask;
+      }
+      return index;
+    }
+
+    int numberOf(int row, int hash) {
+      int index = slotOf(row, hash);
+      if (slots[index] != 0) {
+        return (int) slots[index] - 1;
       }
       newRows[size - knownCount] = row;
       slots[index] = (long) hash << 32 | ++size;

@@ -6,6 +6,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
@@ -16,18 +17,18 @@ import org.jspecify.annotations.Nullable;
 /** Binds expressions over one relation, giving untyped literals the type that their place needs. */
 final class Binder {
   private final Context context;
-  private final Relation relation;
+  private final Clause place;
   private final @Nullable Grouping grouping;
   private final String clause;
 
-  /** Binds a clause in which aggregates are not allowed. */
+  /** Binds a clause that allows neither aggregates nor subqueries. */
   Binder(Context context, Relation relation, String clause) {
-    this(context, relation, null, clause);
+    this(new Clause(new Scope(context, null, new ColumnIds(), null, relation, null)), null, clause);
   }
 
-  Binder(Context context, Relation relation, @Nullable Grouping grouping, String clause) {
-    this.context = context;
-    this.relation = relation;
+  Binder(Clause place, @Nullable Grouping grouping, String clause) {
+    this.context = place.scope().context();
+    this.place = place;
     this.grouping = grouping;
     this.clause = clause;
   }
@@ -44,26 +45,30 @@ final class Binder {
     return grouping;
   }
 
-  Binder withoutAggregates(String place) {
-    return new Binder(context, relation, place);
+  Binder withoutAggregates(String name) {
+    return place.binder(name);
   }
 
   Expression bind(Syntax syntax) {
     Expression bound =
         switch (syntax) {
-          case Syntax.ColumnName name -> relation.resolve(name).value();
+          case Syntax.ColumnName name -> place.scope().resolve(name).value();
+          case Syntax.Bound known -> known.value();
           case Syntax.Numeral numeral -> Literals.number(numeral.digits());
           case Syntax.Untyped _, Syntax.Parameter _ -> Literals.bind(this, syntax, ValueType.TEXT);
           case Syntax.Cast cast -> Casts.bind(this, cast);
           case Syntax.Operator operator -> new Operators(this).bind(operator);
-          case Syntax.Call call -> new Functions(this, call).bind();
+          case Syntax.Call call -> {
+            Expression special = place.special(this, call, clause);
+            yield special == null ? new Functions(this, call).bind() : special;
+          }
           case Syntax.Star _ -> throw Errors.syntax("* is not allowed inside an expression");
           case Syntax.Quantified(_, _, _, Syntax.Subquery _),
               Syntax.Subquery _,
               Syntax.Exists _,
               Syntax.ArrayOfQuery _ ->
-              throw Errors.unsupported("a subquery outside FROM");
-          case Syntax.Windowed _ -> throw Errors.unsupported("a window function (OVER)");
+              place.subqueries().bind(this, syntax);
+          case Syntax.Windowed call -> place.window(this, call, clause);
           case Syntax.Quantified quantified -> new ArrayFunctions(this).quantified(quantified);
           case Syntax.Collate collate -> collated(collate);
           case Syntax.Array array -> new ArrayFunctions(this).listed(array, null);

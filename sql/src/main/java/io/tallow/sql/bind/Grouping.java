@@ -3,29 +3,32 @@ package io.tallow.sql.bind;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
-import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Reduction;
-import io.tallow.sql.plan.Source;
 import io.tallow.sql.plan.TimeRange;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The aggregates and gap filling of one query.
- *
- * <p>While its clauses are bound, each aggregate or filled value stands in as a column with a
- * negative id. {@link #over} then rewrites the clauses in terms of the groups.
+ * The keys and aggregates of one query. While its clauses are bound, each aggregate stands in as a
+ * column. {@link #over} then rewrites the clauses in terms of the groups.
  */
 final class Grouping {
-  private static final int FIRST_FILLED_ID = Integer.MIN_VALUE;
   private static final int MOST_AGGREGATES = 8192;
+  private static final int MOST_GROUPING_ARGUMENTS = 31;
 
   /**
    * A call of time_bucket_gapfill.
@@ -39,147 +42,152 @@ final class Grouping {
       long step,
       @Nullable TimeRange stated) {}
 
-  private record Filled(Plan.Fill fill, Expression value) {}
+  private final Scope scope;
+  private final Map<Expression, Column> keys = new LinkedHashMap<>();
+  private final List<Set<Column>> sets = new ArrayList<>();
+  private final Map<Reduction, Column> reductions = new LinkedHashMap<>();
+  private final Map<List<Expression>, Column> setCalls = new LinkedHashMap<>();
+  private final GapFilling gaps;
 
-  private final Relation input;
-  private final List<Expression> keys = new ArrayList<>();
-  private final Map<Reduction, Integer> reductions = new LinkedHashMap<>();
-  private final List<Filled> filled = new ArrayList<>();
-  private @Nullable GapFill gapFill;
+  /** What stands for a column above the groups, where that is not the column itself. */
+  private final Map<Column, Expression> replacements = new HashMap<>();
 
-  Grouping(Relation input) {
-    this.input = input;
+  Grouping(Scope scope) {
+    this.scope = scope;
+    this.gaps = new GapFilling(scope.ids());
   }
 
-  /** Whether any clause has used an aggregate or gap filling. */
+  /** Whether the query has GROUP BY, or any clause has used an aggregate or gap filling. */
   boolean isUsed() {
-    return !reductions.isEmpty() || !filled.isEmpty() || gapFill != null;
+    return !sets.isEmpty() || !reductions.isEmpty() || !setCalls.isEmpty() || gaps.isUsed();
   }
 
   Expression reduced(Reduction reduction) {
     if (reductions.size() == MOST_AGGREGATES) {
       throw Errors.pastLimit("a query can have at most " + MOST_AGGREGATES + " aggregates");
     }
-    int index = reductions.computeIfAbsent(reduction, _ -> reductions.size());
-    return new Expression.Column(-1 - index, reduction.type());
+    return reductions.computeIfAbsent(reduction, _ -> scope.ids().next(reduction.type()));
+  }
+
+  Map<Reduction, Column> reductions() {
+    return reductions;
   }
 
   Expression filled(Plan.Fill fill, Expression value) {
-    refuseFilled(value, "another locf() or interpolate()");
-    Filled wanted = new Filled(fill, value);
-    if (!filled.contains(wanted)) {
-      filled.add(wanted);
-    }
-    return new Expression.Column(FIRST_FILLED_ID + filled.indexOf(wanted), value.type());
+    return gaps.filled(fill, value);
   }
 
   void fillGaps(GapFill call) {
-    if (gapFill != null && !gapFill.equals(call)) {
-      throw Errors.unsupported("more than one time_bucket_gapfill() in a query");
-    }
-    gapFill = call;
+    gaps.setBuckets(call);
   }
 
-  void addKey(Expression written) {
-    if (written.columnIds().stream().anyMatch(id -> id < 0)) {
-      throw error("aggregate functions are not allowed in GROUP BY");
+  /** {@code GROUPING(...)}, which has a bit for each key that a row's set lacks. */
+  Expression setOf(List<Expression> asked) {
+    if (asked.isEmpty() || asked.size() > MOST_GROUPING_ARGUMENTS) {
+      throw Errors.syntax("GROUPING takes 1 to " + MOST_GROUPING_ARGUMENTS + " arguments");
     }
-    Expression key = Calendar.asKey(written);
-    if (!keys.contains(key)) {
-      keys.add(key);
-    }
+    return setCalls.computeIfAbsent(asked, _ -> scope.ids().next(ValueType.INTEGER));
   }
 
-  /** The groups that pass HAVING: keys, then aggregates, then filled values. */
-  Source plan(Planner planner, Source rows, @Nullable Expression having) {
-    Plan groups = planner.group(rows, keys, List.copyOf(reductions.keySet()));
-    Source source = Source.of(groups);
-    if (having != null) {
-      refuseFilled(having, "HAVING");
-      source = source.where(over(having));
-    }
-    if (gapFill == null) {
-      if (!filled.isEmpty()) {
-        throw error("locf() and interpolate() need time_bucket_gapfill() in GROUP BY");
+  void addSet(List<Expression> written) {
+    Set<Column> set = new HashSet<>();
+    for (Expression key : written) {
+      if (Expressions.reads(key, this::isOfGroups)) {
+        throw error("aggregate functions are not allowed in GROUP BY");
       }
-      return source;
+      Expression value = Calendar.asKey(key);
+      set.add(keys.computeIfAbsent(value, _ -> scope.ids().next(value.type())));
     }
-    int bucket = keys.indexOf(gapFill.key());
-    if (bucket < 0) {
-      throw error("time_bucket_gapfill() must be one of the GROUP BY expressions");
+    sets.add(set);
+  }
+
+  private boolean isOfGroups(Column column) {
+    return reductions.containsValue(column)
+        || setCalls.containsValue(column)
+        || gaps.defines(column);
+  }
+
+  /** What is computed from each row. */
+  List<Expression> inputs() {
+    List<Expression> inputs = new ArrayList<>(keys.keySet());
+    reductions.keySet().forEach(reduction -> inputs.addAll(reduction.inputs()));
+    return inputs;
+  }
+
+  /** The groups of some rows, which are known to pass the conditions. */
+  Node plan(Node rows, List<Expression> conditions) {
+    Map<Column, Expression> keyValues = new LinkedHashMap<>();
+    keys.forEach((value, column) -> keyValues.put(column, value));
+    Map<Column, Reduction> reduced = new LinkedHashMap<>();
+    reductions.forEach((reduction, column) -> {
+      Set<Column> read = Expressions.columns(reduction.inputs());
+      if (!read.isEmpty() && read.stream().allMatch(scope::isOuter)) {
+        throw Errors.unsupported("an aggregate over only the columns of an outer query");
+      }
+      reduced.put(column, reduction);
+    });
+    var group = new Node.Group(gaps.restrict(rows, conditions), keyValues, reduced);
+    GroupingSets all = sets.size() > 1 ? new GroupingSets(scope.ids(), sets) : null;
+    if (all != null && gaps.isUsed()) {
+      throw Errors.unsupported("time_bucket_gapfill() with grouping sets");
     }
-    List<Expression> columns = Planner.columnsOf(groups);
-    Map<Integer, Plan.Fill> fills = new HashMap<>();
-    for (Filled each : filled) {
-      fills.put(columns.size(), each.fill());
-      columns.add(over(each.value()));
+    setCalls.forEach((asked, column) -> {
+      List<Column> columns = asked.stream().map(this::keyOf).toList();
+      replacements.put(column, all == null ? Constant.of(column.type(), 0) : all.bitsOf(columns));
+    });
+    return all == null ? group : all.plan(group, replacements);
+  }
+
+  private Column keyOf(Expression asked) {
+    Column key = keys.get(Calendar.asKey(asked));
+    if (key == null) {
+      throw error("arguments to GROUPING must be grouping expressions of the query");
     }
-    List<Plan.SortKey> series =
-        IntStream.range(0, keys.size())
-            .filter(key -> key != bucket)
-            .mapToObj(key -> Plan.SortKey.ascending(key, keys.get(key).type()))
-            .toList();
-    var range = new Plan.BucketRange(gapFill.bucketOfTime(), gapFill.step(), bounds(gapFill, rows));
-    return Source.of(
-        new Plan.FillGaps(planner.project(source, columns), range, bucket, series, fills));
+    return key;
+  }
+
+  List<Expression> filledValues() {
+    return gaps.values();
+  }
+
+  /** The groups with rows for their gaps, if the query asks for those. */
+  Node filled(Node groups) {
+    return gaps.plan(groups, keys, this::over);
   }
 
   /** Rewrites an expression over the input as one over the groups. */
   Expression over(Expression expression) {
-    int key = expression instanceof Expression.Constant ? -1 : keys.indexOf(expression);
-    if (key >= 0) {
-      return new Expression.Column(key, expression.type());
+    // Constants are keys too, but only grouping sets can make one differ from itself.
+    Column key = expression instanceof Constant ? null : keys.get(expression);
+    if (key != null) {
+      return key;
     }
-    if (!(expression instanceof Expression.Column column)) {
+    if (!(expression instanceof Column column)) {
       return expression.mapChildren(this::over);
     }
-    if (column.id() >= 0) {
+    if (Nodes.provides(scope.relation().node(), column)) {
       throw error(
           nameOf(column)
               + " must appear in the GROUP BY clause or be used in an aggregate function");
     }
-    int index =
-        isFilled(column.id())
-            ? reductions.size() + (column.id() - FIRST_FILLED_ID)
-            : -1 - column.id();
-    return new Expression.Column(keys.size() + index, column.type());
+    return replacements.getOrDefault(column, column);
   }
 
-  private static TimeRange bounds(GapFill call, Source rows) {
-    if (call.stated() != null) {
-      return call.stated();
-    }
-    TimeRange range = TimeRange.ALL;
-    for (Expression condition : rows.conditions()) {
-      TimeRange stated = TimeRange.statedBy(condition, call.time());
-      range = stated == null ? range : range.intersect(stated);
-    }
-    if (range.first() == Long.MIN_VALUE || range.last() == Long.MAX_VALUE) {
-      throw Errors.invalid(
-          "time_bucket_gapfill() needs a start and a finish, in WHERE or as its last arguments");
-    }
-    return range;
+  /** Like {@link #over}, for a whole output, which may be a constant that is also a key. */
+  Expression output(Expression expression) {
+    Column key = sets.size() > 1 ? keys.get(expression) : null;
+    return key == null ? over(expression) : key;
   }
 
-  private String nameOf(Expression.Column column) {
-    return input.columns().stream()
+  private String nameOf(Column column) {
+    return scope.relation().columns().stream()
         .filter(named -> named.value().columnIds().contains(column.id()))
         .map(named -> "column \"" + named.name() + "\"")
         .findFirst()
         .orElse("a column");
   }
 
-  private static boolean isFilled(int id) {
-    return id < -MOST_AGGREGATES;
-  }
-
-  private static void refuseFilled(Expression expression, String place) {
-    if (expression.columnIds().stream().anyMatch(Grouping::isFilled)) {
-      throw Errors.unsupported("locf() or interpolate() in " + place);
-    }
-  }
-
-  private static TallowException error(String message) {
+  static TallowException error(String message) {
     return new TallowException(ErrorCode.GROUPING_ERROR, message);
   }
 }

@@ -1,112 +1,164 @@
 package io.tallow.sql.bind;
 
-import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.ValueType;
-import io.tallow.sql.api.Page;
+import io.tallow.model.expression.Expression.Column;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
-import io.tallow.sql.plan.Plan;
-import io.tallow.sql.plan.Planner;
-import io.tallow.sql.plan.Source;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Projection;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows with named columns: what FROM offers, and what a query gives.
  *
- * @param alias what qualifies the column names, if anything does
+ * @param columns what {@code *} and bare names see
+ * @param ranges what qualified names see
  */
-public record Relation(Source source, List<Named> columns, @Nullable Name alias) {
-  /** A column, as an expression over the source. */
-  public record Named(String name, Expression value) {}
+public record Relation(Node node, List<Named> columns, List<Range> ranges) {
 
-  public static Relation of(TableSchema table, int regions) {
-    List<Named> columns = new ArrayList<>(table.columns().size());
-    for (Column column : table.visibleColumns()) {
-      var value = new Expression.Column(column.id(), ValueType.of(column.type()));
-      columns.add(new Named(column.name(), value));
+  /**
+   * A column, as an expression over the step.
+   *
+   * @param untyped the literal that it was written as, if its type is still open
+   */
+  public record Named(String name, Expression value, @Nullable Syntax untyped) {
+    Named(String name, Expression value) {
+      this(name, value, null);
     }
-    return new Relation(new Source(new Source.Stored(table, regions), List.of()), columns, null);
+
+    /** Syntax that stands for this column, and lets a literal take the type that it meets. */
+    Syntax syntax() {
+      return untyped == null ? new Syntax.Bound(value) : untyped;
+    }
   }
 
-  public static Relation of(SystemTable table) {
-    List<ValueType> types = table.columns().stream().map(ResultColumn::type).toList();
+  /** The columns under one table's name or alias. */
+  public record Range(TableName name, List<Named> columns) {}
+
+  static Relation of(Node.Table table) {
+    var visible = table.schema().visibleColumns();
+    return of(
+        table,
+        visible.stream().map(each -> each.name()).toList(),
+        visible.stream().map(table::column).toList());
+  }
+
+  static Relation of(SystemTable table, ColumnIds ids) {
+    List<Column> columns = table.columns().stream().map(each -> ids.next(each.type())).toList();
     List<String> names = table.columns().stream().map(ResultColumn::name).toList();
-    return of(new Plan.Values(types, table.toPage()), names);
+    return of(new Node.Values(columns, table.toPage()), names, columns);
   }
 
   /** The source of a query without FROM. */
   public static Relation oneRow() {
-    return of(new Plan.Values(List.of(), new Page(List.of(), 1, true)), List.of());
+    return new Relation(Node.ONE_ROW, List.of(), List.of());
   }
 
-  /** Names the first columns of a plan, and hides the rest. */
-  static Relation of(Plan plan, List<String> names) {
-    return of(Source.of(plan), names, Planner.columnsOf(plan));
-  }
-
-  static Relation of(Source source, List<String> names, List<Expression> values) {
+  static Relation of(Node node, List<String> names, List<? extends Expression> values) {
     List<Named> columns = new ArrayList<>(names.size());
     for (String name : names) {
       columns.add(new Named(name, values.get(columns.size())));
     }
-    return new Relation(source, columns, null);
+    return new Relation(node, columns, List.of());
   }
 
   public List<Expression> values() {
     return columns.stream().map(Named::value).toList();
   }
 
+  List<String> names() {
+    return columns.stream().map(Named::name).toList();
+  }
+
+  public Projection projection() {
+    return new Projection(node, values());
+  }
+
   public List<ResultColumn> resultColumns() {
     return columns.stream().map(each -> new ResultColumn(each.name, each.value.type())).toList();
   }
 
-  Relation as(@Nullable Name newAlias, List<Name> columnAliases) {
+  Relation over(Node other) {
+    return new Relation(other, columns, ranges);
+  }
+
+  Relation as(TableName alias, List<Name> columnAliases) {
     if (columnAliases.size() > columns.size()) {
-      throw Errors.syntax("more column names are given than the subquery has columns");
+      throw Errors.syntax("more column names are given than " + alias.name() + " has columns");
     }
-    List<Named> renamed = new ArrayList<>(columns);
+    List<Named> renamed = columnAliases.isEmpty() ? columns : new ArrayList<>(columns);
     for (int i = 0; i < columnAliases.size(); i++) {
       renamed.set(i, new Named(columnAliases.get(i).text(), columns.get(i).value));
     }
-    return new Relation(source, renamed, newAlias);
+    return new Relation(node, renamed, List.of(new Range(alias, renamed)));
   }
 
-  Named resolve(Syntax.ColumnName reference) {
-    checkQualifier(reference.table());
-    List<Named> found = reference.column().matches(columns, Named::name);
-    if (found.isEmpty()) {
-      String hint =
-          reference.column().quoted()
-              ? "; double quotes mean a name in exact case, and text takes single ones"
-              : "";
-      throw new TallowException(
-          ErrorCode.UNKNOWN_COLUMN, "column " + reference.column() + " does not exist" + hint);
+  /** The same, but with every value a column of the step, so that a join can turn it to null. */
+  Relation materialized(ColumnIds ids) {
+    Map<Expression, Column> made = new LinkedHashMap<>();
+    UnaryOperator<List<Named>> change =
+        all ->
+            all.stream()
+                .map(each ->
+                    each.value instanceof Column column && Nodes.provides(node, column)
+                        ? each
+                        : new Named(
+                            each.name,
+                            made.computeIfAbsent(each.value, value -> ids.next(value.type()))))
+                .toList();
+    List<Named> newColumns = change.apply(columns);
+    List<Range> newRanges =
+        ranges.stream().map(range -> new Range(range.name, change.apply(range.columns))).toList();
+    Map<Column, Expression> values = new LinkedHashMap<>();
+    made.forEach((value, column) -> values.put(column, value));
+    return new Relation(Nodes.compute(node, values), newColumns, newRanges);
+  }
+
+  /** The columns that a qualifier names, or all without one. Null if it names nothing here. */
+  @Nullable List<Named> columnsOf(@Nullable TableName qualifier) {
+    if (qualifier == null) {
+      return columns;
     }
+    Name schema = qualifier.qualifier();
+    List<Range> inSchema =
+        ranges.stream()
+            .filter(range ->
+                schema == null || range.name.qualifier() == null || range.name.isIn(schema.text()))
+            .toList();
+    // An alias without quotes has lost its case, so case decides only between two matches.
+    List<Range> found =
+        new Name(qualifier.name().text(), false).matches(inSchema, each -> each.name.name().text());
     if (found.size() > 1) {
-      throw ambiguous(reference.column());
+      throw new TallowException(
+          ErrorCode.AMBIGUOUS_COLUMN, "table reference " + qualifier.name() + " is ambiguous");
     }
-    return found.getFirst();
+    return found.isEmpty() ? null : found.getFirst().columns;
+  }
+
+  /** The one column with a name, or null if there is none. */
+  static @Nullable Named find(Name name, List<Named> columns) {
+    List<Named> found = name.matches(columns, Named::name);
+    if (found.size() > 1) {
+      throw ambiguous(name);
+    }
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   static TallowException ambiguous(Name column) {
     return new TallowException(
         ErrorCode.AMBIGUOUS_COLUMN, "column reference " + column + " is ambiguous");
-  }
-
-  void checkQualifier(@Nullable TableName table) {
-    if (table != null && (alias == null || !alias.text().equalsIgnoreCase(table.name().text()))) {
-      throw new TallowException(
-          ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
-    }
   }
 }

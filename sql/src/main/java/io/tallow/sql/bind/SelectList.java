@@ -3,117 +3,139 @@ package io.tallow.sql.bind;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
-import io.tallow.sql.plan.Plan;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A query's output columns, followed by the hidden ones that only its ordering needs. */
+/** A query's output columns, which GROUP BY and ORDER BY can name too. */
 final class SelectList {
   private static final int MOST_COLUMNS = 8192;
 
   private final Binder binder;
-  private final Relation input;
-  private final List<Relation.Named> visible = new ArrayList<>();
-  private final List<Expression> values = new ArrayList<>();
+  private final Scope scope;
+  private final List<Relation.Named> columns = new ArrayList<>();
 
-  SelectList(Binder binder, Relation input, List<Body.Item> items) {
+  SelectList(Binder binder, Scope scope, List<Body.Item> items) {
     this.binder = binder;
-    this.input = input;
+    this.scope = scope;
     for (Body.Item item : items) {
       if (item.value() instanceof Syntax.Star star) {
-        input.checkQualifier(star.table());
-        if (input.columns().isEmpty()) {
-          throw Errors.syntax("SELECT * with no tables specified is not valid");
-        }
-        input.columns().forEach(column -> binder.context().charge(column.value(), 0));
-        visible.addAll(input.columns());
+        addAll(star.table() == null ? scope.relation().columns() : scope.columnsOf(star.table()));
       } else {
-        Expression value = binder.bind(item.value());
-        String name = item.alias() == null ? nameOf(item.value()) : item.alias().text();
-        visible.add(new Relation.Named(name == null ? "?column?" : name, value));
+        Syntax value = item.value();
+        Expression bound = binder.bind(value);
+        // A stored name keeps its case, however it was written.
+        String name =
+            item.alias() == null && named(value) instanceof Syntax.ColumnName column
+                ? scope.resolve(column).name()
+                : Objects.requireNonNullElse(nameOf(item), "?column?");
+        columns.add(new Relation.Named(name, bound, binder.isUntyped(value) ? value : null));
       }
-      checkWidth(visible.size());
+      if (columns.size() > MOST_COLUMNS) {
+        throw Errors.pastLimit("a query can have at most " + MOST_COLUMNS + " columns");
+      }
     }
-    visible.forEach(column -> values.add(column.value()));
   }
 
-  List<String> names() {
-    return visible.stream().map(Relation.Named::name).toList();
+  private void addAll(List<Relation.Named> all) {
+    if (all.isEmpty()) {
+      throw Errors.syntax("SELECT * with no tables specified is not valid");
+    }
+    for (Relation.Named column : all) {
+      binder.context().charge(column.value(), 0);
+      columns.add(new Relation.Named(column.name(), column.value()));
+    }
   }
 
   List<Expression> values() {
-    return values;
+    return columns.stream().map(Relation.Named::value).toList();
   }
 
-  boolean hasHiddenColumns() {
-    return values.size() > visible.size();
+  /** The query's result, once its values are rewritten for the last step. */
+  Relation over(Node rows, UnaryOperator<Expression> over) {
+    List<Relation.Named> result = new ArrayList<>(columns.size());
+    for (Relation.Named each : columns) {
+      Expression value = over.apply(each.value());
+      result.add(
+          new Relation.Named(
+              each.name(), value, value instanceof Constant ? each.untyped() : null));
+    }
+    return new Relation(rows, result, List.of());
   }
 
   /** In GROUP BY a bare name is an input column if there is one, and else an output. */
   Expression groupKey(Syntax syntax) {
     boolean namesInput =
         syntax instanceof Syntax.ColumnName name
-            && !name.column().matches(input.columns(), Relation.Named::name).isEmpty();
+            && !name.column().matches(scope.relation().columns(), Relation.Named::name).isEmpty();
     Expression output = namesInput ? null : outputNamed(syntax, "GROUP BY");
     return output == null ? binder.bind(syntax) : output;
   }
 
-  /** In ORDER BY a bare name is an output if there is one. Other values become hidden columns. */
-  Plan.SortKey sortKey(Query.Order order) {
+  /** In ORDER BY a bare name is an output if there is one. */
+  RowOrder sortKey(Query.Order order) {
     Expression output = outputNamed(order.value(), "ORDER BY");
     Expression value = output == null ? binder.bind(order.value()) : output;
-    if (!values.contains(value)) {
-      values.add(value);
-      checkWidth(values.size());
-    }
-    return new Plan.SortKey(
-        values.indexOf(value), value.type(), order.descending(), order.nullsFirst());
+    return new RowOrder(value, order.descending(), order.nullsFirst());
   }
 
   private @Nullable Expression outputNamed(Syntax syntax, String clause) {
     if (syntax instanceof Syntax.Numeral(String digits)) {
       int position = digits.matches("\\d{1,9}") ? Integer.parseInt(digits) : 0;
-      if (position < 1 || position > visible.size()) {
+      if (position < 1 || position > columns.size()) {
         throw new TallowException(
             ErrorCode.UNKNOWN_COLUMN, clause + " position " + digits + " is not in select list");
       }
-      return values.get(position - 1);
+      return columns.get(position - 1).value();
+    }
+    if (syntax instanceof Syntax.Untyped) {
+      throw Errors.syntax("non-integer constant in " + clause);
     }
     if (!(syntax instanceof Syntax.ColumnName name) || name.table() != null) {
       return null;
     }
-    List<Relation.Named> found = name.column().matches(visible, Relation.Named::name);
+    List<Relation.Named> found = name.column().matches(columns, Relation.Named::name);
     if (found.stream().anyMatch(other -> !other.value().equals(found.getFirst().value()))) {
       throw Relation.ambiguous(name.column());
     }
     return found.isEmpty() ? null : found.getFirst().value();
   }
 
-  private @Nullable String nameOf(Syntax syntax) {
-    return switch (syntax) {
-      case Syntax.ColumnName name -> input.resolve(name).name();
+  static @Nullable String nameOf(Body.Item item) {
+    if (item.alias() != null) {
+      return item.alias().text();
+    }
+    return switch (named(item.value())) {
+      case Syntax.ColumnName name -> name.column().text();
       case Syntax.Call call -> call.name();
-      case Syntax.Cast cast -> {
-        Syntax inner = cast.value();
-        while (inner instanceof Syntax.Cast nested) {
-          inner = nested.value();
-        }
-        boolean named = inner instanceof Syntax.ColumnName || inner instanceof Syntax.Call;
-        yield named ? nameOf(inner) : cast.type().name();
-      }
+      case Syntax.Windowed windowed -> windowed.call().name();
+      case Syntax.Subquery subquery -> Subqueries.nameOf(subquery.query());
+      case Syntax.Exists _ -> "exists";
+      case Syntax.Array _, Syntax.ArrayOfQuery _ -> "array";
+      case Syntax.Field field -> field.field().text();
+      case Syntax _ when item.value() instanceof Syntax.Cast cast -> cast.type().name();
       case Syntax.Operator operator -> operator.symbol().equals("case") ? "case" : null;
       default -> null;
     };
   }
 
-  private static void checkWidth(int columns) {
-    if (columns > MOST_COLUMNS) {
-      throw Errors.pastLimit("a query can have at most " + MOST_COLUMNS + " columns");
-    }
+  /** The part of an expression that gives it its name. */
+  private static Syntax named(Syntax syntax) {
+    return switch (syntax) {
+      case Syntax.Cast cast -> named(cast.value());
+      case Syntax.Collate collate -> named(collate.value());
+      case Syntax.Subscript subscript -> named(subscript.array());
+      case Syntax.Slice slice -> named(slice.array());
+      default -> syntax;
+    };
   }
 }

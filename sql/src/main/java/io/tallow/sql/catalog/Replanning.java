@@ -1,5 +1,7 @@
 package io.tallow.sql.catalog;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -11,7 +13,7 @@ import io.tallow.sql.syntax.TableName;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Runs a statement against one version of its table, and wholly again if that was stale (S5). */
+/** Runs a statement against one version of each table, and wholly again if one was stale (S5). */
 public final class Replanning<T> {
   private static final int MOST_ATTEMPTS = 20;
 
@@ -20,24 +22,27 @@ public final class Replanning<T> {
     Supplier<CompletableFuture<T>> bind(TableSchema table);
   }
 
-  private final Backend backend;
-  private final Catalog catalog;
-  private final TableName name;
-  private final Backend.Access access;
-  private final Work<T> work;
+  /** The same for a statement that finds its tables as it is bound, perhaps several times. */
+  public interface WorkOnTables<T> {
+    Supplier<CompletableFuture<T>> bind(Tables tables);
+  }
+
+  private final Session session;
+  private final WorkOnTables<T> work;
   private int attempts;
 
-  private Replanning(Session session, TableName name, Backend.Access access, Work<T> work) {
-    this.backend = session.backend();
-    this.catalog = new Catalog(session);
-    this.name = name;
-    this.access = access;
+  private Replanning(Session session, WorkOnTables<T> work) {
+    this.session = session;
     this.work = work;
   }
 
   public static <T> CompletableFuture<T> run(
       Session session, TableName name, Backend.Access access, Work<T> work) {
-    return new Replanning<>(session, name, access, work).attempt(false);
+    return run(session, tables -> work.bind(tables.stored(name, access)));
+  }
+
+  public static <T> CompletableFuture<T> run(Session session, WorkOnTables<T> work) {
+    return new Replanning<>(session, work).attempt();
   }
 
   /** Gives an answer that needs no rows, once a region has confirmed the table's version. */
@@ -55,49 +60,26 @@ public final class Replanning<T> {
         ErrorCode.UNAVAILABLE, "the table changed while the statement ran; run it again");
   }
 
-  private CompletableFuture<T> attempt(boolean refreshed) {
+  private CompletableFuture<T> attempt() {
     if (++attempts > MOST_ATTEMPTS) {
       throw tableChanged();
     }
-    String database = catalog.authorize(name, access);
-    TableSchema table = catalog.find(database, name.name());
-    if (table == null) {
-      if (refreshed) {
-        throw catalog.missing(database, name.name());
-      }
-      return backend.refreshCatalog().thenCompose(_ -> attempt(true));
-    }
-    // No region can know of another table that the name now matches better.
-    if (!refreshed
-        && !(table.name().equals(name.name().text()) && catalog.hasExactDatabase(name))) {
-      return backend
-          .refreshCatalog()
-          .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unconfirmed(failure)))
-          .thenCompose(_ -> attempt(true));
-    }
-    return start(table)
-        .exceptionallyCompose(
-            failure -> isStale(failure) ? attempt(false) : CompletableFuture.failedFuture(failure));
+    return start(new Tables(session))
+        .exceptionallyCompose(failure -> isStale(failure) ? attempt() : failedFuture(failure));
   }
 
-  private static TallowException unconfirmed(Throwable failure) {
-    return new TallowException(
-        ErrorCode.UNAVAILABLE,
-        "a name that matches only by ignoring case needs the coordinators; write it in double"
-            + " quotes, in its exact case ("
-            + TallowException.of(failure).getMessage()
-            + ")");
-  }
-
-  private CompletableFuture<T> start(TableSchema table) {
+  private CompletableFuture<T> start(Tables tables) {
     Supplier<CompletableFuture<T>> bound;
     try {
-      bound = work.bind(table);
+      tables.startBinding();
+      bound = work.bind(tables);
+    } catch (Tables.Pending pending) {
+      return pending.awaited.thenCompose(_ -> start(tables));
+    } catch (StaleSchemaException stale) {
+      return failedFuture(stale);
     } catch (TallowException refusal) {
       // The column may exist by now. A region can tell, even while the coordinators are away.
-      return backend
-          .scan(table, Planner.probe(table))
-          .thenCompose(_ -> CompletableFuture.failedFuture(refusal));
+      return tables.confirm(refusal).thenCompose(CompletableFuture::failedFuture);
     }
     return bound.get();
   }

@@ -151,6 +151,9 @@ final class CallParser {
       } else {
         arguments.add(expressions.parse());
       }
+      if (arguments.getLast() instanceof Syntax.Star) {
+        throw Errors.unsupported("a row as a value");
+      }
     } while (tokens.accept(","));
     return arguments;
   }

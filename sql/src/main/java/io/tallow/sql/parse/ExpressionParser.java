@@ -2,6 +2,7 @@ package io.tallow.sql.parse;
 
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.RowComparisons;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.Syntax.Operator;
 import java.util.ArrayList;
@@ -222,7 +223,7 @@ final class ExpressionParser {
     }
   }
 
-  static Syntax not(boolean negated, Syntax condition) {
+  private static Syntax not(boolean negated, Syntax condition) {
     return negated ? Operator.of("not", condition) : condition;
   }
 

@@ -104,7 +104,7 @@ final class FromParser {
     }
     List<Name> name = tokens.separatedBy(".", tokens::name);
     if (only || !(lateral || tokens.peek(0).is("("))) {
-      return new From.Table(TableName.of(name));
+      return queries.table(TableName.of(name));
     }
     if (!(new CallParser(tokens, queries.expressions(), queries).parse(name)
             instanceof Syntax.Call call)

@@ -99,9 +99,14 @@ final class Lexer {
     if (sql.startsWith("::", start) || sql.startsWith(":=", start)) {
       position++;
     } else if (isOperatorCharacter(at(start))) {
-      // A sign ends an operator, so that a<-1 compares with minus one.
-      skipWhile(
-          c -> isOperatorCharacter(c) && c != '+' && c != '-' && !sql.startsWith("/*", position));
+      skipWhile(c ->
+          isOperatorCharacter(c)
+              && !sql.startsWith("/*", position)
+              && !sql.startsWith("--", position));
+      // No operator ends in a sign, so that a<-1 compares with minus one.
+      while (position > start + 1 && (at(position - 1) == '+' || at(position - 1) == '-')) {
+        position--;
+      }
     }
     return new Token(Kind.SYMBOL, sql.substring(start, position), start);
   }

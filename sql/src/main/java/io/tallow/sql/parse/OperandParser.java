@@ -1,6 +1,7 @@
 package io.tallow.sql.parse;
 
 import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.RowComparisons;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;

@@ -7,7 +7,9 @@ import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.syntax.Window;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ final class QueryParser {
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
+  private final Map<String, Integer> tableMentions = new HashMap<>();
   private int parts;
   private int depth;
 
@@ -84,7 +87,8 @@ final class QueryParser {
     depth--;
     return with.isEmpty() && orderBy.isEmpty() && limit == null && offset == null
         ? Query.of(body)
-        : new Query(with, body, orderBy, limit, withTies, offset);
+        : new Query(
+            with.stream().map(this::counted).toList(), body, orderBy, limit, withTies, offset);
   }
 
   /** An ORDER BY clause, or nothing. */
@@ -113,8 +117,26 @@ final class QueryParser {
           tokens.expect("as");
           // A hint for the planner, which changes no answer.
           var _ = tokens.accept("materialized") || tokens.accept("not", "materialized");
-          return new Query.With(name, columns, subquery(), recursive);
+          int before = mentions(name);
+          Query query = subquery();
+          int after = mentions(name);
+          return new Query.With(name, columns, query, recursive && after > before, after);
         });
+  }
+
+  /** Until its scope ends, {@code uses} holds the mentions that came before that. */
+  private Query.With counted(Query.With with) {
+    int uses = mentions(with.name()) - with.uses();
+    return new Query.With(with.name(), with.columns(), with.query(), with.recursive(), uses);
+  }
+
+  private int mentions(Name table) {
+    return tableMentions.getOrDefault(table.text(), 0);
+  }
+
+  From table(TableName name) {
+    tableMentions.merge(name.name().text(), 1, Integer::sum);
+    return new From.Table(name);
   }
 
   private Body unions() {
@@ -155,7 +177,7 @@ final class QueryParser {
           tokens.separatedBy(",", () -> tokens.inParentheses(expressions::parse)));
     }
     if (tokens.accept("table")) {
-      return Body.Select.all(new From.Table(tokens.tableName()));
+      return Body.Select.of(new Syntax.Star(null), table(tokens.tableName()));
     }
     if (tokens.peek(0).isWordIn(CHANGES)) {
       throw Errors.unsupported(tokens.peek(0).inCapitals() + " inside a query, or after WITH,");

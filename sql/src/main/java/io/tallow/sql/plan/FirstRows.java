@@ -1,90 +1,71 @@
 package io.tallow.sql.plan;
 
-import io.tallow.model.Column;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
-import java.util.ArrayList;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Plans the input of DISTINCT ON. Its usual use, by tags and then by time, asks for each device's
- * latest row, and then the storage nodes need send only one row of each series.
+ * Plans the input of "the first row of each partition". Its usual use, by tags and then by time,
+ * asks for each device's latest row, and then the storage nodes need send only one row of each
+ * series. DISTINCT ON, a lateral LIMIT 1 and {@code row_number() = 1} all end up here.
  */
-public final class FirstRows {
-  private final Expression time;
+final class FirstRows {
+  private final Column time;
   private final Aggregate.Function edge;
-  private final List<Expression> tags;
-  private final List<Reduction> reductions = new ArrayList<>();
+  private final ColumnIds ids;
+  private final Map<Column, Reduction> reductions = new LinkedHashMap<>();
 
-  private FirstRows(Expression time, List<Expression> tags, boolean newest) {
+  private FirstRows(Column time, boolean newest, ColumnIds ids) {
     this.time = time;
-    this.tags = tags;
     this.edge = newest ? Aggregate.Function.LAST : Aggregate.Function.FIRST;
+    this.ids = ids;
   }
 
-  /** The outputs at some rows, among which is the first in the order for each distinct key. */
-  public static Plan candidates(
-      Planner planner,
-      Source source,
-      List<Expression> outputs,
-      List<Plan.SortKey> distinctOn,
-      List<Plan.SortKey> order) {
-    if (!(source.origin() instanceof Source.Stored stored)) {
-      return planner.project(source, outputs);
+  /** Some rows of the step's input, among which are all that it keeps. */
+  static Node candidates(Node.Top top, Set<Column> needed, ColumnIds ids) {
+    Node.Table table = Nodes.tableOf(top.input());
+    if (table == null
+        || top.reach() != 1
+        || !top.partition().stream().allMatch(table::isOfSeries)) {
+      return top.input();
     }
-    Expression time = new Expression.Column(stored.table().timeColumn().id(), ValueType.TIMESTAMP);
-    List<Integer> tagIds =
-        stored.table().columns().stream()
-            .filter(column -> column.role() == ColumnRole.TAG)
-            .map(Column::id)
-            .toList();
-    Predicate<Plan.SortKey> byTags =
-        key -> tagIds.containsAll(outputs.get(key.column()).columnIds());
-    Plan.SortKey withinSeries = order.stream().filter(byTags.negate()).findFirst().orElse(null);
-    if (!distinctOn.stream().allMatch(byTags)
-        || withinSeries == null
-        || !outputs.get(withinSeries.column()).equals(time)) {
-      return planner.project(source, outputs);
+    RowOrder withinSeries =
+        top.order().stream().filter(each -> !table.isOfSeries(each.key())).findFirst().orElse(null);
+    if (withinSeries == null || !withinSeries.key().equals(table.time())) {
+      return top.input();
     }
-    List<Expression> tags =
-        tagIds.stream().<Expression>map(id -> new Expression.Column(id, ValueType.TEXT)).toList();
-    FirstRows rows = new FirstRows(time, tags, withinSeries.descending());
-    List<Expression> overSeries = outputs.stream().map(rows::atEdge).toList();
+    FirstRows rows = new FirstRows(table.time(), withinSeries.descending(), ids);
+    Column edgeTime = rows.reduced(table.time());
+    List<Column> tags = table.tags();
+    Map<Column, Expression> values = new LinkedHashMap<>();
+    for (Column column : needed) {
+      if (!tags.contains(column)) {
+        values.put(column, column.equals(table.time()) ? edgeTime : rows.atEdge(column));
+      }
+    }
+    Node series =
+        new Node.Group(top.input(), Node.Group.distinct(table, tags).keys(), rows.reductions);
     // Without tags there is one group even over no rows, and it has no time.
-    Expression isEmpty =
-        Expression.Call.of(Operation.IS_NULL, ValueType.BOOLEAN, rows.atEdge(time));
-    Source series =
-        Source.of(planner.group(source, tags, rows.reductions))
-            .where(Expression.Call.of(Operation.NOT, ValueType.BOOLEAN, isEmpty));
-    return planner.project(series, overSeries);
+    return Nodes.compute(
+        tags.isEmpty() ? Nodes.where(series, List.of(Expressions.isPresent(edgeTime))) : series,
+        values);
   }
 
-  /** Rewrites an expression over rows as its value at the first or last row of each series. */
-  private Expression atEdge(Expression expression) {
-    if (!(expression instanceof Expression.Column column)) {
-      return expression.mapChildren(this::atEdge);
-    }
-    if (tags.contains(column)) {
-      return new Expression.Column(tags.indexOf(column), column.type());
-    }
-    if (column.equals(time)) {
-      return reduced(column);
-    }
-    // FIRST and LAST skip nulls, so whether the row itself has one is asked apart.
-    Expression isNull = reduced(Expression.Call.of(Operation.IS_NULL, ValueType.BOOLEAN, column));
-    Expression nothing = Expression.Constant.nullOf(column.type());
-    return Expression.Call.of(Operation.CASE, column.type(), isNull, nothing, reduced(column));
+  /** FIRST and LAST skip nulls, so whether the row itself has one is asked apart. */
+  private Expression atEdge(Column field) {
+    Expression isNull = reduced(Expressions.test(Operation.IS_NULL, field));
+    return Expressions.onlyIf(Expressions.test(Operation.NOT, isNull), reduced(field));
   }
 
-  private Expression reduced(Expression input) {
-    Reduction reduction = new Reduction.Plain(edge, List.of(input, time), false);
-    if (!reductions.contains(reduction)) {
-      reductions.add(reduction);
-    }
-    return new Expression.Column(tags.size() + reductions.indexOf(reduction), input.type());
+  private Column reduced(Expression input) {
+    Column column = ids.next(input.type());
+    reductions.put(column, new Reduction.Plain(edge, List.of(input, time), false));
+    return column;
   }
 }

@@ -8,7 +8,10 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Page;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A step of a query. Its expressions name the columns of its input by position. */
 public sealed interface Plan {
@@ -25,13 +28,87 @@ public sealed interface Plan {
   record Group(Plan input, List<Expression> keys, List<Reduction> reductions) implements Plan {}
 
   /**
-   * Sorts, and keeps only the first {@code keep} rows.
+   * Sorts, and keeps only the rows from position {@code skip} up to {@code keep}.
    *
-   * @param distinctOn leading keys; if there are any, only the first row with each value of them
-   *     counts
+   * @param partitionKeys how many leading keys form partitions, each counted apart
    */
-  record Sort(Plan input, List<SortKey> keys, List<SortKey> distinctOn, long keep)
+  record Sort(Plan input, List<SortKey> keys, int partitionKeys, long skip, long keep)
       implements Plan {}
+
+  /** Gives the input's columns, then those of the calls. */
+  record Window(
+      Plan input,
+      List<SortKey> partition,
+      List<SortKey> order,
+      List<WindowCall> calls,
+      List<ValueType> callTypes)
+      implements Plan {}
+
+  /** Gives the input's columns, then a value of the series and its number. */
+  record Expand(Plan input, Series series) implements Plan {}
+
+  /**
+   * Gives the streamed side's columns, then the held side's.
+   *
+   * @param keepsStreamed whether a streamed row without a partner is given, with nulls
+   */
+  record Join(
+      Plan streamed,
+      Plan held,
+      Match match,
+      Partners partners,
+      boolean keepsStreamed,
+      boolean keepsHeld)
+      implements Plan {}
+
+  /**
+   * Which rows are partners. Each comparison has the held side on its left.
+   *
+   * @param order that of the held rows with one key
+   * @param bounds inequalities on the first key of that order
+   * @param onPairs a condition over the join's columns
+   */
+  record Match(
+      List<Comparison> equalities,
+      List<SortKey> order,
+      List<Comparison> bounds,
+      @Nullable Expression onStreamed,
+      @Nullable Expression onPairs) {}
+
+  /** How many partners a streamed row gets. */
+  enum Partners {
+    ALL,
+    FIRST,
+    /** A second one is an error. */
+    ONLY
+  }
+
+  /** The rows of one plan after another, each made when its turn comes. */
+  record Concatenate(List<ValueType> types, List<Supplier<Plan>> parts) implements Plan {}
+
+  /**
+   * Reads all rows of one plan, and makes the rest of the plan knowing them.
+   *
+   * @param outline the rest as far as it is known beforehand, for EXPLAIN
+   */
+  record Staged(
+      Plan first, List<ValueType> types, Function<Page, Plan> rest, Supplier<Plan> outline)
+      implements Plan {}
+
+  /** In an outline, stands for rows that were read first. It never runs. */
+  record Earlier(List<ValueType> types) implements Plan {}
+
+  /** Makes and runs a plan for each page of the input. */
+  record ForEachPage(Plan input, List<ValueType> types, Function<Page, Plan> plan)
+      implements Plan {}
+
+  /**
+   * Gives the rows of the start, and then those that the step makes of the round before, until it
+   * makes none.
+   *
+   * @param distinct whether a row that was given before is dropped
+   */
+  record Repeat(Plan start, Function<Page, Plan> step, boolean distinct) implements Plan {}
 
   record Limit(Plan input, long offset, long count) implements Plan {}
 
@@ -81,6 +158,16 @@ public sealed interface Plan {
 
       case Limit limit -> limit.input().types();
       case FillGaps fill -> fill.input().types();
+      case Window window -> Expressions.concat(window.input().types(), window.callTypes());
+      case Expand expand ->
+          Expressions.concat(
+              expand.input().types(), List.of(expand.series().start().type(), ValueType.BIGINT));
+      case Join join -> Expressions.concat(join.streamed().types(), join.held().types());
+      case Repeat repeat -> repeat.start().types();
+      case Concatenate parts -> parts.types();
+      case Staged staged -> staged.types();
+      case Earlier earlier -> earlier.types();
+      case ForEachPage each -> each.types();
     };
   }
 

@@ -12,9 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes a plan for EXPLAIN: one step a line, each above the step that feeds it. */
 public final class PlanText {
@@ -43,10 +46,33 @@ public final class PlanText {
               group.input(),
               indent);
       case Plan.Sort sort -> {
-        String distinct =
-            sort.distinctOn().isEmpty() ? "" : "; first of each " + order(sort.distinctOn());
-        add("Sort: " + order(sort.keys()) + distinct, sort.input(), indent);
+        String partition = order(sort.keys().subList(0, sort.partitionKeys()));
+        String kept = partition.isEmpty() ? "" : "; first " + sort.keep() + " of each " + partition;
+        add("Sort: " + order(sort.keys()) + kept, sort.input(), indent);
       }
+      case Plan.Window window ->
+          add(
+              "Window by (%s), in the order (%s)"
+                  .formatted(order(window.partition()), order(window.order())),
+              window.input(),
+              indent);
+      case Plan.Expand expand ->
+          add("Series: " + texts(expand.series().arguments(), names), expand.input(), indent);
+      case Plan.Join join -> {
+        add(join(join, names), join.streamed(), indent);
+        add("Hold", join.held(), indent + "  ");
+      }
+      case Plan.Concatenate union -> {
+        lines.add(indent + "Concatenate");
+        union.parts().forEach(part -> add(part.get(), indent + "  "));
+      }
+      case Plan.Staged staged -> {
+        add("Read first", staged.first(), indent);
+        add("Then, planned again with those rows", staged.outline().get(), indent);
+      }
+      case Plan.Earlier _ -> lines.add(indent + "Rows that were read first");
+      case Plan.ForEachPage loop -> add("Run a subquery for each row", loop.input(), indent);
+      case Plan.Repeat repeat -> add("Repeat until no row is new", repeat.start(), indent);
       case Plan.Limit limit -> {
         String count = limit.count() == Long.MAX_VALUE ? "all" : Long.toString(limit.count());
         add("Limit: " + count + " offset " + limit.offset(), limit.input(), indent);
@@ -54,6 +80,21 @@ public final class PlanText {
       case Plan.FillGaps fill ->
           add("Fill gaps in " + names.apply(fill.bucket()), fill.input(), indent);
     }
+  }
+
+  private static String join(Plan.Join join, IntFunction<String> names) {
+    StringJoiner line = new StringJoiner("; ");
+    String kind = join.keepsStreamed() || join.keepsHeld() ? "Outer join" : "Join";
+    line.add(kind + " with " + lower(join.partners()) + " partners");
+    Plan.Match match = join.match();
+    for (Comparison each : Expressions.concat(match.equalities(), match.bounds())) {
+      String held = text(each.left(), position -> "held " + names.apply(position));
+      line.add(lower(each.operation()) + "(" + held + ", " + text(each.right(), names) + ")");
+    }
+    Stream.of(match.onStreamed(), match.onPairs())
+        .filter(Objects::nonNull)
+        .forEach(condition -> line.add(text(condition, names)));
+    return line.toString();
   }
 
   private void add(String line, Plan input, String indent) {

@@ -1,98 +1,49 @@
 package io.tallow.sql.plan;
 
-import static io.tallow.model.scan.ScanPlan.RawRows.NO_LIMIT;
+import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.api.SqlLimits;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Turns a source and what is wanted of it into a plan, doing all it can on storage nodes. */
+/** Turns {@link Node}s into steps that can run, doing all it can on storage nodes. */
 public final class Planner {
-  /** About how many values one round of a paged scan brings from all regions together. */
-  private static final int PAGE_VALUES = 1 << 20;
-
-  private static final int FEWEST_PAGE_ROWS = 64;
 
   /** Groups are held on storage nodes too, which have less memory to spare. */
   private static final int MOST_GROUPED_VALUES = 8_000_000;
 
   private final SqlLimits limits;
+  private final ColumnIds ids;
+  private final Function<Projection, Plan> later;
 
-  public Planner(SqlLimits limits) {
+  /** {@code later} rewrites and plans a part that can be made only while the query runs. */
+  public Planner(SqlLimits limits, ColumnIds ids, Function<Projection, Plan> later) {
     this.limits = limits;
+    this.ids = ids;
+    this.later = later;
   }
 
   /** A scan that reads nothing, by which one region confirms the table's version (S5). */
   public static ScanPlan probe(TableSchema table) {
-    var nothing = new ScanPlan.RawRows(List.of(), List.of(), NO_LIMIT, 1);
+    var nothing = new ScanPlan.RawRows(List.of(), List.of(), Node.NO_LIMIT, 1);
     return ScanPlan.of(
         table, TimeRange.NONE.first(), TimeRange.NONE.last(), List.of(), null, null, nothing);
-  }
-
-  /** The outputs at every row. */
-  public Plan project(Source source, List<Expression> outputs) {
-    return project(source, outputs, List.of(), NO_LIMIT);
-  }
-
-  /** The outputs at no fewer than the first {@code needed} rows in the order, but unsorted. */
-  public Plan project(
-      Source source, List<Expression> outputs, List<Plan.SortKey> order, long needed) {
-    if (source.origin() instanceof Source.Computed computed) {
-      return projection(filtered(computed, source), outputs);
-    }
-    Source.Stored stored = (Source.Stored) source.origin();
-    Pushdown pushdown = new Pushdown(stored.table(), source.conditions());
-    List<ScanPlan.RowOrder> rowOrder =
-        order.stream()
-            .map(key ->
-                new ScanPlan.RowOrder(
-                    outputs.get(key.column()), key.descending(), key.nullsFirst()))
-            .toList();
-    long limit = Math.max(1, needed);
-
-    Map<Expression.Column, Integer> read = new LinkedHashMap<>();
-    List<Expression> overRead = outputs.stream().map(output -> renumber(output, read)).toList();
-    int regions = Math.clamp(pushdown.firstTagValues(), 1, Math.max(1, stored.regions()));
-    int pageRows = Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (read.size() + 1) / regions);
-    Plan scan =
-        pushdown.scan(new ScanPlan.RawRows(List.copyOf(read.keySet()), rowOrder, limit, pageRows));
-    return projection(scan, overRead);
-  }
-
-  /** The keys and then the reductions, for each group. */
-  public Plan group(Source source, List<Expression> keys, List<Reduction> reductions) {
-    if (source.origin() instanceof Source.Computed computed) {
-      return new Plan.Group(filtered(computed, source), keys, reductions);
-    }
-    TableSchema table = ((Source.Stored) source.origin()).table();
-    List<Aggregate> aggregates = Reduction.mergeable(reductions);
-    if (aggregates != null) {
-      return new Pushdown(table, source.conditions()).scan(groups(keys, aggregates, limits));
-    }
-    Set<Expression> inputs = new LinkedHashSet<>(keys);
-    reductions.forEach(reduction -> inputs.addAll(reduction.inputs()));
-    List<Expression> columns = List.copyOf(inputs);
-    UnaryOperator<List<Expression>> byPosition =
-        expressions ->
-            expressions.stream()
-                .<Expression>map(each -> new Expression.Column(columns.indexOf(each), each.type()))
-                .toList();
-    return new Plan.Group(
-        reductions.stream().allMatch(Planner::ignoresRepeats)
-            ? group(source, columns, List.of())
-            : project(source, columns),
-        byPosition.apply(keys),
-        reductions.stream().map(each -> each.withInputs(byPosition.apply(each.inputs()))).toList());
   }
 
   public static ScanPlan.Groups groups(
@@ -103,13 +54,102 @@ public final class Planner {
         keys, aggregates, Math.min(limits.heldValues(), MOST_GROUPED_VALUES) / valuesInGroup);
   }
 
-  /** A reference to each column of a plan. */
-  public static List<Expression> columnsOf(Plan plan) {
-    List<Expression> columns = new ArrayList<>();
-    for (ValueType type : plan.types()) {
-      columns.add(new Expression.Column(columns.size(), type));
+  public Plan plan(Projection query) {
+    return exactly(query.input(), query.outputs()).plan();
+  }
+
+  Layout exactly(Node node, List<? extends Expression> outputs) {
+    return plan(node, Expressions.columns(outputs)).project(outputs);
+  }
+
+  /** A plan with at least the wanted columns. */
+  private Layout plan(Node node, Set<Column> wanted) {
+    return switch (node) {
+      case Node.Table table ->
+          new ScanPlanner(table, List.of()).rows(wanted, List.of(), Node.NO_LIMIT);
+      case Node.Filter(Node.Table table, var conditions) ->
+          new ScanPlanner(table, conditions).rows(wanted, List.of(), Node.NO_LIMIT);
+      case Node.Filter filter -> {
+        Layout input = input(filter, filter.input(), wanted);
+        Expression all = requireNonNull(Expressions.all(input.resolve(filter.conditions())));
+        yield input.from(new Plan.Filter(input.plan(), all));
+      }
+      case Node.Values(var columns, Page rows) ->
+          new Layout(new Plan.Values(typesOf(columns), rows), columns);
+      case Node.Shared(_, var columns) -> new Layout(new Plan.Earlier(typesOf(columns)), columns);
+      case Node.Let let -> plan(let.body(), wanted);
+      case Node.Compute compute -> {
+        List<Expression> values =
+            Expressions.map(wanted, column -> Expressions.replace(column, compute.values()));
+        yield new Layout(exactly(compute.input(), values).plan(), List.copyOf(wanted));
+      }
+      case Node.Group group -> group(group, null);
+      case Node.Top top -> top(top, wanted);
+      case Node.Window window -> window(window, wanted);
+      case Node.Union(var columns, var branches) -> {
+        List<Supplier<Plan>> plans = new ArrayList<>();
+        branches.forEach(branch -> plans.add(() -> plan(branch)));
+        yield new Layout(new Plan.Concatenate(typesOf(columns), plans), columns);
+      }
+      case Node.Expand expand -> {
+        Layout input = input(expand, expand.input(), wanted);
+        yield input.from(
+            new Plan.Expand(input.plan(), expand.series().map(input::resolve)),
+            List.of(expand.value(), expand.ordinal()));
+      }
+      case Node.FillGaps fill -> fillGaps(fill, wanted);
+      case Node.Join join ->
+          join.isDependent()
+              ? new NestedLoop(this, later, ids, join).plan(wanted)
+              : new JoinPlanner(this, ids, join).plan(wanted);
+    };
+  }
+
+  /** The input of a step that passes its columns on. */
+  private Layout input(Node step, Node input, Set<Column> wanted) {
+    return plan(input, needed(step, input, wanted));
+  }
+
+  /** What a step and those above it need of one of its inputs. */
+  static Set<Column> needed(Node step, Node input, Set<Column> wanted) {
+    Set<Column> needed = new LinkedHashSet<>(wanted);
+    needed.addAll(Nodes.readBy(step));
+    needed.removeIf(Nodes.of(input).negate());
+    return needed;
+  }
+
+  private Layout group(Node.Group group, ScanPlan.@Nullable FirstBuckets first) {
+    List<Expression> keys = List.copyOf(group.keys().values());
+    return new Layout(
+        group(group.input(), keys, List.copyOf(group.reductions().values()), first),
+        Expressions.concat(group.keys().keySet(), group.reductions().keySet()));
+  }
+
+  private Plan group(
+      Node input,
+      List<Expression> keys,
+      List<Reduction> reductions,
+      ScanPlan.@Nullable FirstBuckets first) {
+    Node.Table table = Nodes.tableOf(input);
+    Plan onStorage =
+        table == null
+            ? null
+            : new ScanPlanner(table, Nodes.conditionsOf(input))
+                .groups(keys, reductions, first, limits);
+    if (onStorage != null) {
+      return onStorage;
     }
-    return columns;
+    Set<Expression> inputs = new LinkedHashSet<>(keys);
+    reductions.forEach(reduction -> inputs.addAll(reduction.inputs()));
+    List<Expression> values = List.copyOf(inputs);
+    Layout rows =
+        table != null && reductions.stream().allMatch(Planner::ignoresRepeats)
+            ? new Layout(group(input, values, List.of(), null), values)
+            : exactly(input, values);
+    return new Plan.Group(
+        rows.plan(),
+        rows.resolve(keys),
+        reductions.stream().map(each -> Expressions.map(each, rows::resolve)).toList());
   }
 
   private static boolean ignoresRepeats(Reduction reduction) {
@@ -119,20 +159,68 @@ public final class Planner {
             || plain.function() == Aggregate.Function.MAX);
   }
 
-  private static Plan filtered(Source.Computed computed, Source source) {
-    Expression condition = Pushdown.all(source.conditions());
-    return condition == null ? computed.plan() : new Plan.Filter(computed.plan(), condition);
-  }
-
-  private static Plan projection(Plan input, List<Expression> outputs) {
-    return outputs.equals(columnsOf(input)) ? input : new Plan.Project(input, outputs);
-  }
-
-  /** Replaces column ids by positions in {@code read}, adding those that it lacks. */
-  private static Expression renumber(Expression expression, Map<Expression.Column, Integer> read) {
-    if (!(expression instanceof Expression.Column column)) {
-      return expression.mapChildren(child -> renumber(child, read));
+  private Layout top(Node.Top top, Set<Column> wanted) {
+    List<Expression> keys = Expressions.keys(top.order());
+    Set<Column> needed = Expressions.columns(Expressions.concat(wanted, keys));
+    boolean partitioned = top.partitionKeys() > 0;
+    Node.Table table = Nodes.tableOf(top.input());
+    Layout rows;
+    if (table != null && !partitioned) {
+      rows =
+          new ScanPlanner(table, Nodes.conditionsOf(top.input()))
+              .rows(needed, top.order(), top.reach());
+    } else if (top.input() instanceof Node.Group group) {
+      rows = group(group, ScanPlanner.firstBuckets(top, group));
+    } else {
+      rows = plan(FirstRows.candidates(top, needed, ids), needed);
     }
-    return new Expression.Column(read.computeIfAbsent(column, _ -> read.size()), column.type());
+    if (!keys.isEmpty()) {
+      rows = rows.including(keys);
+      long skip = partitioned ? top.offset() : 0;
+      rows =
+          rows.from(
+              new Plan.Sort(
+                  rows.plan(), rows.sortKeys(top.order()), top.partitionKeys(), skip, top.reach()));
+    }
+    return partitioned || (top.offset() == 0 && top.count() == Node.NO_LIMIT)
+        ? rows
+        : rows.from(new Plan.Limit(rows.plan(), top.offset(), top.count()));
+  }
+
+  private Layout window(Node.Window window, Set<Column> wanted) {
+    List<RowOrder> partition = Expressions.ascending(window.partition());
+    Layout rows =
+        input(window, window.input(), wanted)
+            .including(Expressions.concat(window.partition(), Expressions.keys(window.order())));
+    return rows.from(
+        new Plan.Window(
+            rows.plan(),
+            rows.sortKeys(partition),
+            rows.sortKeys(window.order()),
+            window.calls().values().stream().map(call -> call.map(rows::resolve)).toList(),
+            typesOf(window.calls().keySet())),
+        window.calls().keySet());
+  }
+
+  private Layout fillGaps(Node.FillGaps fill, Set<Column> wanted) {
+    Set<Column> passed = needed(fill, fill.input(), wanted);
+    List<Expression> values = new ArrayList<>(passed);
+    Map<Integer, Plan.Fill> fills = new HashMap<>();
+    for (Node.Filled each : fill.filled().values()) {
+      fills.put(values.size(), each.fill());
+      values.add(each.value());
+    }
+    Layout rows =
+        new Layout(
+            exactly(fill.input(), values).plan(),
+            Expressions.concat(passed, fill.filled().keySet()));
+    List<Plan.SortKey> series = rows.sortKeys(Expressions.ascending(fill.series()));
+    return rows.from(
+        new Plan.FillGaps(
+            rows.plan(), fill.range(), rows.positionOf(fill.bucket()), series, fills));
+  }
+
+  static List<ValueType> typesOf(Collection<? extends Expression> values) {
+    return values.stream().map(Expression::type).toList();
   }
 }

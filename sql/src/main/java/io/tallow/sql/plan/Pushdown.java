@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
-import org.jspecify.annotations.Nullable;
 
 /** Sorts a table's conditions by how early a storage node can apply them. */
 final class Pushdown {
@@ -49,15 +48,13 @@ final class Pushdown {
     return new Plan.Scan(
         table,
         ScanPlan.of(
-            table, times.first(), times.last(), tagFilters, all(onSeries), all(onRows), output));
-  }
-
-  static @Nullable Expression all(List<Expression> conditions) {
-    return switch (conditions.size()) {
-      case 0 -> null;
-      case 1 -> conditions.getFirst();
-      default -> new Expression.Call(Operation.AND, conditions, ValueType.BOOLEAN);
-    };
+            table,
+            times.first(),
+            times.last(),
+            tagFilters,
+            Expressions.all(onSeries),
+            Expressions.all(onRows),
+            output));
   }
 
   private void add(Expression condition) {
@@ -76,12 +73,24 @@ final class Pushdown {
       return;
     }
     Set<String> values = new LinkedHashSet<>();
-    if (columns.size() == 1
-        && collectValues(condition, values)
-        && tagFilters.stream().noneMatch(filter -> filter.columnId() == columns.first())) {
-      tagFilters.add(new ScanPlan.TagFilter(columns.first(), List.copyOf(values)));
+    if (columns.size() == 1 && collectValues(condition, values)) {
+      restrict(columns.first(), values);
     } else {
       onSeries.add(condition);
+    }
+  }
+
+  private void restrict(int tagId, Set<String> values) {
+    for (ScanPlan.TagFilter earlier : tagFilters) {
+      if (earlier.columnId() == tagId) {
+        values.retainAll(new HashSet<>(earlier.values()));
+      }
+    }
+    tagFilters.removeIf(earlier -> earlier.columnId() == tagId);
+    if (values.isEmpty()) {
+      times = TimeRange.NONE;
+    } else {
+      tagFilters.add(new ScanPlan.TagFilter(tagId, List.copyOf(values)));
     }
   }
 

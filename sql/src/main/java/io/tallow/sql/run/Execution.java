@@ -1,6 +1,9 @@
 package io.tallow.sql.run;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
@@ -9,48 +12,72 @@ import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Planner;
 import io.tallow.sql.syntax.Errors;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** One run of a plan: its limits, and the work that it has caused. */
 public final class Execution {
+
   /** Less work than this many values is done at once: handing it over would take longer. */
   private static final long VALUES_WORTH_A_THREAD = 100_000;
+
+  /** What even the smallest step costs, so that very many of them give way too. */
+  private static final long VALUES_IN_ANY_STEP = 200;
 
   private final Session session;
   private final SqlLimits limits;
   private final Pages output;
   private final long cancellationsBefore;
+  private final List<TableSchema> unconfirmed;
   private ScanStatistics statistics = ScanStatistics.NONE;
+  private int regionsInReach;
   private long startNanos;
+  private long valuesOnLoop;
+  private long valuesHeld;
 
-  public Execution(Session session, SqlLimits limits, Plan plan) {
+  /** No row leaves before a region has confirmed the version of each of the tables (S5). */
+  public Execution(Session session, SqlLimits limits, Plan plan, List<TableSchema> tables) {
     this.session = session;
     this.limits = limits;
-
     this.cancellationsBefore = session.cancellations();
+    this.unconfirmed = new ArrayList<>(tables);
     this.output = new Slices(new Steps(this).pages(plan), plan.types().size());
   }
 
   /** The next page of the result. Time that the client takes in between is not the query's. */
   public CompletableFuture<Page> next() {
     startNanos = backend().nanoTime();
-    return output.next();
+    return output.next().thenCompose(this::confirmed);
   }
 
   /** Runs the plan for its statistics, and returns the number of rows. */
   public CompletableFuture<Long> count() {
     startNanos = backend().nanoTime();
     long[] rows = {0};
-    return Draining.forEach(
-            output, page -> CompletableFuture.completedFuture(rows[0] += page.size()))
-        .thenApply(_ -> rows[0]);
+    return Draining.forEach(output, page -> completedFuture(rows[0] += page.size()))
+        .thenCompose(_ -> confirmed(rows[0]));
+  }
+
+  private <T> CompletableFuture<T> confirmed(T answer) {
+    if (unconfirmed.isEmpty()) {
+      return completedFuture(answer);
+    }
+    TableSchema table = unconfirmed.removeFirst();
+    return backend().scan(table, Planner.probe(table)).thenCompose(_ -> confirmed(answer));
   }
 
   public ScanStatistics statistics() {
     return statistics;
+  }
+
+  /** How many regions all scans so far would have read without their filters. */
+  public int regionsInReach() {
+    return regionsInReach;
   }
 
   Backend backend() {
@@ -62,20 +89,42 @@ public final class Execution {
   }
 
   <T> CompletableFuture<T> work(long values, Supplier<T> task) {
-    return values < VALUES_WORTH_A_THREAD
-        ? CompletableFuture.completedFuture(task.get())
-        : backend().compute(task);
+    valuesOnLoop += Math.clamp(values, VALUES_IN_ANY_STEP, VALUES_WORTH_A_THREAD);
+    if (valuesOnLoop < VALUES_WORTH_A_THREAD) {
+      return completedFuture(task.get());
+    }
+    valuesOnLoop = 0;
+    return backend().compute(task);
   }
 
-  /** Called before a step holds this many values at once. */
+  /** Called before a step holds this many values for a moment, besides those that are kept. */
   void hold(long values) {
-    if (values > limits.heldValues()) {
+    if (values > limits.heldValues() - valuesHeld) {
       throw Errors.pastLimit(
           "the query would hold more than "
               + limits.heldValues()
               + " values in memory: narrow its time range or columns, or add a LIMIT");
     }
-    backend().hold(values);
+    backend().hold(valuesHeld + values);
+  }
+
+  /** Like {@link #hold}, but they count until they are released. */
+  void keep(long values) {
+    hold(values);
+    valuesHeld += values;
+  }
+
+  void release(long values) {
+    valuesHeld -= values;
+  }
+
+  boolean isConfirmed(TableSchema table) {
+    return unconfirmed.stream().noneMatch(each -> each.id() == table.id());
+  }
+
+  void startedScan(TableSchema table) {
+    unconfirmed.removeIf(each -> each.id() == table.id());
+    regionsInReach += backend().regionCount(table);
   }
 
   /** Called with each round of a scan, which is where a query can be stopped. */

@@ -1,14 +1,22 @@
 package io.tallow.sql.run;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Pages gathered for a step that needs them all, within the statement's memory limit. */
 final class HeldRows {
+
+  /** A vector's own objects, which count when pages are tiny. */
+  private static final int VALUES_IN_ANY_VECTOR = 2;
 
   private final Execution execution;
   private final List<ValueType> types;
@@ -21,26 +29,57 @@ final class HeldRows {
     this.types = types;
   }
 
+  static Page none(List<ValueType> types) {
+    return nulls(types, 0);
+  }
+
+  static Page nulls(List<ValueType> types, int rows) {
+    return new Page(
+        types.stream().map(type -> Constant.nullOf(type).repeat(rows)).toList(), rows, true);
+  }
+
+  static long valuesIn(Page page) {
+    return Math.max(page.size(), page.columns().stream().mapToLong(Vector::weight).sum());
+  }
+
   /** Returns the number of rows now held. */
   int add(Page page) {
-    pages.add(page);
-    rows += page.size();
-    values += Math.max(page.size(), page.columns().stream().mapToLong(Vector::weight).sum());
-    execution.hold(values);
+    if (page.size() > 0) {
+      long more = valuesIn(page) + (long) VALUES_IN_ANY_VECTOR * types.size();
+      execution.keep(more);
+      pages.add(page);
+      rows += page.size();
+      values += more;
+    }
     return rows;
+  }
+
+  CompletableFuture<?> addAll(Pages input) {
+    return Draining.forEach(input, page -> completedFuture(add(page)));
   }
 
   long values() {
     return values;
   }
 
-  /** Everything held, as one last page. */
-  Page removeAll() {
-    List<Vector> columns = pages.size() == 1 ? pages.getFirst().columns() : concatenate();
-    Page all = new Page(columns, rows, true);
+  /** Everything held, as one last page. It counts as held until {@link #clear}. */
+  Page all() {
+    Page all = new Page(pages.size() == 1 ? pages.getFirst().columns() : concatenate(), rows, true);
+    pages.clear();
+    pages.add(all);
+    return all;
+  }
+
+  void clear() {
+    execution.release(values);
     pages.clear();
     rows = 0;
     values = 0;
+  }
+
+  Page removeAll() {
+    Page all = all();
+    clear();
     return all;
   }
 

@@ -35,11 +35,14 @@ final class ScanPages implements Pages {
   public CompletableFuture<Page> next() {
     Resume resume = unfinished.poll();
     CompletableFuture<List<ScanResult>> round =
-        resume == null ? execution.backend().scan(table, plan) : resume(resume);
+        execution.isConfirmed(table) ? goOn(resume) : execution.backend().scan(table, plan);
     return round
         .thenCompose(
             results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
         .thenApply(page -> {
+          if (resume == null) {
+            execution.startedScan(table);
+          }
           execution.scanned(page.statistics());
           page.unfinished().reversed().forEach(unfinished::push);
           return new Page(page.columns(), page.size(), unfinished.isEmpty());
@@ -47,12 +50,12 @@ final class ScanPages implements Pages {
   }
 
   /**
-   * A long scan goes on after columns were added, over the series that its own version can name.
+   * A statement goes on after columns were added, over the series that its own version can name.
    */
-  private CompletableFuture<List<ScanResult>> resume(Resume rest) {
+  private CompletableFuture<List<ScanResult>> goOn(@Nullable Resume rest) {
     return execution
         .backend()
-        .scan(table, plan.resuming(rest))
+        .scan(table, rest == null ? plan : plan.resuming(rest))
         .exceptionallyCompose(failure -> {
           TableSchema newer =
               TallowException.unwrap(failure) instanceof StaleSchemaException
@@ -63,7 +66,7 @@ final class ScanPages implements Pages {
           }
           table = newer;
           plan = plan.withoutSeriesOfNewTags(newer);
-          return resume(rest);
+          return goOn(rest);
         });
   }
 

@@ -17,7 +17,11 @@ final class Slices implements Pages {
   /** {@code width} is the number of values that each row will become. */
   Slices(Pages input, int width) {
     this.input = input;
-    this.rowsInSlice = VALUES_IN_SLICE / Math.max(1, width);
+    this.rowsInSlice = Math.max(1, VALUES_IN_SLICE / Math.max(1, width));
+  }
+
+  static Slices ofRows(Pages input, int rows) {
+    return new Slices(input, VALUES_IN_SLICE / rows);
   }
 
   @Override

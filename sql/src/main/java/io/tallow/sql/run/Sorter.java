@@ -2,6 +2,7 @@ package io.tallow.sql.run;
 
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Plan;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
@@ -31,6 +32,29 @@ final class Sorter {
       order = new KeySort(page.column(key.column()), key).apply(order);
     }
     return page.take(keep >= order.length ? order : Arrays.copyOf(order, (int) keep));
+  }
+
+  /**
+   * Brings rows with equal keys together, in their order. It finds the runs first, since a scan
+   * gives long ones.
+   */
+  static Page gather(Page page, List<Plan.SortKey> keys) {
+    int[] starts = runStarts(page, keys);
+    if (starts.length <= 1 || starts.length > page.size() / FEW) {
+      return page;
+    }
+    IntComparator rowOrder = comparator(page, keys);
+    int[] runs = IntStream.range(0, starts.length).toArray();
+    IntArrays.mergeSort(runs, (one, other) -> rowOrder.compare(starts[one], starts[other]));
+    int[] order = new int[page.size()];
+    int filled = 0;
+    for (int run : runs) {
+      int end = run + 1 < starts.length ? starts[run + 1] : page.size();
+      for (int row = starts[run]; row < end; row++) {
+        order[filled++] = row;
+      }
+    }
+    return page.take(order);
   }
 
   /** The rows at which the keys differ from the row before. */

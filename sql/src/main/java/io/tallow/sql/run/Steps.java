@@ -22,7 +22,8 @@ record Steps(Execution execution) {
   Pages pages(Plan plan) {
     return switch (plan) {
       case Plan.Scan scan -> new ScanPages(execution, scan);
-      case Plan.Values values -> () -> CompletableFuture.completedFuture(values.rows());
+      case Plan.Values(_, Page rows) ->
+          () -> CompletableFuture.completedFuture(rows.range(0, rows.size(), true));
       case Plan.Filter filter ->
           map(
               filter.input(),
@@ -38,6 +39,18 @@ record Steps(Execution execution) {
               GapFiller.mostBuckets(fill),
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group);
+      case Plan.Window window ->
+          whole(
+              window.input(),
+              window.calls().size(),
+              page -> WindowFunctions.apply(execution, window, page));
+      case Plan.Join join -> new JoinPages(execution, join);
+      case Plan.Expand expand -> new SeriesPages(execution, expand);
+      case Plan.Concatenate parts -> new Stages(execution).concatenate(parts);
+      case Plan.Staged staged -> new Stages(execution).staged(staged);
+      case Plan.ForEachPage loop -> new Stages(execution).forEachPage(loop);
+      case Plan.Repeat repeat -> new Stages(execution).repeat(repeat);
+      case Plan.Earlier _ -> throw new IllegalStateException("an outline cannot run");
     };
   }
 
@@ -88,9 +101,10 @@ record Steps(Execution execution) {
     Pages input = pages(plan);
     HeldRows held = new HeldRows(execution, plan.types());
     return () ->
-        Draining.forEach(input, page -> CompletableFuture.completedFuture(held.add(page)))
+        held.addAll(input)
             .thenCompose(_ ->
                 execution.work(
-                    (held.values() + 1) * (addedRows + 1), () -> change.apply(held.removeAll())));
+                    (held.values() + 1) * (addedRows + 1), () -> change.apply(held.all())))
+            .whenComplete((_, _) -> held.clear());
   }
 }

@@ -24,10 +24,10 @@ public sealed interface Body permits Query, Body.Select, Body.Values, Body.SetOp
       Map<String, Window.Spelled> windows)
       implements Body {
 
-    /** {@code SELECT * FROM from}. */
-    public static Select all(From from) {
-      List<Item> star = List.of(new Item(new Syntax.Star(null), null));
-      return new Select(false, List.of(), star, from, null, List.of(), null, Map.of());
+    /** {@code SELECT value FROM from}. */
+    public static Select of(Syntax value, @Nullable From from) {
+      List<Item> items = List.of(new Item(value, null));
+      return new Select(false, List.of(), items, from, null, List.of(), null, Map.of());
     }
   }
 

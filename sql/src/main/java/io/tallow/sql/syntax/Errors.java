@@ -25,6 +25,10 @@ public final class Errors {
     return new TallowException(ErrorCode.INVALID_VALUE, message);
   }
 
+  public static TallowException windowing(String message) {
+    return new TallowException(ErrorCode.WINDOWING_ERROR, message);
+  }
+
   public static TallowException pastLimit(String message) {
     return new TallowException(ErrorCode.LIMIT_EXCEEDED, message);
   }

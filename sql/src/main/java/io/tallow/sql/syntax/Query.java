@@ -19,8 +19,13 @@ public record Query(
         : new Query(List.of(), body, List.of(), null, false, null);
   }
 
-  /** {@code recursive} says only that the clause began with RECURSIVE. */
-  public record With(Name name, List<Name> columns, Query query, boolean recursive) {}
+  /**
+   * A query with a name.
+   *
+   * @param recursive whether it names itself, under WITH RECURSIVE
+   * @param uses at least as many as the places outside it that name it
+   */
+  public record With(Name name, List<Name> columns, Query query, boolean recursive, int uses) {}
 
   public record Order(Syntax value, boolean descending, boolean nullsFirst) {}
 }

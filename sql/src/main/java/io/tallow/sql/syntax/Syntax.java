@@ -1,5 +1,6 @@
 package io.tallow.sql.syntax;
 
+import io.tallow.model.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,9 @@ public sealed interface Syntax {
 
   /** {@code name => value}, among the arguments of a call. */
   record NamedArgument(String name, Syntax value) implements Syntax {}
+
+  /** A value that is already bound. The binder uses it to build syntax of its own. */
+  record Bound(Expression value) implements Syntax {}
 
   /** A call with OVER. */
   record Windowed(Call call, boolean ignoreNulls, Window window) implements Syntax {}

@@ -1,18 +1,16 @@
-package io.tallow.sql.parse;
+package io.tallow.sql.syntax;
 
-import io.tallow.sql.syntax.Errors;
-import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.Syntax.Operator;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Spells out comparisons of rows, such as {@code (a, b) > (1, 2)}, field by field. */
-final class RowComparisons {
+public final class RowComparisons {
   private static final int MOST_ORDERED_FIELDS = 32;
 
   private RowComparisons() {}
 
-  static Syntax compare(String symbol, Syntax left, Syntax right) {
+  public static Syntax compare(String symbol, Syntax left, Syntax right) {
     if (!(left instanceof Syntax.Row(List<Syntax> lefts))
         || !(right instanceof Syntax.Row(List<Syntax> rights))) {
       return Operator.of(symbol, left, right);
@@ -46,7 +44,7 @@ final class RowComparisons {
     return rest;
   }
 
-  static Syntax in(Syntax value, List<Syntax> candidates) {
+  public static Syntax in(Syntax value, List<Syntax> candidates) {
     if (value instanceof Syntax.Row) {
       return new Operator("or", candidates.stream().map(row -> compare("=", value, row)).toList());
     }
@@ -56,7 +54,7 @@ final class RowComparisons {
   }
 
   /** A row is null if all its fields are, and not null if none is. */
-  static Syntax isNull(Syntax value, boolean negated) {
+  public static Syntax isNull(Syntax value, boolean negated) {
     if (value instanceof Syntax.Row(List<Syntax> fields) && !fields.isEmpty()) {
       return new Operator(
           "and", fields.stream().map(field -> isNullItself(field, negated)).toList());
@@ -65,6 +63,7 @@ final class RowComparisons {
   }
 
   private static Syntax isNullItself(Syntax value, boolean negated) {
-    return ExpressionParser.not(negated, Operator.of("is null", value));
+    Syntax test = Operator.of("is null", value);
+    return negated ? Operator.of("not", test) : test;
   }
 }

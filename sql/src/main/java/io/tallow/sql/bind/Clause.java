@@ -1,0 +1,66 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Syntax;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where expressions are bound, and what they have asked for that needs a step of its own. Until
+ * that step is added, a column stands for its result.
+ */
+final class Clause {
+  private final Scope scope;
+  private final Subqueries subqueries;
+  private final @Nullable Windows windows;
+  private final @Nullable SetFunctions setFunctions;
+
+  /** One that allows subqueries, but no windows or functions that give rows. */
+  Clause(Scope scope) {
+    this(scope, null, null);
+  }
+
+  Clause(Scope scope, @Nullable Windows windows, @Nullable SetFunctions setFunctions) {
+    this.scope = scope;
+    this.subqueries = new Subqueries(scope);
+    this.windows = windows;
+    this.setFunctions = setFunctions;
+  }
+
+  Scope scope() {
+    return scope;
+  }
+
+  Subqueries subqueries() {
+    return subqueries;
+  }
+
+  /** A binder that allows no aggregates. */
+  Binder binder(String name) {
+    return new Binder(this, null, name);
+  }
+
+  Expression window(Binder binder, Syntax.Windowed call, String place) {
+    if (windows == null) {
+      throw Errors.windowing("window functions are not allowed in " + place);
+    }
+    return windows.bind(binder, call);
+  }
+
+  /** Returns null for an ordinary function or aggregate. */
+  @Nullable Expression special(Binder binder, Syntax.Call call, String place) {
+    if (call.name().equals("grouping") && !call.hasAggregateClause()) {
+      return binder.grouping().setOf(call.arguments().stream().map(binder::bind).toList());
+    }
+    if (Windows.needsWindow(call.name())) {
+      throw Errors.windowing("window function " + call.name() + " requires an OVER clause");
+    }
+    if (!SetFunctions.givesRows(call.name())) {
+      return null;
+    }
+    if (setFunctions == null) {
+      throw Errors.unsupported(call.name() + "() in " + place);
+    }
+    return setFunctions.value(binder, call);
+  }
+}

@@ -1,0 +1,85 @@
+package io.tallow.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.syntax.From;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Binds FROM. */
+final class FromBinder {
+  private FromBinder() {}
+
+  static Relation bind(Scope scope, From from) {
+    return bind(scope, scope, from);
+  }
+
+  /** {@code lateral} also sees the items before this one. */
+  private static Relation bind(Scope scope, Scope lateral, From from) {
+    return switch (from) {
+      case From.Table(TableName name) -> table(scope, name).as(name, List.of());
+      case From.Subquery inner -> {
+        Relation rows = QueryBinder.bind(inner.lateral() ? lateral : scope, inner.query());
+        yield Relation.of(rows.node(), rows.names(), rows.values());
+      }
+      case From.Function function ->
+          function(lateral, function, new Name(function.call().name(), true));
+      case From.Aliased(From inner, Name alias, List<Name> columns) -> {
+        Relation rows =
+            inner instanceof From.Function function
+                ? function(lateral, function, alias)
+                : bind(scope, lateral, inner);
+        yield rows.as(new TableName(null, alias), columns);
+      }
+      case From.Join join -> {
+        Relation left = bind(scope, lateral, join.left());
+        Relation right = bind(scope, lateral.inner(left), join.right());
+        yield new JoinBinder(scope, join, left, right).bind();
+      }
+    };
+  }
+
+  private static Relation table(Scope scope, TableName name) {
+    WithQuery with = scope.withQuery(name);
+    if (with != null) {
+      return with.use();
+    }
+    return switch (requireNonNull(scope.tables()).find(name)) {
+      case Tables.Stored(TableSchema table, int regions) ->
+          Relation.of(scope.ids().table(table, regions));
+      case Tables.Listed(SystemTable rows) -> Relation.of(rows, scope.ids());
+    };
+  }
+
+  /** A function's one column is named after its alias. */
+  private static Relation function(Scope lateral, From.Function function, Name alias) {
+    Clause clause = new Clause(lateral.inner(Relation.oneRow()));
+    Binder binder = clause.binder("functions in FROM");
+    SetFunctions series = new SetFunctions(lateral.ids());
+    Syntax.Call call = function.call();
+    boolean givesRows = SetFunctions.givesRows(call.name());
+    List<Expression> values =
+        new ArrayList<>(givesRows ? series.values(binder, call) : List.of(binder.bind(call)));
+    List<String> names =
+        new ArrayList<>(
+            Collections.nCopies(values.size(), values.size() == 1 ? alias.text() : call.name()));
+    if (function.withOrdinality()) {
+      values.add(givesRows ? series.ordinal() : Constant.of(ValueType.BIGINT, 1));
+      names.add("ordinality");
+    }
+    Node before = clause.subqueries().attach(Node.ONE_ROW, values);
+    Node rows = series.addTo(before, clause.subqueries()::attach, each -> each);
+    return Relation.of(rows, names, values).as(new TableName(null, alias), List.of());
+  }
+}

@@ -1,0 +1,108 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.TimeRange;
+import io.tallow.sql.syntax.Errors;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The buckets that one query fills, and the values that it fills them with. */
+final class GapFilling {
+  private final ColumnIds ids;
+  private final Map<Node.Filled, Column> filled = new LinkedHashMap<>();
+  private Grouping.@Nullable GapFill buckets;
+  private TimeRange range = TimeRange.ALL;
+
+  GapFilling(ColumnIds ids) {
+    this.ids = ids;
+  }
+
+  boolean isUsed() {
+    return buckets != null || !filled.isEmpty();
+  }
+
+  boolean defines(Column column) {
+    return filled.containsValue(column);
+  }
+
+  void setBuckets(Grouping.GapFill call) {
+    if (buckets != null && !buckets.equals(call)) {
+      throw Errors.unsupported("more than one time_bucket_gapfill() in a query");
+    }
+    buckets = call;
+  }
+
+  Expression filled(Plan.Fill fill, Expression value) {
+    if (Expressions.reads(value, this::defines)) {
+      throw Errors.unsupported("locf() or interpolate() in another locf() or interpolate()");
+    }
+    return filled.computeIfAbsent(new Node.Filled(fill, value), _ -> ids.next(value.type()));
+  }
+
+  List<Expression> values() {
+    return filled.keySet().stream().map(Node.Filled::value).toList();
+  }
+
+  /** Finds the range to fill, and returns the rows within it. They pass the conditions. */
+  Node restrict(Node rows, List<Expression> conditions) {
+    if (buckets == null) {
+      return rows;
+    }
+    Expression time = buckets.time();
+    if (buckets.stated() != null) {
+      range = buckets.stated();
+      return Nodes.where(
+          rows,
+          List.of(
+              Expressions.test(
+                  Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())),
+              Expressions.test(
+                  Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last()))));
+    }
+    for (Expression condition : conditions) {
+      TimeRange stated = TimeRange.statedBy(condition, time);
+      range = stated == null ? range : range.intersect(stated);
+    }
+    if (range.first() == Long.MIN_VALUE || range.last() == Long.MAX_VALUE) {
+      throw Errors.invalid(
+          "time_bucket_gapfill() needs a start and a finish, in WHERE or as its last arguments");
+    }
+    return rows;
+  }
+
+  /**
+   * {@code over} rewrites an expression over rows as one over the groups, which have these keys.
+   */
+  Node plan(Node groups, Map<Expression, Column> keys, UnaryOperator<Expression> over) {
+    if (buckets == null) {
+      if (!filled.isEmpty()) {
+        throw Grouping.error("locf() and interpolate() need time_bucket_gapfill() in GROUP BY");
+      }
+      return groups;
+    }
+    Column bucket = keys.get(buckets.key());
+    if (bucket == null) {
+      throw Grouping.error("time_bucket_gapfill() must be one of the GROUP BY expressions");
+    }
+    Map<Column, Node.Filled> values = new LinkedHashMap<>();
+    filled.forEach((each, column) ->
+        values.put(column, new Node.Filled(each.fill(), over.apply(each.value()))));
+    return new Node.FillGaps(
+        groups,
+        new Plan.BucketRange(buckets.bucketOfTime(), buckets.step(), range),
+        bucket,
+        keys.values().stream().filter(key -> !key.equals(bucket)).toList(),
+        values);
+  }
+}

@@ -1,0 +1,172 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.plan.Comparison;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.From;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Binds one join of FROM. */
+final class JoinBinder {
+  private final Scope scope;
+  private final From.Join written;
+  private final Relation left;
+  private final Relation right;
+  private final Clause clause;
+  private final List<Expression> conditions = new ArrayList<>();
+
+  JoinBinder(Scope scope, From.Join written, Relation left, Relation right) {
+    From.JoinKind kind = written.kind();
+    boolean keepsRight = kind == From.JoinKind.RIGHT || kind == From.JoinKind.FULL;
+    this.scope = scope;
+    this.written = written;
+    this.left = keepsRight ? left.materialized(scope.ids()) : left;
+    this.right =
+        kind == From.JoinKind.LEFT || kind == From.JoinKind.FULL
+            ? right.materialized(scope.ids())
+            : right;
+    this.clause =
+        new Clause(
+            scope.inner(both(Expressions.concat(this.left.columns(), this.right.columns()))));
+    if ((keepsRight || written.asOf())
+        && Node.Join.of(Node.Kind.INNER, this.left.node(), this.right.node(), List.of())
+            .isDependent()) {
+      throw Errors.syntax("the join must be INNER or LEFT, and not ASOF, for a LATERAL reference");
+    }
+    Set<List<String>> names = new HashSet<>();
+    for (Relation.Range range : clause.scope().relation().ranges()) {
+      Name database = range.name().qualifier();
+      if (!names.add(
+          List.of(database == null ? "" : database.text(), range.name().name().text()))) {
+        throw new TallowException(
+            ErrorCode.DUPLICATE_ALIAS,
+            "table name " + range.name().name() + " specified more than once");
+      }
+    }
+  }
+
+  private Relation both(List<Relation.Named> columns) {
+    Node pairs = Node.Join.of(Node.Kind.INNER, left.node(), right.node(), List.of());
+    return new Relation(pairs, columns, Expressions.concat(left.ranges(), right.ranges()));
+  }
+
+  Relation bind() {
+    Relation joined = clause.scope().relation();
+    if (written.on() != null) {
+      Expression on = clause.binder("JOIN/ON").bind(written.on(), ValueType.BOOLEAN, "JOIN/ON");
+      conditions.addAll(Expressions.conjuncts(on));
+    } else if (written.natural() || !written.using().isEmpty()) {
+      joined = both(using(written.natural() ? commonNames() : written.using()));
+    }
+    if (written.asOf()) {
+      return joined.over(asOf());
+    }
+    return joined.over(
+        switch (written.kind()) {
+          case INNER ->
+              Nodes.where(clause.subqueries().attach(joined.node(), conditions), conditions);
+          case LEFT -> outer(Node.Kind.LEFT, left.node(), right.node());
+          case RIGHT -> outer(Node.Kind.LEFT, right.node(), left.node());
+          case FULL -> outer(Node.Kind.FULL, left.node(), right.node());
+        });
+  }
+
+  /** A subquery of ON goes to the first side if it reads only that, and else to the second. */
+  private Node.Join outer(Node.Kind kind, Node first, Node second) {
+    Subqueries subqueries = clause.subqueries();
+    Node prepared = first;
+    for (Column column : Expressions.columns(conditions)) {
+      if (subqueries.readBy(List.of(column)).stream().noneMatch(Nodes.of(second))) {
+        prepared = subqueries.attach(prepared, List.of(column));
+      }
+    }
+    List<Column> rest =
+        Expressions.columns(conditions).stream().filter(Nodes.of(prepared).negate()).toList();
+    Node.Join join = Node.Join.of(kind, prepared, subqueries.attach(second, rest), conditions);
+    if ((kind == Node.Kind.FULL || written.asOf()) && join.isDependent()) {
+      throw Errors.unsupported("a subquery that reads both sides of a FULL or an ASOF join");
+    }
+    return join;
+  }
+
+  private Node asOf() {
+    if (written.kind() != From.JoinKind.INNER && written.kind() != From.JoinKind.LEFT) {
+      throw Errors.unsupported("ASOF " + written.kind() + " JOIN");
+    }
+    Node.Join join = outer(Node.Kind.LEFT, left.node(), right.node());
+    List<Comparison> bounds =
+        conditions.stream()
+            .map(condition -> Comparison.across(condition, Nodes.of(join.right())))
+            .filter(Objects::nonNull)
+            .filter(comparison -> !comparison.isEquality())
+            .toList();
+    if (bounds.isEmpty()) {
+      throw Errors.syntax(
+          "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
+    }
+    // The first inequality says what is nearest. Any other only limits the search.
+    Comparison bound = bounds.getFirst();
+    List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
+    if (written.kind() == From.JoinKind.LEFT) {
+      return join.nearest(order, null);
+    }
+    Column found = scope.ids().next(ValueType.BOOLEAN);
+    return Nodes.where(join.nearest(order, found), List.of(found));
+  }
+
+  private List<Name> commonNames() {
+    return left.names().stream()
+        .filter(right.names()::contains)
+        .map(name -> new Name(name, true))
+        .toList();
+  }
+
+  /** Adds the conditions of USING, and returns the columns with each pair merged into one. */
+  private List<Relation.Named> using(List<Name> names) {
+    Binder binder = clause.binder("JOIN/USING");
+    List<Relation.Named> merged = new ArrayList<>();
+    List<Relation.Named> lefts = new ArrayList<>(left.columns());
+    List<Relation.Named> rights = new ArrayList<>(right.columns());
+    for (Name name : names) {
+      Relation.Named one = take(name, lefts, "left");
+      List<Syntax> pair = List.of(one.syntax(), take(name, rights, "right").syntax());
+      // In an as-of join the last column is the one to be near in.
+      String symbol = written.asOf() && merged.size() == names.size() - 1 ? ">=" : "=";
+      conditions.add(binder.bind(new Syntax.Operator(symbol, pair)));
+      List<Expression> values = binder.unify(pair, "JOIN/USING");
+      Expression value =
+          switch (written.kind()) {
+            case INNER, LEFT -> values.getFirst();
+            case RIGHT -> values.getLast();
+            case FULL -> Expressions.orElse(values.getFirst(), values.getLast());
+          };
+      merged.add(new Relation.Named(one.name(), value));
+    }
+    return Expressions.concat(merged, Expressions.concat(lefts, rights));
+  }
+
+  private static Relation.Named take(Name name, List<Relation.Named> columns, String side) {
+    Relation.Named column = Relation.find(name, columns);
+    if (column == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_COLUMN,
+          "column " + name + " specified in USING clause does not exist in " + side + " table");
+    }
+    columns.remove(column);
+    return column;
+  }
+}

@@ -1,0 +1,86 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names in sight at one place of a statement: its own FROM, then those of the queries around
+ * it.
+ *
+ * @param tables null where no subquery may stand
+ * @param with a query that a WITH clause names from here inwards
+ */
+record Scope(
+    Context context,
+    @Nullable Tables tables,
+    ColumnIds ids,
+    @Nullable Scope outer,
+    Relation relation,
+    @Nullable WithQuery with) {
+
+  /** Within it, the columns of a relation hide others of the same name. */
+  Scope inner(Relation rows) {
+    return new Scope(context, tables, ids, this, rows, null);
+  }
+
+  Scope inner(WithQuery query) {
+    return new Scope(context, tables, ids, this, Relation.oneRow(), query);
+  }
+
+  @Nullable WithQuery withQuery(TableName table) {
+    if (table.qualifier() != null) {
+      return null;
+    }
+    if (with != null && with.name().text().equals(table.name().text())) {
+      return with;
+    }
+    return outer == null ? null : outer.withQuery(table);
+  }
+
+  Relation.Named resolve(Syntax.ColumnName reference) {
+    Name name = reference.column();
+    Relation.Named found =
+        reference.table() == null ? find(name) : Relation.find(name, columnsOf(reference.table()));
+    if (found == null) {
+      String hint =
+          name.quoted()
+              ? "; double quotes mean a name in exact case, and text takes single ones"
+              : "";
+      throw new TallowException(
+          ErrorCode.UNKNOWN_COLUMN, "column " + name + " does not exist" + hint);
+    }
+    return found;
+  }
+
+  private Relation.@Nullable Named find(Name name) {
+    Relation.Named found = Relation.find(name, relation.columns());
+    return found != null || outer == null ? found : outer.find(name);
+  }
+
+  List<Relation.Named> columnsOf(TableName table) {
+    List<Relation.Named> columns = relation.columnsOf(table);
+    if (columns != null) {
+      return columns;
+    }
+    if (outer == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
+    }
+    return outer.columnsOf(table);
+  }
+
+  /** Whether a column belongs to a query around this one. */
+  boolean isOuter(Column column) {
+    return outer != null
+        && (Nodes.provides(outer.relation.node(), column) || outer.isOuter(column));
+  }
+}

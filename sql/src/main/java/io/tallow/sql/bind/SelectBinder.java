@@ -1,0 +1,126 @@
+package io.tallow.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Syntax;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one SELECT clause by clause, in the order in which the clauses take effect. */
+final class SelectBinder {
+  private final Scope scope;
+  private final Body.Select written;
+  private final Grouping grouping;
+  private final Windows windows;
+  private final SetFunctions setFunctions;
+  private final Clause clause;
+  private final Binder binder;
+  private Node node;
+
+  /** Rewrites an expression over FROM as one over {@link #node}. */
+  private UnaryOperator<Expression> over = expression -> expression;
+
+  /** The scope's own relation is that of FROM. */
+  SelectBinder(Scope scope, Body.Select written) {
+    this.scope = scope;
+    this.written = written;
+    this.grouping = new Grouping(scope);
+    this.windows = new Windows(scope, written.windows());
+    this.setFunctions = new SetFunctions(scope.ids());
+    this.clause = new Clause(scope, windows, setFunctions);
+    this.binder = new Binder(clause, grouping, "SELECT");
+    this.node = scope.relation().node();
+  }
+
+  Relation bind(Query query) {
+    if (written.where() != null) {
+      Clause where = new Clause(scope);
+      Expression condition =
+          where.binder("WHERE").bind(written.where(), ValueType.BOOLEAN, "WHERE");
+      node = where.subqueries().attach(node, List.of(condition));
+      node = Nodes.where(node, Expressions.conjuncts(condition));
+    }
+    SelectList select = new SelectList(binder, scope, written.items());
+    for (List<Syntax> set : written.groupingSets()) {
+      grouping.addSet(set.stream().map(select::groupKey).toList());
+    }
+    Expression having =
+        written.having() == null
+            ? null
+            : binder.bind(written.having(), ValueType.BOOLEAN, "HAVING");
+    List<RowOrder> order = query.orderBy().stream().map(select::sortKey).toList();
+    List<Expression> distinctOn =
+        written.distinctOn().stream()
+            .map(key -> select.sortKey(new Query.Order(key, false, false)).key())
+            .toList();
+    if (written.distinct() && !select.values().containsAll(Expressions.keys(order))) {
+      throw Errors.syntax("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+
+    if (grouping.isUsed() || having != null) {
+      group(having);
+    }
+    node = windows.addTo(node, this::prepared, over);
+    node = setFunctions.addTo(node, this::prepared, over);
+    List<Expression> sorted = Expressions.concat(Expressions.keys(order), distinctOn);
+    node = prepared(node, Expressions.concat(select.values(), sorted));
+    if (written.distinct()) {
+      distinct(select.values());
+    }
+    Ordering ordering = new Ordering(scope, query, Expressions.mapKeys(order, over));
+    return select.over(ordering.apply(node, Expressions.map(distinctOn, over)), over);
+  }
+
+  /** The rows with the subqueries that some expressions over FROM need. */
+  private Node prepared(Node rows, List<Expression> expressions) {
+    return clause.subqueries().attach(rows, Expressions.map(expressions, over), over);
+  }
+
+  private void group(@Nullable Expression having) {
+    List<Expression> early = grouping.inputs();
+    for (Column column :
+        clause
+            .subqueries()
+            .readBy(having == null ? early : Expressions.concat(early, List.of(having)))) {
+      if (windows.defines(column)) {
+        throw Errors.windowing(
+            "window functions are not allowed in aggregates, GROUP BY or HAVING");
+      }
+      if (setFunctions.defines(column)) {
+        throw Errors.unsupported("a function that gives rows in an aggregate, GROUP BY or HAVING");
+      }
+    }
+    node = grouping.plan(prepared(node, early), Nodes.conditionsOf(node));
+    over = grouping::output;
+    node = grouping.filled(prepared(node, grouping.filledValues()));
+    if (having != null) {
+      node =
+          Nodes.where(prepared(node, List.of(having)), Expressions.conjuncts(over.apply(having)));
+    }
+  }
+
+  private void distinct(List<Expression> values) {
+    Map<Expression, Column> columns = new HashMap<>();
+    Map<Column, Expression> keys = new LinkedHashMap<>();
+    for (Expression value : values) {
+      Column key = columns.computeIfAbsent(value, _ -> scope.ids().next(value.type()));
+      keys.put(key, over.apply(value));
+    }
+    node = new Node.Group(node, keys, Map.of());
+    over = value -> requireNonNull(columns.get(value));
+  }
+}

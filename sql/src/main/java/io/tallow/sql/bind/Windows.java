@@ -1,0 +1,195 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.WindowCall;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.Window;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** The window functions of one SELECT, gathered by partition and order. */
+final class Windows {
+  private static final Map<String, WindowCall.Kind> FUNCTIONS =
+      EnumSet.complementOf(EnumSet.of(WindowCall.Kind.AGGREGATE)).stream()
+          .collect(Collectors.toMap(kind -> kind.name().toLowerCase(Locale.ROOT), kind -> kind));
+
+  private record Sorting(List<Expression> partition, List<RowOrder> order) {}
+
+  private final Scope scope;
+  private final Map<String, Window.Spelled> named = new HashMap<>();
+  private final Map<Sorting, Map<WindowCall, Column>> calls = new LinkedHashMap<>();
+
+  Windows(Scope scope, Map<String, Window.Spelled> definitions) {
+    this.scope = scope;
+    definitions.forEach((name, window) -> named.put(name, spelledOut(window)));
+  }
+
+  static boolean needsWindow(String function) {
+    return FUNCTIONS.containsKey(function);
+  }
+
+  boolean defines(Column column) {
+    return calls.values().stream().anyMatch(each -> each.containsValue(column));
+  }
+
+  Expression bind(Binder binder, Syntax.Windowed written) {
+    Window.Spelled window = spelledOut(written.window());
+    Sorting sorting =
+        new Sorting(
+            window.partitionBy().stream().map(binder::bind).toList(),
+            window.orderBy().stream()
+                .map(key ->
+                    new RowOrder(binder.bind(key.value()), key.descending(), key.nullsFirst()))
+                .toList());
+    WindowCall.Frame frame =
+        new Frames(binder, sorting.order)
+            .bind(Objects.requireNonNullElse(window.frame(), Window.Frame.DEFAULT));
+    Syntax.Call call = written.call();
+    WindowCall.Kind kind = FUNCTIONS.get(call.name());
+    if (written.ignoreNulls() && (kind == null || !kind.picksAValue())) {
+      throw Errors.windowing(call.name() + "() does not take IGNORE NULLS");
+    }
+    if (kind == null) {
+      return aggregate(binder, call, sorting, frame);
+    }
+    if (call.hasAggregateClause()) {
+      throw Errors.unsupported("DISTINCT, ORDER BY or FILTER in " + call.name() + "()");
+    }
+    List<Expression> arguments = arguments(kind, new Arguments(binder, call));
+    ValueType type =
+        switch (kind) {
+          case ROW_NUMBER, RANK, DENSE_RANK -> ValueType.BIGINT;
+          case PERCENT_RANK, CUME_DIST -> ValueType.DOUBLE;
+          case NTILE -> ValueType.INTEGER;
+          default -> arguments.getFirst().type();
+        };
+    return add(sorting, new WindowCall(kind, arguments, written.ignoreNulls(), null, frame), type);
+  }
+
+  private static List<Expression> arguments(WindowCall.Kind kind, Arguments arguments) {
+    return switch (kind) {
+      case NTILE -> List.of(arguments.expect(1, 1).get(0, ValueType.BIGINT));
+      case FIRST_VALUE, LAST_VALUE -> List.of(arguments.expect(1, 1).get(0));
+      case NTH_VALUE -> List.of(arguments.expect(2, 2).get(0), arguments.get(1, ValueType.BIGINT));
+      case LAG, LEAD -> {
+        Syntax.Call call = arguments.expect(1, 3).call();
+        Syntax fallback = arguments.count() == 3 ? call.argument(2) : Syntax.Untyped.NULL;
+        List<Expression> values =
+            arguments.binder().unify(List.of(call.argument(0), fallback), arguments.function());
+        Expression distance =
+            arguments.count() > 1
+                ? arguments.get(1, ValueType.BIGINT)
+                : Constant.of(ValueType.BIGINT, 1);
+        yield List.of(values.getFirst(), distance, values.getLast());
+      }
+      default -> {
+        arguments.expect(0, 0);
+        yield List.of();
+      }
+    };
+  }
+
+  /** Binds it as an ordinary aggregate of a grouping of its own, and takes over its reductions. */
+  private Expression aggregate(
+      Binder binder, Syntax.Call call, Sorting sorting, WindowCall.Frame frame) {
+    if (call.distinct() || !call.orderBy().isEmpty() || call.withinGroup() != null) {
+      throw Errors.unsupported("DISTINCT, ORDER BY or WITHIN GROUP in a window function");
+    }
+    // The arguments may hold aggregates of the query itself, so they are bound first.
+    UnaryOperator<Syntax> bound =
+        each ->
+            each instanceof Syntax.Star || binder.isUntyped(each)
+                ? each
+                : new Syntax.Bound(binder.bind(each));
+    Syntax filter = call.filter() == null ? null : bound.apply(call.filter());
+    var plain =
+        new Syntax.Call(
+            call.name(),
+            call.arguments().stream().map(bound).toList(),
+            false,
+            List.of(),
+            filter,
+            null);
+    Grouping own = new Grouping(scope);
+    Expression value = new Binder(new Clause(scope), own, "a window function").bind(plain);
+    if (own.reductions().isEmpty()) {
+      throw Errors.windowing(call.name() + "() is neither a window function nor an aggregate");
+    }
+    Map<Column, Expression> results = new HashMap<>();
+    own.reductions()
+        .forEach((reduction, column) -> {
+          var each = new WindowCall(WindowCall.Kind.AGGREGATE, List.of(), false, reduction, frame);
+          results.put(column, add(sorting, each, column.type()));
+        });
+    return Expressions.replace(value, results);
+  }
+
+  private Column add(Sorting sorting, WindowCall call, ValueType type) {
+    Node step =
+        new Node.Window(
+            Node.ONE_ROW, sorting.partition, sorting.order, Map.of(new Column(-1, type), call));
+    if (Nodes.readBy(step).stream().anyMatch(this::defines)) {
+      throw Errors.windowing("window function calls cannot be nested");
+    }
+    return calls
+        .computeIfAbsent(sorting, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(call, _ -> scope.ids().next(type));
+  }
+
+  /** {@code prepare} adds the subqueries that the calls need. */
+  Node addTo(
+      Node rows, BiFunction<Node, List<Expression>, Node> prepare, UnaryOperator<Expression> over) {
+    Node result = rows;
+    for (var each : calls.entrySet()) {
+      Map<Column, WindowCall> byColumn = new LinkedHashMap<>();
+      each.getValue().forEach((call, column) -> byColumn.put(column, call));
+      Node window = new Node.Window(result, each.getKey().partition, each.getKey().order, byColumn);
+      List<Expression> read = Nodes.expressions(window);
+      result = Nodes.map(window, input -> prepare.apply(input, read), over);
+    }
+    return result;
+  }
+
+  private Window.Spelled spelledOut(Window window) {
+    if (!(window instanceof Window.Spelled own)) {
+      return find(((Window.Named) window).name());
+    }
+    if (own.base() == null) {
+      return own;
+    }
+    Window.Spelled base = find(own.base());
+    if (!own.partitionBy().isEmpty()
+        || (!own.orderBy().isEmpty() && !base.orderBy().isEmpty())
+        || base.frame() != null) {
+      throw Errors.windowing(
+          "cannot override the partition, order or frame of window " + own.base());
+    }
+    return new Window.Spelled(
+        null, base.partitionBy(), Expressions.concat(base.orderBy(), own.orderBy()), own.frame());
+  }
+
+  private Window.Spelled find(Name name) {
+    Window.Spelled window = named.get(name.text());
+    if (window == null) {
+      throw Errors.windowing("window " + name + " does not exist");
+    }
+    return window;
+  }
+}

@@ -1,0 +1,88 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query that a WITH clause names. */
+final class WithQuery {
+  private final Query.With written;
+  private final Scope scope;
+  private final int slot;
+  private Relation rows;
+  private Node.@Nullable Recursion recursion;
+  private boolean shared;
+  private int uses;
+
+  WithQuery(Scope scope, Query.With written) {
+    this.scope = scope;
+    this.written = written;
+    this.slot = scope.ids().slot();
+    if (!written.recursive()) {
+      rows = bind(written.query());
+      // A filtered table is read anew for each use, so that each can have its own filters.
+      shared = written.uses() > 1 && Nodes.tableOf(rows.node()) == null;
+      return;
+    }
+    Query query = written.query();
+    if (!(query.body() instanceof Body.SetOperation union)
+        || union.operator() != Body.SetOperator.UNION
+        || !query.equals(new Query(List.of(), union, List.of(), null, false, null))) {
+      throw Errors.unsupported("a recursive query other than \"start UNION [ALL] step\"");
+    }
+    rows = bind(Query.of(union.left()));
+    shared = true;
+    recursion = new Node.Recursion(step(union.right()), !union.all());
+  }
+
+  private Relation bind(Query query) {
+    return QueryBinder.bind(scope, query).as(new TableName(null, name()), written.columns());
+  }
+
+  private Projection step(Body body) {
+    Relation step = QueryBinder.bind(scope.inner(this), Query.of(body));
+    if (uses > 1) {
+      throw Errors.syntax("recursive reference to " + name() + " must not appear more than once");
+    }
+    if (step.columns().size() != rows.columns().size()) {
+      throw Errors.syntax("each UNION query must have the same number of columns");
+    }
+    Binder binder = new Clause(scope).binder("UNION");
+    List<Expression> values = new ArrayList<>();
+    for (Relation.Named column : step.columns()) {
+      ValueType type = rows.columns().get(values.size()).value().type();
+      values.add(binder.bind(column.syntax(), type, "a recursive UNION"));
+    }
+    return new Projection(step.node(), values);
+  }
+
+  Name name() {
+    return written.name();
+  }
+
+  /** Its rows, for one place that names it. */
+  Relation use() {
+    uses++;
+    if (!shared) {
+      return uses == 1 ? rows : bind(written.query());
+    }
+    List<Column> columns = scope.ids().like(rows.values());
+    return Relation.of(new Node.Shared(slot, columns), rows.names(), columns);
+  }
+
+  /** The step that makes its rows for a body which uses them. */
+  Node around(Node body) {
+    return shared && uses > 0 ? new Node.Let(slot, rows.projection(), recursion, body) : body;
+  }
+}

@@ -1,0 +1,31 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.ValueType;
+import java.util.List;
+
+/** Hands out the ids of one statement's columns. */
+public final class ColumnIds {
+  private int next;
+
+  public Column next(ValueType type) {
+    return new Column(next++, type);
+  }
+
+  public List<Column> like(List<? extends Expression> values) {
+    return values.stream().map(value -> next(value.type())).toList();
+  }
+
+  /** A number for a {@link Node.Let}. */
+  public int slot() {
+    return next++;
+  }
+
+  public Node.Table table(TableSchema schema, int regions) {
+    Node.Table table = new Node.Table(schema, regions, next);
+    next = Math.addExact(next, schema.nextColumnId());
+    return table;
+  }
+}

@@ -1,0 +1,237 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.sql.api.Page;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Walks and rebuilds trees of {@link Node}s. */
+public final class Nodes {
+  private Nodes() {}
+
+  /** The rows of a step at which all conditions hold. */
+  public static Node where(Node input, List<Expression> conditions) {
+    if (conditions.isEmpty()) {
+      return input;
+    }
+    return input instanceof Node.Filter filter
+        ? new Node.Filter(filter.input(), Expressions.concat(filter.conditions(), conditions))
+        : new Node.Filter(input, conditions);
+  }
+
+  public static Node compute(Node input, Map<Column, Expression> values) {
+    return values.isEmpty() ? input : new Node.Compute(input, values);
+  }
+
+  /** The table, if the step does no more than read and filter one. */
+  public static Node.@Nullable Table tableOf(Node node) {
+    Node unfiltered = node instanceof Node.Filter filter ? filter.input() : node;
+    return unfiltered instanceof Node.Table table ? table : null;
+  }
+
+  public static List<Expression> conditionsOf(Node node) {
+    return node instanceof Node.Filter filter ? filter.conditions() : List.of();
+  }
+
+  public static List<Node> inputs(Node node) {
+    return switch (node) {
+      case Node.Table _, Node.Values _, Node.Shared _ -> List.of();
+      case Node.Filter filter -> List.of(filter.input());
+      case Node.Compute compute -> List.of(compute.input());
+      case Node.Group group -> List.of(group.input());
+      case Node.Top top -> List.of(top.input());
+      case Node.Window window -> List.of(window.input());
+      case Node.Expand expand -> List.of(expand.input());
+      case Node.FillGaps fill -> List.of(fill.input());
+      case Node.Join join -> List.of(join.left(), join.right());
+      case Node.Union union -> union.branches().stream().map(Projection::input).toList();
+      case Node.Let let ->
+          let.recursion() == null
+              ? List.of(let.definition().input(), let.body())
+              : List.of(let.definition().input(), let.recursion().step().input(), let.body());
+    };
+  }
+
+  /** Whether the step, or any below it, passes a test. */
+  public static boolean any(Node node, Predicate<Node> wanted) {
+    if (wanted.test(node)) {
+      return true;
+    }
+    for (Node input : inputs(node)) {
+      if (any(input, wanted)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a column is in the step's result. */
+  public static boolean provides(Node node, Column column) {
+    return switch (node) {
+      case Node.Table table ->
+          column.id() >= table.firstId()
+              && column.id() < table.firstId() + table.schema().nextColumnId();
+      case Node.Values values -> values.columns().contains(column);
+      case Node.Shared shared -> shared.columns().contains(column);
+      case Node.Union union -> union.columns().contains(column);
+      case Node.Group group ->
+          group.keys().containsKey(column) || group.reductions().containsKey(column);
+      case Node.Filter filter -> provides(filter.input(), column);
+      case Node.Top top -> provides(top.input(), column);
+      case Node.Let let -> provides(let.body(), column);
+      case Node.Compute compute ->
+          compute.values().containsKey(column) || provides(compute.input(), column);
+      case Node.Window window ->
+          window.calls().containsKey(column) || provides(window.input(), column);
+      case Node.FillGaps fill ->
+          fill.filled().containsKey(column) || provides(fill.input(), column);
+      case Node.Expand expand ->
+          column.equals(expand.value())
+              || column.equals(expand.ordinal())
+              || provides(expand.input(), column);
+      case Node.Join join ->
+          column.equals(join.mark())
+              || (join.kind().showsRight() && provides(join.right(), column))
+              || provides(join.left(), column);
+    };
+  }
+
+  /** A test for the columns in a step's result. */
+  public static Predicate<Column> of(Node node) {
+    return column -> provides(node, column);
+  }
+
+  /** The step's own expressions. */
+  public static List<Expression> expressions(Node node) {
+    List<Expression> all = new ArrayList<>();
+    var _ = map(node, input -> input, visitor(all::add));
+    return all;
+  }
+
+  /** The columns that the step's own expressions read. */
+  public static Set<Column> readBy(Node node) {
+    return Expressions.columns(expressions(node));
+  }
+
+  /** The columns that are read anywhere in a tree. */
+  public static Set<Column> referenced(Node node) {
+    Set<Column> columns = new LinkedHashSet<>();
+    var _ = mapExpressions(node, visitor(each -> Expressions.addColumns(each, columns)));
+    return columns;
+  }
+
+  private static UnaryOperator<Expression> visitor(Consumer<Expression> action) {
+    return expression -> {
+      action.accept(expression);
+      return expression;
+    };
+  }
+
+  /** Changes every expression in a tree. */
+  public static Node mapExpressions(Node node, UnaryOperator<Expression> change) {
+    return map(node, input -> mapExpressions(input, change), change);
+  }
+
+  /** Changes every step of a tree, each after its inputs. */
+  public static Node upwards(Node node, UnaryOperator<Node> change) {
+    return change.apply(mapInputs(node, input -> upwards(input, change)));
+  }
+
+  public static Node mapInputs(Node node, UnaryOperator<Node> change) {
+    return map(node, change, expression -> expression);
+  }
+
+  /** Puts rows in the place of each {@link Node.Shared} with a slot. */
+  public static Node fill(Node node, int slot, Page rows) {
+    return upwards(
+        node,
+        each ->
+            each instanceof Node.Shared shared && shared.slot() == slot
+                ? new Node.Values(shared.columns(), rows)
+                : each);
+  }
+
+  /** The step with other inputs, and with its own expressions changed. */
+  public static Node map(Node node, UnaryOperator<Node> inputs, UnaryOperator<Expression> change) {
+    return switch (node) {
+      case Node.Table _, Node.Values _, Node.Shared _ -> node;
+      case Node.Filter filter ->
+          new Node.Filter(
+              inputs.apply(filter.input()), Expressions.map(filter.conditions(), change));
+      case Node.Compute compute ->
+          new Node.Compute(inputs.apply(compute.input()), mapValues(compute.values(), change));
+      case Node.Group group ->
+          new Node.Group(
+              inputs.apply(group.input()),
+              mapValues(group.keys(), change),
+              mapValues(group.reductions(), each -> Expressions.map(each, change)));
+      case Node.Top top ->
+          new Node.Top(
+              inputs.apply(top.input()),
+              Expressions.mapKeys(top.order(), change),
+              top.partitionKeys(),
+              top.offset(),
+              top.count());
+      case Node.Window window ->
+          new Node.Window(
+              inputs.apply(window.input()),
+              Expressions.map(window.partition(), change),
+              Expressions.mapKeys(window.order(), change),
+              mapValues(window.calls(), call -> call.map(change)));
+      case Node.Union union ->
+          new Node.Union(
+              union.columns(),
+              union.branches().stream().map(branch -> branch.map(inputs, change)).toList());
+      case Node.Expand expand ->
+          new Node.Expand(
+              inputs.apply(expand.input()),
+              expand.series().map(change),
+              expand.value(),
+              expand.ordinal());
+      case Node.FillGaps fill -> {
+        // These columns cannot be replaced, but they are read.
+        var _ = Expressions.map(Expressions.concat(fill.series(), List.of(fill.bucket())), change);
+        yield new Node.FillGaps(
+            inputs.apply(fill.input()),
+            fill.range(),
+            fill.bucket(),
+            fill.series(),
+            mapValues(
+                fill.filled(), each -> new Node.Filled(each.fill(), change.apply(each.value()))));
+      }
+      case Node.Let(int slot, var definition, var recursion, Node body) ->
+          new Node.Let(
+              slot,
+              definition.map(inputs, change),
+              recursion == null
+                  ? null
+                  : new Node.Recursion(recursion.step().map(inputs, change), recursion.distinct()),
+              inputs.apply(body));
+      case Node.Join join ->
+          new Node.Join(
+              join.kind(),
+              inputs.apply(join.left()),
+              inputs.apply(join.right()),
+              Expressions.map(join.conditions(), change),
+              join.mark(),
+              join.test() == null ? null : change.apply(join.test()),
+              Expressions.mapKeys(join.order(), change),
+              join.foundLarge());
+    };
+  }
+
+  public static <T> Map<Column, T> mapValues(Map<Column, T> values, UnaryOperator<T> change) {
+    Map<Column, T> changed = new LinkedHashMap<>();
+    values.forEach((column, value) -> changed.put(column, change.apply(value)));
+    return changed;
+  }
+}

@@ -1,0 +1,77 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.api.SqlLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans what storage nodes do for a table and its conditions. */
+final class ScanPlanner {
+
+  /** About how many values one round of a paged scan brings from all regions together. */
+  private static final int PAGE_VALUES = 1 << 20;
+
+  private static final int FEWEST_PAGE_ROWS = 64;
+
+  private final Node.Table table;
+  private final Pushdown pushdown;
+
+  ScanPlanner(Node.Table table, List<Expression> conditions) {
+    this.table = table;
+    this.pushdown = new Pushdown(table.schema(), Expressions.map(conditions, table::inSchema));
+  }
+
+  /** No fewer than the first {@code reach} rows in the order, but unsorted. */
+  Layout rows(Set<Column> columns, List<RowOrder> order, long reach) {
+    List<Column> read = new ArrayList<>(columns.size());
+    columns.forEach(column -> read.add((Column) table.inSchema(column)));
+    int regions = Math.clamp(pushdown.firstTagValues(), 1, Math.max(1, table.regions()));
+    int pageRows = Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (read.size() + 1) / regions);
+    var rows =
+        new ScanPlan.RawRows(
+            read, Expressions.mapKeys(order, table::inSchema), Math.max(1, reach), pageRows);
+    return new Layout(pushdown.scan(rows), List.copyOf(columns));
+  }
+
+  /** The keys and then the reductions, or null if storage nodes cannot compute one of those. */
+  @Nullable Plan groups(
+      List<Expression> keys,
+      List<Reduction> reductions,
+      ScanPlan.@Nullable FirstBuckets first,
+      SqlLimits limits) {
+    List<Aggregate> aggregates =
+        Reduction.mergeable(
+            reductions.stream().map(each -> Expressions.map(each, table::inSchema)).toList());
+    if (aggregates == null) {
+      return null;
+    }
+    var all = Planner.groups(Expressions.map(keys, table::inSchema), aggregates, limits);
+    return pushdown.scan(new ScanPlan.Groups(all.keys(), aggregates, all.maxGroups(), first));
+  }
+
+  /** What lets a scan read only one end of its times, if a step keeps its first few buckets. */
+  static ScanPlan.@Nullable FirstBuckets firstBuckets(Node.Top top, Node.Group group) {
+    Node.Table table = Nodes.tableOf(group.input());
+    if (table == null
+        || top.order().isEmpty()
+        || top.partitionKeys() > 0
+        || top.reach() == Node.NO_LIMIT) {
+      return null;
+    }
+    RowOrder first = top.order().getFirst();
+    return first.key() instanceof Column key
+            && group.keys().get(key) instanceof Expression.Bucket bucket
+            && bucket.input().equals(table.time())
+        ? new ScanPlan.FirstBuckets(
+            (Expression.Bucket) table.inSchema(bucket),
+            first.descending(),
+            Math.max(1, top.reach()))
+        : null;
+  }
+}

@@ -1,0 +1,39 @@
+package io.tallow.sql.rewrite;
+
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Projection;
+import java.util.function.UnaryOperator;
+
+/** Applies the rewrites in their order. */
+record Rewriter(ColumnIds ids) {
+
+  /** Whether a query has no more than filters, groups and sorts over one source. */
+  static boolean isSimple(Node node) {
+    return switch (node) {
+      case Node.Table _, Node.Values _ -> true;
+      case Node.Filter _, Node.Group _, Node.Top _ -> isSimple(Nodes.inputs(node).getFirst());
+      default -> false;
+    };
+  }
+
+  Projection rewrite(Projection query) {
+    Projection result = apply(Inlining.apply(query), new Decorrelation(ids)::apply);
+    result = apply(settle(result), new KnownRows(ids)::apply);
+    result = settle(result);
+    result = result.over(JoinOrder.apply(result.input()));
+    result = settle(apply(result, Narrowing::apply));
+    result = Pruning.apply(apply(result, Narrowing::cutAsOf));
+    return Pruning.apply(Inlining.apply(apply(result, new EarlyGrouping(ids)::apply)));
+  }
+
+  private static Projection settle(Projection query) {
+    Projection inlined = Inlining.apply(query);
+    return Inlining.apply(inlined.over(Filters.pushDown(inlined.input())));
+  }
+
+  private static Projection apply(Projection query, UnaryOperator<Node> rule) {
+    return query.over(Nodes.upwards(query.input(), rule));
+  }
+}

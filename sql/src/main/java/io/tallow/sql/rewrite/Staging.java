@@ -1,0 +1,165 @@
+package io.tallow.sql.rewrite;
+
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Planner;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Sizes;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a query in stages. Tallow keeps no statistics, so it reads a subquery or the smaller side
+ * of a join first, puts those rows into the query, and rewrites the rest knowing them.
+ */
+public final class Staging {
+
+  /** A side with more rows than this is given up, and the other side is tried. */
+  private static final int MOST_ROWS_READ_FIRST = 100_000;
+
+  private final ColumnIds ids;
+  private final Rewriter rewriter;
+  private final Planner planner;
+
+  public Staging(SqlLimits limits, ColumnIds ids) {
+    this.ids = ids;
+    this.rewriter = new Rewriter(ids);
+    this.planner = new Planner(limits, ids, this::plan);
+  }
+
+  public Plan plan(Projection query) {
+    if (Rewriter.isSimple(query.input())) {
+      return planner.plan(query.over(Filters.pushDown(query.input())));
+    }
+    Projection rewritten = rewriter.rewrite(query);
+    Cut cut = new Cut(ids.slot(), readsTable(rewritten.input()));
+    Projection rest = rewritten.over(cut.apply(rewritten.input()));
+    if (cut.let != null) {
+      return shared(cut.let, rest);
+    }
+    return cut.side == null ? planner.plan(rewritten) : joined(cut, cut.side, rest);
+  }
+
+  private Plan shared(Node.Let let, Projection rest) {
+    Plan first = plan(let.definition());
+    if (let.recursion() instanceof Node.Recursion(Projection step, boolean distinct)) {
+      first = new Plan.Repeat(first, rows -> plan(filled(step, let.slot(), rows)), distinct);
+    }
+    return new Plan.Staged(
+        first,
+        rest.types(),
+        rows -> plan(filled(rest, let.slot(), rows)),
+        () -> planner.plan(rest));
+  }
+
+  private static Projection filled(Projection query, int slot, Page rows) {
+    return query.over(Nodes.fill(query.input(), slot, rows));
+  }
+
+  private Plan joined(Cut cut, Node side, Projection rest) {
+    Set<Column> read = Nodes.referenced(rest.input());
+    read.addAll(Expressions.columns(rest.outputs()));
+    List<Column> columns = read.stream().filter(Nodes.of(side)).toList();
+    boolean onTrial = streams(side);
+    Node first = onTrial ? Node.Top.limit(side, MOST_ROWS_READ_FIRST + 1) : side;
+    return new Plan.Staged(
+        plan(new Projection(first, List.copyOf(columns))),
+        rest.types(),
+        rows ->
+            onTrial && rows.size() > MOST_ROWS_READ_FIRST
+                ? plan(cut.close(rest, (join, at) -> join.withLarge(at).with(at, side)))
+                : plan(
+                    cut.close(rest, (join, at) -> join.with(at, new Node.Values(columns, rows)))),
+        () ->
+            planner.plan(
+                cut.close(rest, (join, at) -> join.with(at, new Node.Shared(cut.slot, columns)))));
+  }
+
+  /** Whether a step gives its first rows without holding all of them. */
+  private static boolean streams(Node node) {
+    return switch (node) {
+      case Node.Table _, Node.Expand _, Node.Join _, Node.Window _ -> true;
+      case Node.Filter _, Node.Compute _, Node.Union _ ->
+          Nodes.inputs(node).stream().anyMatch(Staging::streams);
+      default -> false;
+    };
+  }
+
+  private static boolean readsTable(Node node) {
+    return Nodes.any(node, Node.Table.class::isInstance);
+  }
+
+  /** Takes the first part that is worth reading first out of a tree. */
+  private static final class Cut {
+    final int slot;
+
+    /** Rows that are all in memory gain nothing from stages. */
+    final boolean readsTable;
+
+    Node.@Nullable Let let;
+    @Nullable Node side;
+
+    Cut(int slot, boolean readsTable) {
+      this.slot = slot;
+      this.readsTable = readsTable;
+    }
+
+    Node apply(Node node) {
+      if (let != null || side != null) {
+        return node;
+      }
+      if (node instanceof Node.Let found) {
+        let = found;
+        return found.body();
+      }
+      if (!(node instanceof Node.Join join)) {
+        return Nodes.mapInputs(node, this::apply);
+      }
+      if (join.isDependent()) {
+        return join.with(Node.Side.LEFT, apply(join.left()));
+      }
+      Node.Side chosen = readsTable ? choose(join) : null;
+      if (chosen == null) {
+        return Nodes.mapInputs(join, this::apply);
+      }
+      side = chosen == Node.Side.LEFT ? join.left() : join.enoughOfRight();
+      return join.with(chosen, new Node.Shared(slot, List.of()));
+    }
+
+    /** Changes the join from which a side was taken. */
+    Projection close(Projection rest, BiFunction<Node.Join, Node.Side, Node> change) {
+      UnaryOperator<Node> atGap =
+          node -> {
+            for (Node.Side at : Node.Side.values()) {
+              if (node instanceof Node.Join join
+                  && join.side(at) instanceof Node.Shared gap
+                  && gap.slot() == slot) {
+                return change.apply(join, at);
+              }
+            }
+            return node;
+          };
+      return rest.over(Nodes.upwards(rest.input(), atGap));
+    }
+
+    private static Node.@Nullable Side choose(Node.Join join) {
+      if (join.right() instanceof Node.Values || join.foundLarge().size() == 2) {
+        return null;
+      }
+      if (join.conditions().isEmpty()) {
+        // It may turn out to be one row, and so a constant.
+        return join.foundLarge().isEmpty() ? Node.Side.RIGHT : null;
+      }
+      return join.left() instanceof Node.Values || !readsTable(join) ? null : Sizes.smaller(join);
+    }
+  }
+}

@@ -90,7 +90,7 @@ public final class SqlEngine {
       session.transaction().requireUsableFor(statement);
       Context context = Context.describing(session, arguments);
       return switch (statement) {
-        case Query query -> queries.describe(context, query);
+        case Query query -> describe(context, query);
         case Statement.Explain explain ->
             queries
                 .describe(context, explain.query())
@@ -106,6 +106,25 @@ public final class SqlEngine {
     });
   }
 
+  private CompletableFuture<Description> describe(Context context, Query query) {
+    Cancelling cancelling = Cancelling.of(query);
+    return cancelling == null
+        ? queries.describe(context, query)
+        : queries
+            .describe(context, cancelling.ofIds())
+            .thenApply(ids ->
+                new Description(ids.parameters(), ids.arrays(), cancelling.columns(ids.columns())));
+  }
+
+  private CompletableFuture<Result> run(Context context, Query query) {
+    Cancelling cancelling = Cancelling.of(query);
+    return cancelling == null
+        ? queries.run(context, query)
+        : queries
+            .run(context, cancelling.ofIds())
+            .thenCompose(ids -> cancelling.run(context.session().backend(), ids));
+  }
+
   private CompletableFuture<Result> run(
       Session session,
       Statement statement,
@@ -113,7 +132,7 @@ public final class SqlEngine {
       @Nullable String idempotencyKey) {
     session.transaction().admit(statement);
     return switch (statement) {
-      case Query query -> queries.run(Context.running(session, arguments), query);
+      case Query query -> run(Context.running(session, arguments), query);
       case Statement.Explain explain ->
           queries.explain(Context.running(session, arguments), explain);
       case Statement.Insert insert -> {

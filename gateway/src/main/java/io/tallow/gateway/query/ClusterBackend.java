@@ -1,6 +1,7 @@
 package io.tallow.gateway.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.gateway.catalog.Catalog;
@@ -133,7 +134,10 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<Boolean> cancel(long id) {
-    return statement().await(shared.statements.cancel(principal, id));
+    // A statement that cancels all that it finds also finds itself.
+    return id == statement().job().id()
+        ? completedFuture(false)
+        : statement().await(shared.statements.cancel(principal, id));
   }
 
   @Override

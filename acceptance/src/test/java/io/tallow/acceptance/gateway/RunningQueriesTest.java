@@ -1,0 +1,124 @@
+package io.tallow.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
+import io.tallow.client.Reply;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Finds and stops a query through another gateway than the one that runs it. */
+class RunningQueriesTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** It would run for the better part of a minute. */
+  private static final String SLOW =
+      IntStream.range(0, 5000)
+          .mapToObj(i -> "sin(v * " + i + ") > 2")
+          .collect(Collectors.joining(" OR ", "SELECT count(*)\nFROM t WHERE ", ""));
+
+  private static final String SLOW_ONES =
+      "FROM system.queries WHERE statement LIKE 'SELECT count%' AND nodes <> ''";
+
+  private static SecuredCluster cluster;
+  private static TallowClient reader;
+  private static String readerToken;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 2, 1), folder);
+    for (String database : List.of("north", "south")) {
+      cluster.root().execute(null, "CREATE DATABASE " + database + " WITH (regions = 1)");
+      cluster
+          .root()
+          .store(
+              database,
+              IntStream.range(0, 500_000)
+                  .mapToObj(i -> "t v=" + i + " " + i)
+                  .collect(Collectors.joining("\n")));
+    }
+    readerToken = cluster.createToken("reader", "north", "read");
+    reader = cluster.client(readerToken);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void onlyItsOwnTenantSeesAndCancelsAQuery() throws Exception {
+    TallowClient admin = throughOtherGateway(cluster.createToken("admin", "north", "admin"));
+    TallowClient colleague = throughOtherGateway(cluster.createToken("colleague", "north", "read"));
+    TallowClient stranger = throughOtherGateway(cluster.createToken("stranger", "south", "admin"));
+    Future<Reply> query = startSlowQuery(reader);
+
+    Rows seen = colleague.execute("north", "SELECT id, database, token, seconds > 0 " + SLOW_ONES);
+    long id = seen.integer(0, 0);
+    assertThat(seen.rows().getFirst().subList(1, 4)).containsExactly("north", "reader", true);
+    assertThat(stranger.execute("north", "SELECT id " + SLOW_ONES).rows()).isEmpty();
+    assertThat(stranger.execute("north", "SELECT pg_cancel_backend(" + id + ")").cell(0, 0))
+        .isEqualTo(false);
+    assertThat(colleague.execute("north", "SELECT pg_cancel_backend(" + id + ")").cell(0, 0))
+        .isEqualTo(false);
+    assertThat(query).isNotDone();
+
+    assertThat(admin.execute("north", "SELECT pg_cancel_backend(id) " + SLOW_ONES).rows())
+        .containsExactly(List.of(true));
+    assertThat(query.get().code()).isEqualTo("57014");
+  }
+
+  @Test
+  void noTenantSeesTheQueriesOfTheClustersOwnTokens() throws Exception {
+    Future<Reply> query = startSlowQuery(cluster.root());
+
+    assertThat(throughOtherGateway(readerToken).execute("north", "SELECT id " + SLOW_ONES).rows())
+        .isEmpty();
+
+    cluster.root().execute(null, "SELECT pg_cancel_backend(id) " + SLOW_ONES);
+    assertThat(query.get().code()).isEqualTo("57014");
+  }
+
+  @Test
+  void aDatabasesTimeOutHoldsHoweverItsTableIsNamedAndIsLogged() throws IOException {
+    cluster.root().execute(null, "ALTER DATABASE south SET (statement_timeout = '1200 ms')");
+
+    Reply reply =
+        TallowClient.retrying(
+            () -> cluster.root().sql("north", SLOW.replace("FROM t", "FROM south.t")));
+
+    assertThat(reply.error()).contains("statement timeout of 1200 ms");
+    Path log = cluster.nodes().folder().resolve("logs/gateway-1.log");
+    Pause.until(
+        "the slow query's line",
+        PATIENCE,
+        () -> Files.readString(log).contains("statement=\"SELECT count(*)\\nFROM south.t"));
+  }
+
+  private static Future<Reply> startSlowQuery(TallowClient client) throws IOException {
+    Future<Reply> query = Parallel.start(() -> client.sql("north", SLOW));
+    Pause.until(
+        "the query to run",
+        PATIENCE,
+        () -> cluster.root().execute(null, "SELECT id " + SLOW_ONES).size() == 1);
+    return query;
+  }
+
+  private static TallowClient throughOtherGateway(String token) throws IOException {
+    return cluster.nodes().clients().getLast().withTls(cluster.tls()).withToken(token);
+  }
+}

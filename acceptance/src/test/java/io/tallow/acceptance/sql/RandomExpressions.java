@@ -85,6 +85,14 @@ final class RandomExpressions {
               sum({decimal})::text; avg({decimal})::text; avg({integer})::text; max({decimal});
               stddev({integer})::text; var_pop({decimal})::text; min({date}); max({clock});
               min({reading}); sum({span}); avg({span}); count(DISTINCT {span}); bit_or({integer});
+              string_agg(DISTINCT turbine, ',' ORDER BY turbine {direction}) {filter};
+              string_agg({text}, '/' ORDER BY time, farm, turbine); array_agg(DISTINCT {integer});
+              (array_agg({value} ORDER BY time {direction}, farm, turbine) {filter})::text;
+              mode() WITHIN GROUP (ORDER BY {column} {direction}); covar_samp(power, wind) {filter};
+              regr_count(wind, status); corr(power, wind); regr_slope(wind, power); regr_r2(power, status);
+              regr_intercept(power, status); regr_sxx(wind, power); regr_avgy(wind, power);
+              percentile_disc(ARRAY[0.1, NULL, 0.9]) WITHIN GROUP (ORDER BY {date});
+              percentile_cont({fraction}) WITHIN GROUP (ORDER BY time - TIMESTAMPTZ {instant});
               1 - sum(status) / nullif(count(*) * 600, 0);
               percentile_cont({fraction}) WITHIN GROUP (ORDER BY {real} {direction});
               percentile_disc({fraction}) WITHIN GROUP (ORDER BY {column} {direction})\
@@ -154,6 +162,7 @@ final class RandomExpressions {
           ({span})::text; to_char({time}, {pattern_of_time}); to_char({reading}, {pattern_of_time});
           to_char({decimal}, {pattern_of_number}); to_char(wind, {pattern_of_number});
           lpad({text}, {digit}, '0-'); (ARRAY[{text}, {text}])[status]; (ARRAY[{date}, {date}])::text;
+          format('%s=%L %1$I', farm, {value}); concat_ws('-', {value}, {value});
           array_to_string(string_to_array({text}, ' '), '/');
           ({real})::text; ({time})::text; concat({text}, '/', {integer}, {condition});
           CASE WHEN {condition} THEN {text} WHEN {condition} THEN 'other' END\
@@ -165,6 +174,7 @@ final class RandomExpressions {
           (date_trunc('day', time AT TIME ZONE {zone}) AT TIME ZONE {zone});
           to_timestamp(floor(extract(epoch from time) / 300) * 300);
           ({time} + {span}); ({reading} AT TIME ZONE {zone}); ({reading})::timestamptz;
+          date_trunc('day', time, CASE WHEN running THEN {zone} ELSE {zone} END);
           ({date})::timestamptz; (time + status * INTERVAL '90 minutes')\
           """,
           "condition",

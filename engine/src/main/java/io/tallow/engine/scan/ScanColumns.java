@@ -183,7 +183,9 @@ final class ScanColumns {
 
   private boolean isOfPlainNumbers(Aggregate aggregate) {
     Expression input = aggregate.input();
-    return (input == null || (input instanceof Expression.Column && input.type() != ValueType.TEXT))
+    return (input == null || input instanceof Expression.Column)
+        && aggregate.inputType() != ValueType.TEXT
+        && aggregate.resultType() != ValueType.TEXT
         && (aggregate.order() == null || isTime(aggregate.order()));
   }
 

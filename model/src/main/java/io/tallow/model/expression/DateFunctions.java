@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 
 /** The operations on intervals and dates, and those that combine them with times. */
 final class DateFunctions {
@@ -31,6 +32,8 @@ final class DateFunctions {
       case DIVIDE -> row -> row.interval(0).scaled(1, row.real(1));
       case SHIFT -> DateFunctions::shift;
       case DIFFERENCE -> DateFunctions::difference;
+      case AT_ZONE ->
+          row -> atZone(row.type(0), row.integer(0), Zones.abbreviatedOrNamed(row.text(1)));
       case ADD_DAYS -> row -> addDays(row.integer(0), row.integer(1));
       case DAYS_BETWEEN -> row -> daysBetween(row.integer(0), row.integer(1));
       case AGE -> row -> age(Timestamps.inUtc(row.integer(0)), Timestamps.inUtc(row.integer(1)));
@@ -73,9 +76,15 @@ final class DateFunctions {
   }
 
   private static Interval difference(Row row) {
-    Interval length =
-        new Interval(0, 0, Duration.ofNanos(row.integer(0)).minusNanos(row.integer(1)));
-    return row.type(0) == ValueType.TIME ? length : length.justifyHours();
+    Duration length =
+        Duration.ofNanos(row.integer(0)).minusNanos(row.count() > 1 ? row.integer(1) : 0);
+    return new Interval(0, 0, length).justifyHours();
+  }
+
+  private static long atZone(ValueType type, long time, ZoneId zone) {
+    return type == ValueType.TIMESTAMP
+        ? Timestamps.of(Timestamps.in(time, zone), ZoneOffset.UTC)
+        : Timestamps.of(Timestamps.inUtc(time), zone);
   }
 
   private static long addDays(long day, long count) {

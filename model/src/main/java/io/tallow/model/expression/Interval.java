@@ -112,7 +112,7 @@ public record Interval(long months, long days, Duration time) implements Compara
   /** Makes a day of each 24 hours, and gives the days and the time one sign. */
   Interval justifyHours() {
     Duration total = time.plusDays(days);
-    long wholeDays = total.dividedBy(Duration.ofDays(1));
+    long wholeDays = wholeDays(total);
     return new Interval(months, wholeDays, total.minusDays(wholeDays));
   }
 
@@ -123,7 +123,7 @@ public record Interval(long months, long days, Duration time) implements Compara
   }
 
   Interval justify() {
-    long total = length().dividedBy(Duration.ofDays(1));
+    long total = wholeDays(length());
     return new Interval(total / DAYS_IN_MONTH, total % DAYS_IN_MONTH, length().minusDays(total));
   }
 
@@ -144,6 +144,10 @@ public record Interval(long months, long days, Duration time) implements Compara
     BigDecimal whole = seconds.setScale(0, RoundingMode.DOWN);
     BigDecimal nanos = seconds.subtract(whole).setScale(9, RoundingMode.HALF_EVEN);
     return Duration.ofSeconds(whole.longValue(), nanos.unscaledValue().longValue());
+  }
+
+  private static long wholeDays(Duration length) {
+    return length.isNegative() ? -length.negated().toDays() : length.toDays();
   }
 
   private static Duration ofMicros(long micros) {

@@ -46,6 +46,12 @@ final class NumberFunctions {
       case FIT_NUMERIC -> row -> fit(row.numeric(0), row.integer(1), row.integer(2));
       case WIDTH_BUCKET -> NumberFunctions::widthBucket;
       case NUMERIC_VARIANCE -> NumberFunctions::variance;
+      case SKETCH_PERCENTILE ->
+          row -> {
+            QuantileSketch sketch = new QuantileSketch();
+            sketch.merge(row.text(0));
+            return sketch.percentile(row.real(1));
+          };
       case FORMAT_NUMBER -> row -> NumberPattern.format(row.type(0), row.numeric(0), row.text(1));
       default -> throw new IllegalArgumentException(operation.name());
     };

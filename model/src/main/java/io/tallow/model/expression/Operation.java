@@ -94,6 +94,8 @@ public enum Operation {
   NUMERIC_VARIANCE(NUMBERS),
   /** A number and a pattern of to_char. */
   FORMAT_NUMBER(NUMBERS),
+  /** A packed {@link QuantileSketch} and a fraction. */
+  SKETCH_PERCENTILE(NUMBERS),
 
   CONCATENATE(COLUMNS),
   LOWER(COLUMNS),
@@ -126,10 +128,15 @@ public enum Operation {
   MD5(TEXTS),
   TO_HEX(TEXTS),
   QUOTE_LITERAL(TEXTS),
+  QUOTE_IDENT(TEXTS),
+  /** As QUOTE_IDENT, but null is an error. */
+  FORMAT_IDENT(TEXTS),
+  PARSE_IDENT(TEXTS),
   /** Text and a regular expression: what its first group matches, or all of it. */
   REGEXP_SUBSTRING(TEXTS),
   REGEXP_REPLACE(TEXTS),
   REGEXP_MATCH(TEXTS),
+  REGEXP_SPLIT_TO_ARRAY(TEXTS),
   /** A pattern of SIMILAR TO and its escape character, as a regular expression. */
   SIMILAR_TO_ESCAPE(TEXTS),
 
@@ -148,8 +155,10 @@ public enum Operation {
 
   /** A time, an interval and a zone. */
   SHIFT(DATES),
-  /** The interval from the second time to the first. */
+  /** The nanoseconds between two times, or else the two times, as days and the rest. */
   DIFFERENCE(DATES),
+  /** A time or a reading, and the name of a zone that is not constant. */
+  AT_ZONE(DATES),
   /** A date and a number of days, or two dates. */
   ADD_DAYS(DATES),
   DAYS_BETWEEN(DATES),
@@ -221,7 +230,7 @@ public enum Operation {
     return switch (this) {
       case ARRAY, ARRAY_CAT, ARRAY_POSITION, ARRAY_REMOVE, ANY, ARRAY_TO_STRING, STRING_TO_ARRAY ->
           true;
-      default -> false;
+      default -> this == FORMAT_IDENT;
     };
   }
 }

@@ -16,6 +16,7 @@ final class RegexFunctions {
     return switch (operation) {
       case REGEXP_SUBSTRING -> this::substring;
       case REGEXP_MATCH -> this::groups;
+      case REGEXP_SPLIT_TO_ARRAY -> this::split;
       case REGEXP_REPLACE -> this::replace;
       case SIMILAR_TO_ESCAPE -> row -> ofSimilarTo(row.text(0), row.text(1));
       default -> throw new IllegalArgumentException(operation.name());
@@ -54,6 +55,22 @@ final class RegexFunctions {
       groups.add(match.group(group));
     }
     return groups;
+  }
+
+  /** An empty match does not split at either end, nor right after another match. */
+  private List<String> split(Row row) {
+    String text = row.text(0);
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    for (Matcher match = matcher(row, row.text(2), "i"); match.find(); ) {
+      Scratch.check();
+      if (match.end() > start && match.start() < text.length()) {
+        parts.add(text.substring(start, match.start()));
+        start = match.end();
+      }
+    }
+    parts.add(text.substring(start));
+    return parts;
   }
 
   private String replace(Row row) {

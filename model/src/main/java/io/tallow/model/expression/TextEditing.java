@@ -32,6 +32,16 @@ final class TextEditing {
                   ? Integer.toHexString((int) row.integer(0))
                   : Long.toHexString(row.integer(0));
       case QUOTE_LITERAL -> row -> quote(row.text(0));
+      case QUOTE_IDENT -> row -> Identifiers.quote(row.text(0));
+      case FORMAT_IDENT ->
+          row -> {
+            if (row.orNull(0) == null) {
+              throw Failures.invalidArgument(
+                  "null values cannot be formatted as an SQL identifier");
+            }
+            return Identifiers.quote(row.text(0));
+          };
+      case PARSE_IDENT -> row -> Identifiers.split(row.text(0));
       default -> new RegexFunctions().of(operation);
     };
   }

@@ -19,6 +19,7 @@ abstract sealed class Accumulator
         PackedSumAccumulator,
         CovarianceAccumulator,
         BitAccumulator,
+        SketchAccumulator,
         VarianceAccumulator,
         ChoiceAccumulator {
   final Aggregate aggregate;
@@ -49,6 +50,7 @@ abstract sealed class Accumulator
             case LONGS -> new IntegerSumAccumulator(aggregate);
             case TEXTS -> new PackedSumAccumulator(aggregate);
           };
+      case SKETCH -> new SketchAccumulator(aggregate);
       case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
@@ -130,7 +132,12 @@ abstract sealed class Accumulator
     }
   }
 
-  final ScanResult.State state(int groupCount) {
+  /** The memory that its groups take apart from their cells. */
+  long extraBytes() {
+    return 0;
+  }
+
+  ScanResult.State state(int groupCount) {
     return new ScanResult.State(
         cells.length == groupCount * width ? cells : Arrays.copyOf(cells, groupCount * width),
         Arrays.copyOf(texts, keepsText ? groupCount : 0));

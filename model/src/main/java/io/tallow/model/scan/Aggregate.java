@@ -30,7 +30,9 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     CO_MOMENT,
     BIT_AND,
     BIT_OR,
-    BIT_XOR
+    BIT_XOR,
+    /** A packed {@link io.tallow.model.expression.QuantileSketch} of doubles. */
+    SKETCH
   }
 
   public ValueType inputType() {
@@ -47,6 +49,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
             case BIGINT, UNSIGNED -> ValueType.NUMERIC;
             default -> inputType();
           };
+      case SKETCH -> ValueType.TEXT;
       case SUM_OF_SQUARES -> ValueType.NUMERIC;
       case VAR_SAMP, VAR_POP, CO_MOMENT -> ValueType.DOUBLE;
       case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();

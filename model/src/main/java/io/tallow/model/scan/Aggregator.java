@@ -69,7 +69,11 @@ public final class Aggregator {
 
   /** Returns about how much memory the groups take. */
   public long heapBytes() {
-    return keys.heapBytes() + groups.size() * bytesPerGroup;
+    long bytes = keys.heapBytes() + groups.size() * bytesPerGroup;
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.extraBytes();
+    }
+    return bytes;
   }
 
   /** Makes room for this many groups, to save growing step by step. */

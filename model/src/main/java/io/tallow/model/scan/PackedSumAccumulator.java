@@ -16,9 +16,11 @@ final class PackedSumAccumulator extends Accumulator {
 
   @Override
   void add(int group, Samples samples, int from, int to) {
-    Object sum = term(samples.texts[from]);
+    Object term = term(samples.texts[from]);
+    Object sum = term;
     for (int i = from + 1; i < to; i++) {
-      sum = plus(sum, term(samples.texts[i]));
+      term = samples.texts[i].equals(samples.texts[i - 1]) ? term : term(samples.texts[i]);
+      sum = plus(sum, term);
     }
     add(group, to - from, sum);
   }

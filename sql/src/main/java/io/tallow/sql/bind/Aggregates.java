@@ -2,8 +2,11 @@ package io.tallow.sql.bind;
 
 import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.DOUBLE;
+import static io.tallow.model.expression.ValueType.DOUBLE_ARRAY;
+import static io.tallow.model.expression.ValueType.INTERVAL;
 import static io.tallow.model.expression.ValueType.NUMERIC;
 import static io.tallow.model.expression.ValueType.REAL;
+import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 
 import io.tallow.model.ErrorCode;
@@ -12,6 +15,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.model.scan.Aggregate.Function;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
@@ -21,6 +25,8 @@ import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Binds aggregate calls, registering each with the query's {@link Grouping}. */
@@ -63,7 +69,11 @@ final class Aggregates {
       case "percentile_cont" -> percentile(true);
       case "percentile_disc" -> percentile(false);
       case "time_weighted_avg" -> timeWeighted();
-      default -> null;
+      case "mode" -> mode();
+      case "approx_percentile" -> approximatePercentile();
+      case "array_agg" -> collected(one().get(0), Constant.TRUE);
+      case "string_agg" -> joined();
+      default -> Regression.NAMES.contains(call.name()) ? regression() : null;
     };
   }
 
@@ -124,21 +134,125 @@ final class Aggregates {
             function, List.of(arguments.get(0), arguments.get(1, TIMESTAMP)), false));
   }
 
-  private Expression percentile(boolean continuous) {
-    Query.Order order = call.withinGroup();
-    if (order == null) {
+  private Expression regression() {
+    return new Regression(
+            arguments.expect(2, 2).get(0, DOUBLE),
+            arguments.get(1, DOUBLE),
+            (function, inputs) -> add(new Reduction.Plain(function, inputs, false)))
+        .bind(call.name());
+  }
+
+  private Query.Order withinGroup() {
+    if (call.withinGroup() == null) {
       throw Errors.syntax("WITHIN GROUP (ORDER BY ...) is required for " + arguments.function());
     }
-    double fraction = one().constant(0, Constant.of(0.5)).asDouble();
-    if (Double.isNaN(fraction) || fraction < 0 || fraction > 1) {
-      throw new TallowException(
-          ErrorCode.OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");
+    return call.withinGroup();
+  }
+
+  private Expression mode() {
+    arguments.expect(0, 0);
+    Expression input = arguments.binder().bind(withinGroup().value());
+    return add(new Reduction.Mode(List.of(input), withinGroup().descending()));
+  }
+
+  private Expression percentile(boolean continuous) {
+    Binder binder = one().binder();
+    Expression value = binder.bindPreferring(withinGroup().value(), continuous ? DOUBLE : TEXT);
+    ValueType type = Types.widens(value.type(), INTERVAL) ? INTERVAL : DOUBLE;
+    List<Expression> input =
+        List.of(continuous ? binder.require(value, type, arguments.function()) : value);
+    return atFractions(
+        0,
+        fraction ->
+            add(new Reduction.Percentile(input, fraction, continuous, withinGroup().descending())));
+  }
+
+  /**
+   * {@code approx_percentile(x, p)}, or TimescaleDB's {@code approx_percentile(p,
+   * percentile_agg(x))}.
+   */
+  private Expression approximatePercentile() {
+    boolean nested =
+        arguments.expect(2, 2).call().argument(1) instanceof Syntax.Call inner
+            && inner.name().equals("percentile_agg")
+            && !call.hasAggregateClause();
+    Aggregates source = nested ? new Aggregates(outer, (Syntax.Call) call.argument(1)) : this;
+    Expression input = (nested ? source.one() : arguments).get(0, DOUBLE);
+    Expression sketch = source.plain(Function.SKETCH, input);
+    return atFractions(
+        nested ? 0 : 1,
+        fraction -> Calls.call(Operation.SKETCH_PERCENTILE, DOUBLE, sketch, Constant.of(fraction)));
+  }
+
+  /** The value at a constant fraction, or an array of those at an array of them. */
+  private Expression atFractions(int index, DoubleFunction<Expression> percentile) {
+    if (!arguments.get(index).type().isArray()) {
+      return percentile.apply(fraction(arguments.constant(index, Constant.of(0.5)).asDouble()));
     }
-    Expression input =
-        continuous
-            ? arguments.binder().bind(order.value(), DOUBLE, arguments.function())
-            : arguments.binder().bind(order.value());
-    return add(new Reduction.Percentile(List.of(input), fraction, continuous, order.descending()));
+    Constant fractions = arguments.constant(index, Values.constant(DOUBLE_ARRAY, List.of(0.5)));
+    List<@Nullable Expression> found = new ArrayList<>();
+    for (Object each : Values.elements(Objects.requireNonNull(Values.of(fractions)))) {
+      found.add(each == null ? null : percentile.apply(fraction((Double) each)));
+    }
+    Expression any =
+        found.stream().filter(Objects::nonNull).findFirst().orElseGet(() -> percentile.apply(0));
+    List<Expression> elements =
+        found.stream().map(each -> each == null ? Constant.nullOf(any.type()) : each).toList();
+    return Calls.unless(
+        Calls.test(Operation.IS_NULL, any),
+        Calls.call(Operation.ARRAY, any.type().array(), elements));
+  }
+
+  private static double fraction(double value) {
+    if (Double.isNaN(value) || value < 0 || value > 1) {
+      throw new TallowException(
+          ErrorCode.OUT_OF_RANGE, "percentile value " + value + " is not between 0 and 1");
+    }
+    return value;
+  }
+
+  private Expression joined() {
+    Expression text = arguments.expect(2, 2).get(0, TEXT);
+    Expression separator = arguments.get(1, TEXT);
+    if (!separator.columnIds().isEmpty()) {
+      throw Errors.unsupported("a separator of string_agg() that is not constant");
+    }
+    return new ArrayFunctions(outer)
+        .join(
+            collected(text, Operators.not(Calls.test(Operation.IS_NULL, text))),
+            Operators.orElse(separator, Constant.of("")),
+            Constant.nullOf(TEXT));
+  }
+
+  private Expression collected(Expression value, Expression wanted) {
+    refuseWithinGroup();
+    List<Expression> inputs = new ArrayList<>();
+    inputs.add(call.filter() == null ? value : Calls.onlyIf(filter(call.filter()), value));
+    inputs.add(
+        call.filter() == null ? wanted : Calls.test(Operation.AND, filter(call.filter()), wanted));
+    List<Plan.SortKey> order = new ArrayList<>();
+    for (Query.Order each : call.orderBy()) {
+      Expression key = arguments.binder().bind(each.value());
+      if (call.distinct() && !key.equals(value)) {
+        throw Errors.syntax("in an aggregate with DISTINCT, ORDER BY must name its argument");
+      }
+      order.add(new Plan.SortKey(inputs.size(), key.type(), each.descending(), each.nullsFirst()));
+      inputs.add(key);
+    }
+    if (call.distinct() && order.isEmpty()) {
+      order.add(Plan.SortKey.ascending(0, value.type()));
+    }
+    return outer.grouping().reduced(new Reduction.Collected(inputs, order, call.distinct()));
+  }
+
+  private Expression filter(Syntax condition) {
+    return arguments.binder().bind(condition, ValueType.BOOLEAN, "FILTER");
+  }
+
+  private void refuseWithinGroup() {
+    if (call.withinGroup() != null) {
+      throw Errors.syntax(arguments.function() + " is not an ordered-set aggregate");
+    }
   }
 
   private Expression timeWeighted() {
@@ -161,14 +275,14 @@ final class Aggregates {
     if (!call.orderBy().isEmpty()) {
       throw Errors.unsupported("ORDER BY inside " + arguments.function());
     }
-    if (call.withinGroup() != null && !call.name().startsWith("percentile_")) {
-      throw Errors.syntax(arguments.function() + " is not an ordered-set aggregate");
+    if (!call.name().startsWith("percentile_") && !(reduction instanceof Reduction.Mode)) {
+      refuseWithinGroup();
     }
     if (call.filter() == null) {
       return outer.grouping().reduced(reduction);
     }
-    // Every aggregate skips nulls, so FILTER only has to hide the value.
-    Expression condition = arguments.binder().bind(call.filter(), ValueType.BOOLEAN, "FILTER");
+    // Each of these skips nulls, so FILTER only has to hide the value.
+    Expression condition = filter(call.filter());
     List<Expression> inputs = new ArrayList<>(reduction.inputs());
     inputs.set(0, Calls.onlyIf(condition, inputs.getFirst()));
     return outer.grouping().reduced(reduction.withInputs(inputs));

@@ -128,10 +128,9 @@ final class Calendar {
     String field = TimeUnits.named(spelling);
     boolean isEpoch = field.equals("epoch");
     if (value.type() == INTERVAL) {
-      return isEpoch
-              && value instanceof Expression.Call call
-              && call.operation() == Operation.DIFFERENCE
-          ? seconds(Calls.call(Operation.SUBTRACT, BIGINT, call.arguments()), NUMERIC, 6)
+      Expression nanos = Calls.operand(value, Operation.DIFFERENCE, 0);
+      return isEpoch && nanos != null
+          ? seconds(nanos, NUMERIC, 6)
           : checked(Operation.INTERVAL_FIELD, NUMERIC, value, field);
     }
     if (isEpoch && value.type() != DATE) {

@@ -1,11 +1,9 @@
 package io.tallow.sql.bind;
 
-import static io.tallow.model.expression.ValueType.BOOLEAN;
 import static io.tallow.model.expression.ValueType.DOUBLE;
 import static io.tallow.model.expression.ValueType.NUMERIC;
 import static io.tallow.model.expression.ValueType.REAL;
 import static io.tallow.model.expression.ValueType.TEXT;
-import static io.tallow.model.expression.ValueType.TEXT_ARRAY;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -17,7 +15,6 @@ import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +62,7 @@ final class Functions {
       case "nullif" -> nullIf();
       case "mod" ->
           new ArithmeticOperators(binder).bind("%", arguments.expect(2, 2).call().arguments());
-      case "concat" -> concatenate(Constant.of(""), 0);
-      case "concat_ws" -> concatenate(arguments.expect(2, ANY_NUMBER).get(0, TEXT), 1);
+      case "concat", "concat_ws", "format" -> new Concatenation(arguments).bind();
       case "pg_typeof" -> Constant.of(arguments.expect(1, 1).get(0).type().sqlName());
       case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz" ->
           binder.bind(
@@ -110,18 +106,5 @@ final class Functions {
     boolean converts =
         (sides.get(1).type() == NUMERIC || type == DOUBLE) && sides.get(0).type() != REAL;
     return Calls.unless(equal, converts ? binder.convert(sides.get(0), type) : sides.get(0));
-  }
-
-  /** Joins the arguments that are not null, from an index on. */
-  private Expression concatenate(Expression separator, int from) {
-    List<Expression> parts = new ArrayList<>();
-    for (int i = from; i < arguments.expect(1, Syntax.DEEPEST / 2).count(); i++) {
-      Expression part = arguments.get(i);
-      Expression text = binder.convert(part, TEXT);
-      parts.add(
-          part.type() == BOOLEAN ? Calls.call(Operation.LEFT, TEXT, text, Calls.integer(1)) : text);
-    }
-    return new ArrayFunctions(binder)
-        .join(Calls.call(Operation.ARRAY, TEXT_ARRAY, parts), separator, Constant.nullOf(TEXT));
   }
 }

@@ -29,11 +29,13 @@ final class TextSignatures {
             Operation.INITCAP,
             Operation.REVERSE,
             Operation.MD5,
+            Operation.QUOTE_IDENT,
             Operation.QUOTE_LITERAL)) {
       all.define(operation, TEXT, TEXT);
     }
     all.define("length char_length character_length", Operation.LENGTH, INTEGER, TEXT);
     all.define(Operation.OCTET_LENGTH, INTEGER, TEXT);
+    all.define(Operation.PARSE_IDENT, TEXT_ARRAY, TEXT);
     all.define(Operation.ASCII, INTEGER, TEXT);
     all.define(Operation.CHR, TEXT, BIGINT);
     all.define(Operation.TO_HEX, TEXT, BIGINT);
@@ -66,6 +68,7 @@ final class TextSignatures {
     all.define("substring", Operation.REGEXP_SUBSTRING, TEXT, TEXT, TEXT);
     all.define("substring", TextSignatures::substringSimilar, TEXT, TEXT, TEXT);
     withOptional(all, Operation.REGEXP_REPLACE, TEXT, EMPTY, TEXT, TEXT, TEXT);
+    withOptional(all, Operation.REGEXP_SPLIT_TO_ARRAY, TEXT_ARRAY, EMPTY, TEXT, TEXT);
     withOptional(all, Operation.REGEXP_MATCH, TEXT_ARRAY, EMPTY, TEXT, TEXT);
   }
 

@@ -12,6 +12,8 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.TimeUnits;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
@@ -87,6 +89,15 @@ final class TimeFunctions {
     return ZoneOffset.ofTotalSeconds(offset.seconds().intValue());
   }
 
+  private boolean varies(int index) {
+    return !arguments.get(index).columnIds().isEmpty();
+  }
+
+  private Expression atVaryingZone(Expression time, int zoneIndex) {
+    ValueType type = time.type() == TIMESTAMP ? LOCAL_TIMESTAMP : TIMESTAMP;
+    return Calls.call(Operation.AT_ZONE, type, time, arguments.get(zoneIndex, TEXT));
+  }
+
   private Interval interval(int index) {
     Constant standIn = Values.constant(INTERVAL, new Interval(0, 0, Timestamps.HOUR));
     return (Interval) Objects.requireNonNull(Values.of(arguments.constant(index, standIn)));
@@ -106,6 +117,11 @@ final class TimeFunctions {
 
   private Expression truncate() {
     String unit = arguments.expect(2, 3).text(0, "day");
+    if (arguments.count() == 3
+        && varies(2)
+        && !TimeUnits.named(unit).matches("hour|minute|.*second")) {
+      return atVaryingZone(Calendar.truncate(unit, atVaryingZone(time(1), 2), ZoneOffset.UTC), 2);
+    }
     if (arguments.count() == 3) {
       return Calendar.truncate(unit, time(1), zone(2));
     }
@@ -203,6 +219,9 @@ final class TimeFunctions {
   private Expression atTimeZone() {
     arguments.expect(2, 2);
     Expression time = time(1, LOCAL_TIMESTAMP);
+    if (varies(0)) {
+      return atVaryingZone(time, 0);
+    }
     return time.type() == TIMESTAMP
         ? Calendar.toLocal(time, zone(0))
         : Calendar.fromLocal(time, zone(0));

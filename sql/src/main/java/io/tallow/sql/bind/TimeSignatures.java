@@ -16,8 +16,10 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.Errors;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The operators on times, dates and intervals, and the functions whose arguments may all vary. */
 final class TimeSignatures {
@@ -37,9 +39,15 @@ final class TimeSignatures {
           type,
           INTERVAL);
     }
-    for (ValueType type : List.of(TIMESTAMP, LOCAL_TIMESTAMP, TIME)) {
-      all.define("-", Operation.DIFFERENCE, INTERVAL, type, type);
+    for (ValueType type : List.of(TIMESTAMP, LOCAL_TIMESTAMP)) {
+      all.define("-", (values, _) -> difference(values), type, type);
     }
+    all.define(
+        "-",
+        (values, _) ->
+            Calls.call(Operation.CAST, INTERVAL, Calls.call(Operation.SUBTRACT, BIGINT, values)),
+        TIME,
+        TIME);
     addition(all, (values, _) -> Calls.call(Operation.ADD_DAYS, DATE, values), DATE, BIGINT);
     all.define(
         "-",
@@ -90,6 +98,11 @@ final class TimeSignatures {
     all.define("make_timestamp", (values, _) -> reading(values), fields);
     all.define(
         "make_timestamptz",
+        (values, _) ->
+            Calls.call(Operation.AT_ZONE, TIMESTAMP, reading(values), named(values.getLast())),
+        Stream.concat(Stream.of(fields), Stream.of(TEXT)).toArray(ValueType[]::new));
+    all.define(
+        "make_timestamptz",
         (values, context) -> Calendar.fromLocal(reading(values), context.zone()),
         fields);
     all.define(
@@ -120,8 +133,24 @@ final class TimeSignatures {
             operation, result, values.get(0), values.get(1), Constant.of(context.zone().getId()));
   }
 
+  /** Rows go by way of nanoseconds, which is fast but spans only 292 years. */
+  private static Expression difference(List<Expression> times) {
+    return times.stream().allMatch(Constant.class::isInstance)
+        ? Calls.call(Operation.DIFFERENCE, INTERVAL, times)
+        : Calls.call(Operation.DIFFERENCE, INTERVAL, Calls.call(Operation.SUBTRACT, BIGINT, times));
+  }
+
   private static Expression negated(Expression value) {
     return Calls.call(Operation.NEGATE, value.type(), value);
+  }
+
+  /** Here alone PostgreSQL counts a bare offset eastwards. */
+  private static Expression named(Expression zone) {
+    if (!(zone instanceof Constant name)
+        || (name.hasValue() && !name.asText().matches("\\p{L}.*"))) {
+      throw Errors.unsupported("make_timestamptz() with a zone that is not a constant name");
+    }
+    return zone;
   }
 
   private static Expression reading(List<Expression> fields) {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An aggregate call. All of them skip null inputs. */
+/** An aggregate call. All but {@link Collected} skip null inputs. */
 public sealed interface Reduction {
   List<Expression> inputs();
 
@@ -48,6 +48,37 @@ public sealed interface Reduction {
     @Override
     public Percentile withInputs(List<Expression> others) {
       return new Percentile(others, fraction, continuous, descending);
+    }
+  }
+
+  /** The most frequent value of its one input; among several, the first in the order. */
+  record Mode(List<Expression> inputs, boolean descending) implements Reduction {
+    @Override
+    public ValueType type() {
+      return inputs.getFirst().type();
+    }
+
+    @Override
+    public Mode withInputs(List<Expression> others) {
+      return new Mode(others, descending);
+    }
+  }
+
+  /**
+   * An array of values. The inputs are the value, whether to keep it, and then what to order by.
+   *
+   * @param order its columns are positions among the inputs
+   */
+  record Collected(List<Expression> inputs, List<Plan.SortKey> order, boolean distinct)
+      implements Reduction {
+    @Override
+    public ValueType type() {
+      return inputs.getFirst().type().array();
+    }
+
+    @Override
+    public Collected withInputs(List<Expression> others) {
+      return new Collected(others, order, distinct);
     }
   }
 

@@ -2,9 +2,13 @@ package io.tallow.sql.run;
 
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.TextLimits;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Page;
@@ -15,11 +19,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Aggregates that must see all of a group's values in order: percentiles, DISTINCT, time weights.
- */
+/** Aggregates that must see all of a group's values in order: percentiles, DISTINCT, arrays. */
 final class SortedGroups {
   private static final Plan.SortKey BY_GROUP = Plan.SortKey.ascending(0, ValueType.BIGINT);
 
@@ -61,6 +65,10 @@ final class SortedGroups {
       case Reduction.Plain plain -> plain(plain, rows);
       case Reduction.Percentile percentile ->
           eachGroup(reduction, rows, groups, (run, result) -> percentile(percentile, run, result));
+      case Reduction.Mode mode ->
+          eachGroup(reduction, rows, groups, (run, result) -> mode(mode, run, result));
+      case Reduction.Collected collected ->
+          eachGroup(reduction, rows, groups, (run, result) -> collect(collected, run, result));
       case Reduction.TimeWeighted weighted ->
           eachGroup(
               reduction,
@@ -93,8 +101,8 @@ final class SortedGroups {
   }
 
   /**
-   * Gives each group its rows whose inputs are not null, if it has any. Sorting them group by group
-   * stays in the processor's cache, and a series mostly needs no sorting by time at all.
+   * Gives each group the rows that count, if it has any. Sorting them group by group stays in the
+   * processor's cache, and a series mostly needs no sorting by time at all.
    */
   private static Vector eachGroup(
       Reduction reduction, Page rows, int groups, BiConsumer<Page, VectorBuilder> addResult) {
@@ -102,12 +110,16 @@ final class SortedGroups {
     Page inputs = new Page(rows.columns().subList(1, rows.columns().size()), rows.size(), true);
     Vector first = inputs.columns().getFirst();
     Vector last = inputs.columns().getLast();
+    IntPredicate counts =
+        reduction instanceof Reduction.Collected && inputs.column(1) instanceof Vector.Longs kept
+            ? row -> !kept.isNull(row) && kept.values()[row] != 0
+            : row -> !first.isNull(row) && !last.isNull(row);
     VectorBuilder result = new VectorBuilder(reduction.type(), groups);
     IntArrayList present = new IntArrayList();
     for (int group = 0, row = 0; group < groups; group++) {
       present.clear();
       for (; row < rows.size() && groupOfRow[row] == group; row++) {
-        if (!first.isNull(row) && !last.isNull(row)) {
+        if (counts.test(row)) {
           present.add(row);
         }
       }
@@ -129,14 +141,44 @@ final class SortedGroups {
       result.add(sorted, place.applyAsInt(rank - 1));
       return;
     }
-    double[] values = ((Vector.Doubles) sorted).values();
     double position = percentile.fraction() * (count - 1);
     int below = (int) position;
-    double low = values[place.applyAsInt(below)];
-    result.addDouble(
-        position == below
-            ? low
-            : low + (position - below) * (values[place.applyAsInt(below + 1)] - low));
+    Object low = Values.at(percentile.type(), sorted, place.applyAsInt(below));
+    Object high = Values.at(percentile.type(), sorted, place.applyAsInt((int) Math.ceil(position)));
+    if (position > below && low instanceof Double from && high instanceof Double to) {
+      result.addDouble(from + (position - below) * (to - from));
+    } else if (low instanceof Interval from && high instanceof Interval to) {
+      result.addValue(from.plus(to.plus(from.negate()).scaled(position - below, 1)));
+    } else {
+      result.addValue(low);
+    }
+  }
+
+  private static void mode(Reduction.Mode mode, Page rows, VectorBuilder result) {
+    var order = List.of(new Plan.SortKey(0, mode.type(), mode.descending(), false));
+    Page sorted = Sorter.sort(rows, order, rows.size());
+    int[] starts = Sorter.runStarts(sorted, order);
+    IntUnaryOperator length =
+        run -> (run + 1 < starts.length ? starts[run + 1] : rows.size()) - starts[run];
+    int best = 0;
+    for (int run = 1; run < starts.length; run++) {
+      best = length.applyAsInt(run) > length.applyAsInt(best) ? run : best;
+    }
+    result.add(sorted.column(0), starts[best]);
+  }
+
+  private static void collect(Reduction.Collected collected, Page rows, VectorBuilder result) {
+    Page sorted = Sorter.sort(rows, collected.order(), rows.size());
+    Page kept =
+        collected.distinct() ? sorted.take(Sorter.runStarts(sorted, collected.order())) : sorted;
+    TextLimits.checkValue(kept.size());
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (int row = 0; row < kept.size(); row++) {
+      elements.add(Values.at(collected.type().element(), kept.column(0), row));
+    }
+    String packed = Values.pack(collected.type(), elements);
+    Scratch.chargeText(packed.length());
+    result.addText(packed);
   }
 
   /** No other column has to follow these values, so numbers are sorted as they are. */

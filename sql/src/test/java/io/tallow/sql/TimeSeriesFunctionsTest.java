@@ -65,6 +65,18 @@ class TimeSeriesFunctionsTest {
   }
 
   @Test
+  void anApproximatePercentileOfFewValuesIsExact() {
+    assertThat(
+            client.run(
+                """
+                SELECT approx_percentile(power, 0.5), approx_percentile(0.75, percentile_agg(power)),
+                       approx_percentile(power, ARRAY[0, 1]), approx_percentile(power, 0.5) FILTER (WHERE power > 99)
+                FROM fleet GROUP BY turbine ORDER BY turbine\
+                """))
+        .containsExactly("30|35|{10,40}|null", "7|7|{7,7}|null");
+  }
+
+  @Test
   void unsignedValuesKeepAllTheirBits() {
     assertThat(
             client.run(

@@ -64,7 +64,8 @@ final class Patterns {
   /** Text in telemetry takes few values, so each is matched only once. */
   private static Predicate<String> regularExpression(String source) {
     try {
-      Pattern pattern = Pattern.compile(checkExpansion(source), Pattern.DOTALL);
+      Pattern pattern =
+          Pattern.compile(PatternDialect.toRe2(checkExpansion(source)), Pattern.DOTALL);
       Map<String, Boolean> known = new HashMap<>();
       return text -> known.computeIfAbsent(text, _ -> pattern.matcher(text).find());
     } catch (PatternSyntaxException invalid) {

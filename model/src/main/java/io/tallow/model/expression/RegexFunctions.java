@@ -34,7 +34,10 @@ final class RegexFunctions {
       // The operator refuses a pattern that is invalid or too large.
       Expression text = Expression.Constant.of(wanted);
       Evaluator.fold(Expression.Call.of(Operation.MATCHES, ValueType.BOOLEAN, text, text));
-      compiled = Pattern.compile(wanted, Pattern.DOTALL | (reluctant ? 0 : Pattern.LONGEST_MATCH));
+      compiled =
+          Pattern.compile(
+              PatternDialect.toRe2(wanted),
+              Pattern.DOTALL | (reluctant ? 0 : Pattern.LONGEST_MATCH));
       source = wanted;
     }
     return compiled.matcher(row.text(0));

@@ -79,6 +79,8 @@ final class ArithmeticOperators {
     Expression result = numbers(operation, type, left, right);
     // PostgreSQL refuses 30 * 86400 * 1000, but nobody who writes it means 32 bits.
     if (type == INTEGER
+        && operation != Operation.DIVIDE
+        && operation != Operation.MODULO
         && !(result instanceof Constant)
         && isOfNumerals(first)
         && isOfNumerals(second)) {

@@ -40,7 +40,7 @@ final class ArrayFunctions {
         stated == null
             ? binder.unify(array.elements(), "ARRAY")
             : array.elements().stream()
-                .map(each -> binder.convert(binder.bindPreferring(each, stated), stated))
+                .map(each -> binder.convert(scalar(binder.bindPreferring(each, stated)), stated))
                 .toList();
     ValueType type = stated == null ? elements.getFirst().type() : stated;
     return Calls.call(Operation.ARRAY, type.array(), elements);
@@ -256,6 +256,13 @@ final class ArrayFunctions {
             Calls.test(Operation.GREATER_OR_EQUAL, size, ONE),
             Calls.test(Operation.EQUAL, dimension, ONE)),
         value);
+  }
+
+  private static Expression scalar(Expression element) {
+    if (element.type().isArray()) {
+      throw Errors.unsupported("an array of several dimensions");
+    }
+    return element;
   }
 
   private static Expression first(Arguments arguments) {

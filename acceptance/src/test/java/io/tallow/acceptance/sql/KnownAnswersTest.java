@@ -98,6 +98,28 @@ class KnownAnswersTest {
   }
 
   @Test
+  void havingFindsTheGapsAndOnlyThem() throws IOException {
+    assertThat(
+            run(
+                """
+                SELECT time_bucket_gapfill('1 hour', time), avg(power) FROM t
+                WHERE time >= '2024-07-10 12:00Z' AND time < '2024-07-10 14:00Z' GROUP BY 1 HAVING avg(power) IS NULL\
+                """))
+        .isEqualTo("[[2024-07-10T13:00:00Z, null]]");
+  }
+
+  @Test
+  void aStatedRangeOfGapFillingTakesNothingFromOutside() throws IOException {
+    assertThat(
+            run(
+                """
+                SELECT time_bucket_gapfill('1 hour', time, '2024-07-10 13:00Z', '2024-07-10 14:00Z'), locf(avg(power))
+                FROM t GROUP BY 1\
+                """))
+        .isEqualTo("[[2024-07-10T13:00:00Z, null]]");
+  }
+
+  @Test
   void gapFillingTakesNamedArguments() throws IOException {
     assertThat(
             run(

@@ -131,6 +131,11 @@ public record TableSchema(
         .toList();
   }
 
+  /** The name that PostgreSQL would give to the primary key. */
+  public String keyName() {
+    return name + "_pkey";
+  }
+
   /** Whether every row must have a value for the column. */
   public boolean requires(Column column) {
     return column.role() == (hasTime() ? ColumnRole.TIME : ColumnRole.TAG);

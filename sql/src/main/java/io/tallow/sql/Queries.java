@@ -1,5 +1,7 @@
 package io.tallow.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
@@ -10,6 +12,7 @@ import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.bind.Context;
+import io.tallow.sql.bind.InsertSelect;
 import io.tallow.sql.bind.QueryBinder;
 import io.tallow.sql.bind.Relation;
 import io.tallow.sql.catalog.Replanning;
@@ -24,6 +27,7 @@ import io.tallow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** Plans a query, and then runs, explains or describes it. */
@@ -41,10 +45,44 @@ final class Queries {
     this.limits = limits;
   }
 
+  /** Makes the rows of a statement from the tables of one attempt at it. */
+  interface Binding {
+    Relation bind(Context context, Tables tables, ColumnIds ids);
+
+    static Binding of(Query query) {
+      return (context, tables, ids) -> QueryBinder.bind(context, tables, ids, query);
+    }
+  }
+
   CompletableFuture<Result> run(Context context, Query query) {
+    return run(context, Binding.of(query));
+  }
+
+  /**
+   * No row is stored before every table's version is confirmed, so until then it can start again.
+   */
+  CompletableFuture<Result> insert(Context context, Statement.InsertQuery insert) {
+    var latest = new AtomicReference<InsertSelect>();
+    Binding binding =
+        (attempt, tables, ids) -> {
+          InsertSelect bound = InsertSelect.bind(attempt, tables, ids, insert);
+          latest.set(bound);
+          return bound.rows();
+        };
+    return run(context, binding)
+        .thenCompose(rows -> {
+          InsertSelect bound = requireNonNull(latest.get());
+          return new Load(
+                  context.session(), insert.into().table(), bound.targets(), bound.readsTarget())
+              .addAll(rows);
+        })
+        .thenApply(count -> Result.done("INSERT 0 " + count));
+  }
+
+  private CompletableFuture<Result> run(Context context, Binding binding) {
     return withPlan(
         context,
-        query,
+        binding,
         planned -> {
           Pages pages = start(planned)::next;
           // Rows have left by then, so it is too late to plan again.
@@ -62,16 +100,20 @@ final class Queries {
   }
 
   CompletableFuture<Description> describe(Context context, Query query) {
+    return describe(context, Binding.of(query));
+  }
+
+  CompletableFuture<Description> describe(Context context, Binding binding) {
     return withPlan(
         context,
-        query,
+        binding,
         planned -> planned.tables().confirm(planned.context().description(planned.columns())));
   }
 
   CompletableFuture<Result> explain(Context context, Statement.Explain explain) {
     return withPlan(
             context,
-            explain.query(),
+            Binding.of(explain.query()),
             planned ->
                 explain.analyze()
                     ? analyze(planned)
@@ -107,13 +149,13 @@ final class Queries {
   }
 
   private <T> CompletableFuture<T> withPlan(
-      Context first, Query query, Function<Planned, CompletableFuture<T>> use) {
+      Context first, Binding binding, Function<Planned, CompletableFuture<T>> use) {
     return Replanning.run(
         first.session(),
         tables -> {
           Context context = first.again();
           ColumnIds ids = new ColumnIds();
-          Relation result = QueryBinder.bind(context, tables, ids, query);
+          Relation result = binding.bind(context, tables, ids);
           Plan plan = new Staging(limits, ids).plan(result.projection());
           return () -> use.apply(new Planned(context, tables, plan, result.resultColumns()));
         });

@@ -11,7 +11,10 @@ import io.tallow.sql.syntax.SessionCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the statements that touch nothing but their session. */
+/**
+ * Runs the statements that touch nothing but their session. Its connection keeps the prepared
+ * statements and cursors.
+ */
 final class SessionCommands {
   private SessionCommands() {}
 
@@ -19,7 +22,7 @@ final class SessionCommands {
     if (!session.isLasting() && !(command instanceof SessionCommand.ShowSetting)) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED,
-          "a request holds one statement, so settings and transaction blocks would have no effect;"
+          "a request holds one statement, so settings, cursors and transaction blocks would have no effect;"
               + " use a PostgreSQL connection");
     }
     Settings settings = session.settings();
@@ -51,6 +54,16 @@ final class SessionCommands {
       }
       case SessionCommand.Deallocate deallocate ->
           Result.done(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      case SessionCommand.Declare declare -> {
+        if (!declare.withHold()) {
+          transaction.requireAnyBlock("DECLARE CURSOR");
+        }
+        yield Result.done("DECLARE CURSOR");
+      }
+      case SessionCommand.Fetch fetch -> Result.done(fetch.move() ? "MOVE" : "FETCH");
+      case SessionCommand.Close close ->
+          Result.done(close.cursor() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
+      case SessionCommand.Unlisten _ -> Result.done("UNLISTEN");
       case SessionCommand.Begin begin -> {
         transaction.begin(begin.modes());
         yield Result.done(begin.spelling());

@@ -1,6 +1,9 @@
 package io.tallow.sql;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.TallowException;
+import io.tallow.model.View;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Description;
@@ -8,13 +11,17 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.Context;
+import io.tallow.sql.bind.InsertSelect;
 import io.tallow.sql.bind.InsertValues;
+import io.tallow.sql.bind.Targets;
+import io.tallow.sql.bind.ViewBinder;
 import io.tallow.sql.catalog.Listings;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.SchemaChanges;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Into;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
@@ -83,6 +90,21 @@ public final class SqlEngine {
     return guarded(() -> run(session, statement, arguments, null));
   }
 
+  /** Begins a COPY FROM, whose rows the connection then adds. */
+  public CompletableFuture<Load> beginCopy(Session session, Statement.CopyIn copy) {
+    Into into = copy.into();
+    return guarded(() -> {
+      session.transaction().admit(copy);
+      return Replanning.run(
+              session,
+              into.table(),
+              Backend.Access.WRITE,
+              table ->
+                  Replanning.confirmed(session, table, new Targets(table, into, Integer.MAX_VALUE)))
+          .thenApply(targets -> new Load(session, into.table(), targets, false));
+    });
+  }
+
   /** The arguments give the types that the client has chosen, and no values. */
   public CompletableFuture<Description> describe(
       Session session, Statement statement, List<Argument> arguments) {
@@ -97,10 +119,19 @@ public final class SqlEngine {
                 .thenApply(query ->
                     new Description(query.parameters(), query.arrays(), Queries.PLAN_COLUMNS));
         case Statement.Insert insert -> describeInsert(context, insert);
+        case Statement.InsertQuery insert ->
+            queries
+                .describe(
+                    context,
+                    (attempt, tables, ids) ->
+                        InsertSelect.bind(attempt, tables, ids, insert).rows())
+                .thenApply(Description::withoutRows);
+        case SessionCommand.Declare declare ->
+            describe(context, declare.query()).thenApply(Description::withoutRows);
         case Statement.Show _, SessionCommand.ShowSetting _ ->
             run(session, statement, List.of(), null)
                 .thenApply(result -> context.description(result.columns()));
-        case Definition _, SessionCommand _ ->
+        case Definition _, SessionCommand _, Statement.CopyIn _, Statement.CopyOut _ ->
             CompletableFuture.completedFuture(context.description(List.of()));
       };
     });
@@ -140,13 +171,40 @@ public final class SqlEngine {
         String tag = inserts.add(insert, arguments);
         yield inserts.store().thenApply(_ -> Result.done(tag));
       }
+      case Statement.InsertQuery insert ->
+          queries.insert(Context.running(session, arguments), insert);
+      case Statement.CopyOut copy when session.isLasting() ->
+          run(Context.running(session, arguments), copy.query());
+      case Statement.CopyIn _, Statement.CopyOut _ ->
+          throw Errors.unsupported("COPY without a PostgreSQL connection");
       case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
       case Definition definition ->
-          SchemaChanges.run(session, definition, idempotencyKey)
+          define(session, definition, idempotencyKey)
               .whenComplete((_, failure) -> session.transaction().noteChanges(1, failure));
       case SessionCommand command ->
           CompletableFuture.completedFuture(SessionCommands.run(session, command));
     };
+  }
+
+  private static CompletableFuture<Result> define(
+      Session session, Definition definition, @Nullable String idempotencyKey) {
+    if (!(definition instanceof Definition.CreateView create)) {
+      return SchemaChanges.run(session, definition, null, idempotencyKey);
+    }
+    // A table that the query names may have come or gone since, and so may a column that * stands
+    // for.
+    return session
+        .backend()
+        .refreshCatalog()
+        .thenCompose(_ ->
+            Replanning.<View>run(
+                session,
+                tables -> {
+                  View view =
+                      ViewBinder.define(Context.running(session, List.of()), tables, create);
+                  return () -> completedFuture(view);
+                }))
+        .thenCompose(view -> SchemaChanges.run(session, definition, view, idempotencyKey));
   }
 
   private static CompletableFuture<Description> describeInsert(

@@ -18,8 +18,11 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
         .write(job, database, this, encoder)
         .thenAccept(outcome -> {
           if (outcome.refusals().count() > 0) {
-            throw new TallowException(
-                ErrorCode.INVALID_VALUE, "INSERT stored nothing: " + outcome.refusals().causes());
+            String what =
+                rows.rowsBefore() == 0
+                    ? "INSERT stored nothing: "
+                    : "counting from row " + (rows.rowsBefore() + 1) + ": ";
+            throw new TallowException(ErrorCode.INVALID_VALUE, what + outcome.refusals().causes());
           }
         });
   }

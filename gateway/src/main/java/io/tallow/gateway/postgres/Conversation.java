@@ -5,10 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.sql.Load;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
+import io.tallow.sql.syntax.CopyFormat;
+import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +45,13 @@ final class Conversation implements Stage {
   private final KeptMemory kept;
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
+  private final Cursors cursors;
   private @Nullable Portal current;
+  private @Nullable CopyIn copy;
+
+  /** Completing it asks for the next message. */
+  private CompletableFuture<Conversation> turn = new CompletableFuture<>();
+
   private @Nullable InsertBatch batch;
   private boolean skippingToSync;
   private boolean busy;
@@ -54,11 +63,22 @@ final class Conversation implements Stage {
     this.session = session;
     this.transaction = session.transaction();
     this.replies = replies;
+    this.cursors = new Cursors(engine, session, replies, registry);
   }
 
   @Override
   public CompletableFuture<Conversation> handle(Message message) {
     char type = message.type();
+    if (copy != null) {
+      var taken = new CompletableFuture<Conversation>();
+      turn = taken;
+      copy.take(message, () -> taken.complete(this));
+      return taken;
+    }
+    if ("dcf".indexOf(type) >= 0) {
+      // The rest of a COPY that has failed.
+      return completedFuture(this);
+    }
     if ("QPBDECHSX".indexOf(type) < 0) {
       throw Message.violation("unsupported message type " + (int) type);
     }
@@ -66,7 +86,9 @@ final class Conversation implements Stage {
       return completedFuture(this);
     }
     busy = true;
-    return (batch != null && batch.isFull() ? storeBatch() : completedFuture(this))
+    var handled = new CompletableFuture<Conversation>();
+    turn = handled;
+    (batch != null && batch.isFull() ? storeBatch() : completedFuture(this))
         .thenCompose(_ -> dispatch(message))
         .handle((_, failure) -> {
           if (failure != null) {
@@ -75,8 +97,8 @@ final class Conversation implements Stage {
           }
           if (type == 'Q' || type == 'S' || kept.isWorthCounting()) {
             kept.settle(
-                registry.statementBytes(),
-                registry.argumentBytes() + (batch == null ? 0 : batch.bytes()));
+                registry.statementBytes() + (batch == null ? 0 : batch.bytes()),
+                registry.argumentBytes());
           }
           current = null;
           busy = false;
@@ -88,7 +110,12 @@ final class Conversation implements Stage {
             replies.flush();
           }
           return this;
+        })
+        .whenComplete((_, failure) -> {
+          // After a COPY this is the turn of its last message.
+          var _ = failure == null ? turn.complete(this) : turn.completeExceptionally(failure);
         });
+    return handled;
   }
 
   private void fail(Throwable failure) {
@@ -98,7 +125,7 @@ final class Conversation implements Stage {
     }
     // Only a return to a savepoint could make the other results readable again.
     if (!transaction.hasSavepoints()) {
-      registry.closePortals();
+      registry.endTransaction(false);
     }
     replies.error(failure, leftOut + transaction.fail());
   }
@@ -119,11 +146,18 @@ final class Conversation implements Stage {
     if (current != null) {
       current.cancel();
     }
+    cursors.cancel();
+    if (copy != null) {
+      copy.cancel();
+    }
   }
 
   void disconnected() {
     disconnected = true;
     cancel();
+    if (copy != null) {
+      copy.stop(Session.cancelled());
+    }
     if (!busy) {
       letGo();
     }
@@ -138,7 +172,7 @@ final class Conversation implements Stage {
     skippingToSync = false;
     transaction.endUnlessInBlock();
     if (transaction.state() == Transaction.State.IDLE) {
-      registry.closePortals();
+      registry.endTransaction(true);
     }
     for (String name : REPORTED_SETTINGS) {
       String value = session.settings().get(name.toLowerCase(Locale.ROOT));
@@ -190,7 +224,7 @@ final class Conversation implements Stage {
 
   private CompletableFuture<?> runEach(Iterator<Statement> statements, String text) {
     Prepared prepared = new Prepared(statements.next(), text, List.of(), 0);
-    Portal portal = use(new Portal(engine, session, replies, prepared, List.of(), List.of()));
+    Portal portal = use(new Portal(cursors, session, replies, prepared, List.of(), List.of()));
     CompletableFuture<?> done =
         prepared.returnsRows()
             ? portal.describe().thenCompose(_ -> execute(portal, 0))
@@ -235,7 +269,7 @@ final class Conversation implements Stage {
     for (int i = 0; i < count; i++) {
       arguments.add(prepared.argument(i, message.value(), Message.isBinary(formats, i)));
     }
-    Portal portal = new Portal(engine, session, replies, prepared, arguments, message.formats());
+    Portal portal = new Portal(cursors, session, replies, prepared, arguments, message.formats());
     registry.add(portalName, portal);
     replies.acknowledge(Replies.BIND_COMPLETE);
   }
@@ -244,7 +278,10 @@ final class Conversation implements Stage {
     Session describing = session.forStatement(prepared.text());
     return describing
         .backend()
-        .step(() -> engine.describe(describing, prepared.statement(), prepared.declaredArguments()))
+        .step(() ->
+            prepared.statement() instanceof SessionCommand.Fetch fetch && !fetch.move()
+                ? cursors.describe(fetch)
+                : engine.describe(describing, prepared.statement(), prepared.declaredArguments()))
         .whenComplete((_, _) -> describing.backend().close())
         .thenAccept(description -> {
           replies.parameterDescription(prepared.adopt(description));
@@ -270,12 +307,46 @@ final class Conversation implements Stage {
   private CompletableFuture<?> executeOrDefer(Portal portal, int mostRows) {
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
       batch = batch != null ? batch : new InsertBatch(session, replies, registry);
+      kept.addStatement(portal.batchBytes());
       return portal.executeIn(batch, insert);
     }
     return storeBatch().thenCompose(_ -> execute(portal, mostRows));
   }
 
+  private CompletableFuture<?> copyIn(Statement.CopyIn statement, String text) {
+    Session own = session.forStatement(text);
+    return own.backend()
+        .step(() -> engine.beginCopy(own, statement))
+        .thenCompose(load -> receive(own, load, statement.format()))
+        .whenComplete((_, _) -> {
+          copy = null;
+          own.backend().close();
+        })
+        .thenAccept(rows -> replies.commandComplete("COPY " + rows));
+  }
+
+  private CompletableFuture<Long> receive(Session own, Load load, CopyFormat format) {
+    CopyIn begun;
+    try {
+      begun = new CopyIn(own, load, format);
+    } catch (TallowException refusal) {
+      throw load.abandon(refusal);
+    }
+    copy = begun;
+    replies.beginCopy(Replies.COPY_IN, format, load.columns().size());
+    replies.flush();
+    if (disconnected) {
+      begun.stop(Session.cancelled());
+    } else {
+      turn.complete(this);
+    }
+    return begun.outcome();
+  }
+
   private CompletableFuture<?> execute(Portal portal, int mostRows) {
+    if (portal.statement() instanceof Statement.CopyIn statement) {
+      return copyIn(statement, portal.text());
+    }
     return use(portal)
         .execute(mostRows > 0 ? mostRows : Long.MAX_VALUE)
         .thenRun(() -> registry.follow(portal.statement()));

@@ -27,6 +27,10 @@ final class Message {
   }
 
   static String decodeText(byte[] bytes) {
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    if (text.indexOf('\uFFFD') < 0) {
+      return text;
+    }
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException _) {
@@ -40,6 +44,10 @@ final class Message {
 
   int length() {
     return body.capacity();
+  }
+
+  byte[] all() {
+    return body.array();
   }
 
   char character() {

@@ -2,12 +2,13 @@ package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.syntax.CopyFormat;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a statement. Rows go out only as fast as the client takes them. */
 final class Portal {
-  private final SqlEngine engine;
+  /** Starts a statement in a session of its own. */
+  interface Starter {
+    CompletableFuture<Result> start(Session own, Prepared prepared, List<Argument> arguments);
+  }
+
+  private final Starter starter;
   private final Session connection;
   private final Replies replies;
   private final Prepared prepared;
@@ -33,13 +39,13 @@ final class Portal {
   private CompletableFuture<?> awaited = completedFuture(this);
 
   Portal(
-      SqlEngine engine,
+      Starter starter,
       Session session,
       Replies replies,
       Prepared prepared,
       List<Argument> arguments,
       List<Boolean> formats) {
-    this.engine = engine;
+    this.starter = starter;
     this.connection = session;
     this.replies = replies;
     this.prepared = prepared;
@@ -49,6 +55,10 @@ final class Portal {
 
   Statement statement() {
     return prepared.statement();
+  }
+
+  String text() {
+    return prepared.text();
   }
 
   boolean returnsRows() {
@@ -79,24 +89,79 @@ final class Portal {
     }
     return start()
         .thenCompose(result -> {
+          if (prepared.statement() instanceof Statement.CopyOut copy) {
+            return copyOut(result, copy.format());
+          }
           if (result.columns().isEmpty()) {
             return finish(result.command());
           }
           prepared.checkUnchanged(result.columns());
-          CompletableFuture<Portal> sent = new CompletableFuture<>();
-          send(
-              result,
-              new RowEncoder(result.columns(), formats, connection.settings().zone()),
-              0,
-              mostRows,
-              sent);
-          return sent;
+          return send(
+                  result,
+                  new RowEncoder(result.columns(), formats, connection.settings().zone()),
+                  mostRows)
+              .thenCompose(
+                  sent -> isExhausted() ? finish(result.command() + " " + sent) : suspend());
         });
+  }
+
+  private CompletableFuture<Portal> copyOut(Result result, CopyFormat format) {
+    var encoder = new CopyEncoder(result.columns(), format, connection.settings().zone());
+    replies.beginCopy(Replies.COPY_OUT, format, result.columns().size());
+    replies.copyData(encoder.header());
+    return send(result, encoder, Long.MAX_VALUE)
+        .thenCompose(sent -> {
+          replies.copyData(encoder.trailer());
+          replies.acknowledge(Replies.COPY_DONE);
+          return finish("COPY " + sent);
+        });
+  }
+
+  private CompletableFuture<Portal> suspend() {
+    replies.acknowledge(Replies.PORTAL_SUSPENDED);
+    return completedFuture(this);
+  }
+
+  /** Starts the query if it has not begun. */
+  CompletableFuture<List<ResultColumn>> columns() {
+    return finished ? completedFuture(columns) : start().thenApply(Result::columns);
+  }
+
+  /** Gives some of the next rows, for a cursor. The page is the last if the result ends with it. */
+  CompletableFuture<Page> take(long mostRows) {
+    if (finished) {
+      return completedFuture(new SystemTable(columns, List.of()).toPage());
+    }
+    return start()
+        .thenCompose(result ->
+            position < Objects.requireNonNull(page).size() || isExhausted()
+                ? step(() -> completedFuture(this))
+                : turnPage(result))
+        .thenApply(_ -> {
+          Page rows = Objects.requireNonNull(page);
+          int from = position;
+          position += (int) Math.min(rows.size() - from, mostRows);
+          finished = isExhausted();
+          if (finished) {
+            close();
+          }
+          return rows.range(from, position, finished);
+        });
+  }
+
+  private boolean isExhausted() {
+    Page rows = Objects.requireNonNull(page);
+    return position == rows.size() && rows.last();
   }
 
   /** Hands an INSERT over, in place of running it. */
   CompletableFuture<?> executeIn(InsertBatch batch, Statement.Insert insert) {
-    return finish(batch.add(insert, arguments, prepared.length() + argumentBytes()));
+    return finish(batch.add(insert, arguments, batchBytes()));
+  }
+
+  /** What an INSERT adds to a batch, whose rows are bound as if each were a statement. */
+  long batchBytes() {
+    return prepared.length() + argumentBytes();
   }
 
   long argumentBytes() {
@@ -108,7 +173,11 @@ final class Portal {
   }
 
   void cancel() {
-    if (session != null && prepared.returnsRows()) {
+    if (session != null && prepared.statement() instanceof Statement.InsertQuery) {
+      // It stops between two writes, and says how far it got.
+      session.cancel();
+    } else if (session != null
+        && (prepared.returnsRows() || prepared.statement() instanceof Statement.CopyOut)) {
       cancelled = true;
       session.cancel();
       awaited.completeExceptionally(Session.cancelled());
@@ -132,7 +201,7 @@ final class Portal {
       Session own = connection.forStatement(prepared.text());
       session = own;
       started =
-          step(() -> engine.execute(own, prepared.statement(), arguments))
+          step(() -> starter.start(own, prepared, arguments))
               .thenApply(result -> {
                 if (formats.size() > 1 && formats.size() != result.columns().size()) {
                   throw new Prepared.ResultChanged();
@@ -145,13 +214,20 @@ final class Portal {
     return started;
   }
 
+  /** Gives the number of rows that it sent. */
+  private CompletableFuture<Long> send(Result result, RowWriter encoder, long mostRows) {
+    CompletableFuture<Long> done = new CompletableFuture<>();
+    send(result, encoder, 0, mostRows, done);
+    return done;
+  }
+
   /** Sends one buffer of rows, and arranges for the next. */
   private void send(
       Result result,
-      RowEncoder encoder,
+      RowWriter encoder,
       long sentBefore,
       long mostRows,
-      CompletableFuture<Portal> done) {
+      CompletableFuture<Long> done) {
     if (cancelled) {
       throw Session.cancelled();
     }
@@ -160,12 +236,8 @@ final class Portal {
     int count = replies.dataRows(encoder, rows, position, end);
     position += count;
     long sent = sentBefore + count;
-    if (position == rows.size() && rows.last()) {
-      finish(result.command() + " " + sent);
-      done.complete(this);
-    } else if (sent == mostRows) {
-      replies.acknowledge(Replies.PORTAL_SUSPENDED);
-      done.complete(this);
+    if (isExhausted() || sent == mostRows) {
+      done.complete(sent);
     } else {
       replies
           .drained()

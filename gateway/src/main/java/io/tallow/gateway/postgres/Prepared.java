@@ -58,7 +58,14 @@ final class Prepared {
   boolean returnsRows() {
     return switch (statement) {
       case Query _, Statement.Explain _, Statement.Show _, SessionCommand.ShowSetting _ -> true;
-      case Statement.Insert _, Definition _, SessionCommand _ -> false;
+      case SessionCommand.Fetch fetch -> !fetch.move();
+      case Statement.Insert _,
+          Statement.InsertQuery _,
+          Statement.CopyIn _,
+          Statement.CopyOut _,
+          Definition _,
+          SessionCommand _ ->
+          false;
     };
   }
 

@@ -3,10 +3,13 @@ package io.tallow.gateway.postgres;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,10 @@ final class Registry {
 
   private final Map<String, Prepared> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+
+  /** The cursors with hold, each with whether its transaction has committed. */
+  private final Map<Portal, Boolean> held = new HashMap<>();
+
   private long statementBytes;
 
   void add(String name, Prepared statement) {
@@ -53,6 +60,13 @@ final class Registry {
     portals.put(name, portal);
   }
 
+  void addCursor(String name, Portal cursor, boolean withHold) {
+    add(name, cursor);
+    if (withHold) {
+      held.put(cursor, false);
+    }
+  }
+
   long statementBytes() {
     return statementBytes;
   }
@@ -79,8 +93,12 @@ final class Registry {
     switch (statement) {
       case SessionCommand.Deallocate(String name) when name != null -> closeStatement(name);
       case SessionCommand.Deallocate _ -> closeStatements();
-      case SessionCommand.ResetAll reset when reset.andStatements() -> closeStatements();
-      case SessionCommand.Commit _, SessionCommand.Rollback _ -> closePortals();
+      case SessionCommand.ResetAll reset when reset.andStatements() -> {
+        closeStatements();
+        closeCursors();
+      }
+      case SessionCommand.Commit _ -> endTransaction(true);
+      case SessionCommand.Rollback _ -> endTransaction(false);
       default -> {}
     }
   }
@@ -98,17 +116,39 @@ final class Registry {
   void closePortal(String name) {
     Portal closed = portals.remove(name);
     if (closed != null) {
+      held.remove(closed);
       closed.close();
     }
   }
 
   void close(Portal portal) {
     portals.values().remove(portal);
+    held.remove(portal);
     portal.close();
   }
 
+  /** Closes all portals but the cursors with hold whose transactions have committed. */
+  void endTransaction(boolean committed) {
+    held.replaceAll((_, earlier) -> earlier || committed);
+    closeIf(portal -> !held.getOrDefault(portal, false));
+  }
+
+  void closeCursors() {
+    closeIf(portal -> portal.statement() instanceof Query);
+  }
+
   void closePortals() {
-    portals.values().forEach(Portal::close);
-    portals.clear();
+    closeIf(_ -> true);
+  }
+
+  private void closeIf(Predicate<Portal> chosen) {
+    for (Iterator<Portal> all = portals.values().iterator(); all.hasNext(); ) {
+      Portal portal = all.next();
+      if (chosen.test(portal)) {
+        all.remove();
+        held.remove(portal);
+        portal.close();
+      }
+    }
   }
 }

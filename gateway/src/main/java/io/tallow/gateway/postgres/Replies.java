@@ -13,10 +13,12 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
+import io.tallow.sql.syntax.CopyFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the server's messages. Nothing leaves until a flush. */
@@ -25,6 +27,9 @@ final class Replies {
   static final char BIND_COMPLETE = '2';
   static final char CLOSE_COMPLETE = '3';
   static final char PORTAL_SUSPENDED = 's';
+  static final char COPY_IN = 'G';
+  static final char COPY_OUT = 'H';
+  static final char COPY_DONE = 'c';
 
   private static final int ROW_BUFFER_BYTES = 64 << 10;
   private static final int CLEARTEXT_PASSWORD = 3;
@@ -104,7 +109,7 @@ final class Replies {
   }
 
   /** Writes rows from {@code from} until {@code to} or a full buffer, and returns how many. */
-  int dataRows(RowEncoder encoder, Page page, int from, int to) {
+  int dataRows(RowWriter encoder, Page page, int from, int to) {
     ByteSink buffer = new ByteSink(Math.clamp(128L * (to - from), 1, ROW_BUFFER_BYTES + 1024));
     Vector[] columns = page.columns().toArray(Vector[]::new);
     int row = from;
@@ -113,6 +118,22 @@ final class Replies {
     }
     channel.write(Unpooled.wrappedBuffer(buffer.array(), 0, buffer.size()));
     return row - from;
+  }
+
+  void beginCopy(char direction, CopyFormat format, int columns) {
+    int code = format.kind() == CopyFormat.Kind.BINARY ? 1 : 0;
+    send(
+        direction,
+        body -> {
+          body.writeByte(code).writeShort(columns);
+          IntStream.range(0, columns).forEach(_ -> body.writeShort(code));
+        });
+  }
+
+  void copyData(byte[] data) {
+    if (data.length > 0) {
+      send('d', body -> body.writeBytes(data));
+    }
   }
 
   void commandComplete(String tag) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberOutput;
 
 /** Writes result rows as messages, each column as text or in binary as the client asked. */
-final class RowEncoder {
+final class RowEncoder implements RowWriter {
   private static final int LONGEST_NUMBER = 40;
 
   private final ValueType[] types;
@@ -43,9 +43,16 @@ final class RowEncoder {
     }
   }
 
-  void write(Vector[] columns, int row, ByteSink output) {
+  @Override
+  public void write(Vector[] columns, int row, ByteSink output) {
     output.putByte('D');
     int message = beginLength(output);
+    writeValues(columns, row, output);
+    setLength(output, message, output.size() - message);
+  }
+
+  /** Their count, and then each behind its length. */
+  void writeValues(Vector[] columns, int row, ByteSink output) {
     putShort(output, types.length);
     for (int column = 0; column < types.length; column++) {
       int value = beginLength(output);
@@ -59,7 +66,6 @@ final class RowEncoder {
       }
       setLength(output, value, output.size() - value - Integer.BYTES);
     }
-    setLength(output, message, output.size() - message);
   }
 
   private void writeText(int column, Vector values, int row, ByteSink output) {
@@ -131,13 +137,13 @@ final class RowEncoder {
   }
 
   /** Leaves room for a length, which means NULL until it is set. */
-  private static int beginLength(ByteSink output) {
+  static int beginLength(ByteSink output) {
     output.putInt(-1);
     return output.size() - Integer.BYTES;
   }
 
   /** The sink is little-endian and the protocol is not. */
-  private static void setLength(ByteSink output, int position, int length) {
+  static void setLength(ByteSink output, int position, int length) {
     Bytes.putInt(output.array(), position, Integer.reverseBytes(length));
   }
 

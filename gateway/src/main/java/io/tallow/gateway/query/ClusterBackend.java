@@ -20,6 +20,7 @@ import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -141,6 +142,11 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
+  public void keepCancellable() {
+    statement().keepCancellable();
+  }
+
+  @Override
   public Backend fork() {
     return new ClusterBackend(shared, principal);
   }
@@ -175,9 +181,11 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
-    statement().changing(Latencies.Kind.SCHEMA_CHANGE);
+    Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
+    job.check();
     String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
-    return router.changeSchema(change, key, Router.PATIENCE);
+    // Only the wait ends with the statement. The procedure goes on.
+    return job.failOnStop(router.changeSchema(change, key, Router.PATIENCE).copy());
   }
 
   @Override

@@ -43,6 +43,7 @@ final class RunningStatement {
   private final Set<String> nodes = new TreeSet<>();
   private Latencies.Kind kind = Latencies.Kind.QUERY;
   private boolean failed;
+  private boolean writesInPieces;
   private final Executor turns;
   private final Executor workers;
   private long heldBytes;
@@ -83,6 +84,14 @@ final class RunningStatement {
   Job changing(Latencies.Kind change) {
     kind = change;
     return job;
+  }
+
+  void keepCancellable() {
+    writesInPieces = true;
+  }
+
+  boolean isCancellable() {
+    return kind == Latencies.Kind.QUERY || writesInPieces;
   }
 
   /** The storage nodes that it waits for. */

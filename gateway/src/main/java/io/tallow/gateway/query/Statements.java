@@ -135,7 +135,7 @@ public final class Statements {
   private Cancelled cancel(CancelQuery request) {
     RunningStatement statement = running.get(request.id());
     if (statement == null
-        || statement.kind() != Latencies.Kind.QUERY
+        || !statement.isCancellable()
         || !statement.origin().isVisibleTo(request.databaseId())
         || (request.tokenId() != null && request.tokenId() != statement.origin().token().id())) {
       return new Cancelled(false);

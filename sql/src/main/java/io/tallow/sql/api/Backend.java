@@ -97,6 +97,9 @@ public interface Backend {
    */
   default void begin(@Nullable String database, String statement, Duration timeout) {}
 
+  /** Lets {@link #cancel} stop the statement even after it has begun to write. */
+  default void keepCancellable() {}
+
   /** Runs the work for one page of a result, in the statement's turns, memory and time. */
   default <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
     return work.get();

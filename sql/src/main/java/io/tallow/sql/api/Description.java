@@ -13,4 +13,8 @@ import java.util.Set;
  * @param columns empty when the statement returns no rows
  */
 public record Description(
-    Map<Integer, ValueType> parameters, Set<Integer> arrays, List<ResultColumn> columns) {}
+    Map<Integer, ValueType> parameters, Set<Integer> arrays, List<ResultColumn> columns) {
+  public Description withoutRows() {
+    return new Description(parameters, arrays, List.of());
+  }
+}

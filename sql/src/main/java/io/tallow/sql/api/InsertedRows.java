@@ -6,6 +6,11 @@ import io.tallow.model.batch.RowBuilder;
 public interface InsertedRows {
   int size();
 
+  /** How many rows the same statement has stored already. */
+  default long rowsBefore() {
+    return 0;
+  }
+
   /** Clears the builder, fills it with one row's tags and fields, and returns that row's time. */
   long fill(int row, RowBuilder builder);
 }

@@ -81,6 +81,7 @@ public final class Transaction {
   private static boolean onlyReads(Statement statement) {
     return statement instanceof Query
         || statement instanceof Statement.Explain
+        || statement instanceof Statement.CopyOut
         || statement instanceof Statement.Show
         || statement instanceof SessionCommand;
   }
@@ -91,12 +92,22 @@ public final class Transaction {
   public boolean noteChanges(int statements, @Nullable Throwable failure) {
     if (failure == null) {
       changes = new Changes(changes.made + statements, changes.inDoubt);
-    } else if (TallowException.of(failure).code().httpStatus() >= 500) {
-      changes = new Changes(changes.made, changes.inDoubt + statements);
+    } else if (leavesDoubt(failure)) {
+      noteDoubt(statements);
     } else {
       return false;
     }
     return true;
+  }
+
+  /** Whether a change that failed so may have been made all the same. */
+  public static boolean leavesDoubt(Throwable failure) {
+    ErrorCode code = TallowException.of(failure).code();
+    return code.httpStatus() >= 500 || code == ErrorCode.CANCELLED;
+  }
+
+  public void noteDoubt(int statements) {
+    changes = new Changes(changes.made, changes.inDoubt + statements);
   }
 
   /** Says that the statements up to {@link #endUnlessInBlock} came as one text. */
@@ -233,6 +244,13 @@ public final class Transaction {
     }
     throw new TallowException(
         ErrorCode.UNKNOWN_SAVEPOINT, "savepoint \"" + name + "\" does not exist");
+  }
+
+  /** Statements that came as one text count as a block too. */
+  public void requireAnyBlock(String what) {
+    if (!implicitBlock) {
+      requireBlock(what);
+    }
   }
 
   private void requireBlock(String what) {

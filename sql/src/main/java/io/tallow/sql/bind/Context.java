@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What one statement is bound against, apart from its table. */
 public final class Context {
@@ -27,6 +29,7 @@ public final class Context {
   private final Map<Integer, ValueType> parameterTypes = new HashMap<>();
   private final Set<Integer> arrayParameters = new HashSet<>();
   private long work;
+  private @Nullable ViewBinder view;
 
   private Context(Session session, List<Argument> arguments, boolean describing, long now) {
     this.session = session;
@@ -77,6 +80,26 @@ public final class Context {
     return session.settings().zone();
   }
 
+  /** The zone in which literals were written. */
+  ZoneId literalZone() {
+    return view == null ? zone() : view.zone;
+  }
+
+  /** The view whose query is being bound, if any. */
+  @Nullable ViewBinder view() {
+    return view;
+  }
+
+  Relation within(ViewBinder inner, Supplier<Relation> binding) {
+    ViewBinder outer = view;
+    view = inner;
+    try {
+      return binding.get();
+    } finally {
+      view = outer;
+    }
+  }
+
   Argument argument(int index) {
     if (index < arguments.size()) {
       return arguments.get(index);
@@ -103,6 +126,9 @@ public final class Context {
             : 1;
     if (work > MOST_WORK || depth > Syntax.DEEPEST) {
       throw Errors.pastLimit("the statement's expressions are too large or too deep");
+    }
+    if (view != null && expression instanceof Expression.Column column) {
+      view.note(column);
     }
     for (Expression child : expression.children()) {
       charge(child, depth + 1);

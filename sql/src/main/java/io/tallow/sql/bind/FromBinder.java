@@ -55,9 +55,17 @@ final class FromBinder {
     if (with != null) {
       return with.use();
     }
-    return switch (requireNonNull(scope.tables()).find(name)) {
+    ViewBinder view = scope.context().view();
+    return view != null
+        ? view.source(scope, name)
+        : rowsOf(scope, requireNonNull(scope.tables()).find(name));
+  }
+
+  static Relation rowsOf(Scope scope, Tables.Found found) {
+    return switch (found) {
       case Tables.Stored(TableSchema table, int regions) ->
           Relation.of(scope.ids().table(table, regions));
+      case Tables.Viewed viewed -> ViewBinder.use(scope, viewed);
       case Tables.Listed(SystemTable rows) -> Relation.of(rows, scope.ids());
     };
   }

@@ -64,7 +64,7 @@ final class Literals {
       return Constant.nullOf(type);
     }
     try {
-      return ValueText.parse(type, text, context.zone());
+      return ValueText.parse(type, text, context.literalZone());
     } catch (TallowException failure) {
       Expression time =
           type.isTimestamp() || type == DATE || type == TIME ? time(binder, text, type) : null;

@@ -1,10 +1,13 @@
 package io.tallow.sql.catalog;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.View;
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Backend;
@@ -90,9 +93,10 @@ public final class Listings {
     }
     return Replanning.run(
         session,
-        name,
-        Backend.Access.READ,
-        table -> Replanning.confirmed(session, table, listing.apply(table)));
+        tables -> {
+          SystemTable rows = listing.apply(tables.described(name));
+          return () -> tables.confirm(rows);
+        });
   }
 
   private List<Database> databasesInView() {
@@ -112,6 +116,12 @@ public final class Listings {
   }
 
   private static SystemTable columns(TableSchema table) {
+    View view = table.view();
+    if (view != null) {
+      return described(
+          view.outputs().stream()
+              .map(column -> List.of(column.name(), column.type(), "field", false)));
+    }
     return described(
         table.visibleColumns().stream()
             .map(column ->
@@ -135,6 +145,15 @@ public final class Listings {
   }
 
   private String definition(TableSchema table) {
+    View view = table.view();
+    if (view != null) {
+      String columns =
+          view.outputs().stream()
+              .map(column -> Keywords.quote(column.name()))
+              .collect(joining(", "));
+      return "CREATE VIEW %s (%s) AS %s"
+          .formatted(Keywords.quote(table.name()), columns, view.query());
+    }
     StringJoiner parts = new StringJoiner(",\n  ", " (\n  ", "\n)");
     for (Column column : table.visibleColumns()) {
       String name = Keywords.quote(column.name());

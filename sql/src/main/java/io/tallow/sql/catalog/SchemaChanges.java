@@ -1,5 +1,7 @@
 package io.tallow.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
@@ -8,6 +10,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.View;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
@@ -27,18 +30,24 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
   private final Backend backend;
   private final Catalog catalog;
+  private final @Nullable View view;
 
   /** Whether the change relies on anything that a newer catalog could show differently. */
   private boolean guessed;
 
-  private SchemaChanges(Session session) {
+  private SchemaChanges(Session session, @Nullable View view) {
+    this.view = view;
     this.backend = session.backend();
     this.catalog = new Catalog(session);
   }
 
+  /** CREATE VIEW comes with its query bound. */
   public static CompletableFuture<Result> run(
-      Session session, Definition definition, @Nullable String idempotencyKey) {
-    SchemaChanges changes = new SchemaChanges(session);
+      Session session,
+      Definition definition,
+      @Nullable View view,
+      @Nullable String idempotencyKey) {
+    SchemaChanges changes = new SchemaChanges(session, view);
     SchemaChange change = changes.bind(definition);
     Backend backend = session.backend();
     return (changes.guessed
@@ -60,6 +69,8 @@ public final class SchemaChanges {
       case Definition.AlterTable _ -> "ALTER TABLE";
       case Definition.TruncateTable _ -> "TRUNCATE TABLE";
       case Definition.DropTable _ -> "DROP TABLE";
+      case Definition.CreateView _ -> "CREATE VIEW";
+      case Definition.DropView _ -> "DROP VIEW";
     };
   }
 
@@ -82,13 +93,34 @@ public final class SchemaChanges {
               administered(exactly(truncate.name())), truncate.name().name().text());
       case Definition.DropTable drop ->
           new SchemaChange.DropTable(
-              administered(exactly(drop.name())), drop.name().name().text(), drop.ifExists());
+              administered(exactly(drop.name())),
+              drop.name().name().text(),
+              drop.ifExists(),
+              drop.cascade());
+      case Definition.CreateView create -> {
+        String database = administered(create.name());
+        yield new SchemaChange.CreateView(
+            database,
+            newTableName(database, create.name().name()),
+            requireNonNull(view),
+            create.orReplace());
+      }
+      case Definition.DropView drop ->
+          new SchemaChange.DropView(
+              administered(exactly(drop.name())),
+              drop.name().name().text(),
+              drop.ifExists(),
+              drop.cascade());
     };
   }
 
   private static boolean destroys(Definition definition) {
     return switch (definition) {
-      case Definition.DropDatabase _, Definition.DropTable _, Definition.TruncateTable _ -> true;
+      case Definition.DropDatabase _,
+          Definition.DropTable _,
+          Definition.DropView _,
+          Definition.TruncateTable _ ->
+          true;
       case Definition.AlterTable alter ->
           alter.actions().stream().anyMatch(Definition.DropColumn.class::isInstance);
       default -> false;
@@ -156,9 +188,14 @@ public final class SchemaChanges {
     return existing == null ? written.text() : exact(written, existing);
   }
 
+  private String newTableName(String database, Name written) {
+    TableSchema existing = catalog.find(database, written);
+    return newName(written, existing == null ? null : existing.name());
+  }
+
   private SchemaChange createTable(Definition.CreateTable create) {
     String database = administered(create.name());
-    TableSchema existing = catalog.find(database, create.name().name());
+
     NewTable table = new NewTable(create);
     Options options = new Options(create.options());
     int regions = options.regions();
@@ -166,7 +203,7 @@ public final class SchemaChanges {
     options.refuseOthers("regions, ttl");
     return new SchemaChange.CreateTable(
         database,
-        newName(create.name().name(), existing == null ? null : existing.name()),
+        newTableName(database, create.name().name()),
         table.columns(),
         table.firstTag(),
         regions,
@@ -201,7 +238,7 @@ public final class SchemaChanges {
       }
       case Definition.DropColumn drop ->
           new AlterAction.DropColumn(
-              removeColumn(exactly(drop.column()), columns), drop.ifExists());
+              removeColumn(exactly(drop.column()), columns), drop.ifExists(), drop.cascade());
       case Definition.RenameColumn rename -> {
         String column = removeColumn(rename.column(), columns);
         columns.add(rename.newName().text());

@@ -3,13 +3,16 @@ package io.tallow.sql.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.View;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.TableName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +28,8 @@ public final class Tables {
 
   public record Stored(TableSchema schema, int regions) implements Found {}
 
+  public record Viewed(TableSchema schema, View view) implements Found {}
+
   public record Listed(SystemTable rows) implements Found {}
 
   /** Binding cannot wait, so it stops, and begins again once the future has completed. */
@@ -39,12 +44,15 @@ public final class Tables {
     }
   }
 
+  private static final int MOST_VIEW_USES = 256;
+
   private final Session session;
   private final Backend backend;
   private final Catalog catalog;
   private final Map<TableName, SystemTable> listed = new HashMap<>();
   private final Map<Long, TableSchema> named = new LinkedHashMap<>();
   private boolean refreshed;
+  private int viewUses;
 
   Tables(Session session) {
     this.session = session;
@@ -62,11 +70,70 @@ public final class Tables {
     if (listing != null) {
       throw new Pending(listing.thenAccept(table -> listed.put(name, table)));
     }
-    TableSchema table = stored(name, Backend.Access.READ);
-    return new Stored(table, backend.regionCount(table));
+    return found(resolve(name, Backend.Access.READ));
+  }
+
+  /** A table or view that a view reads. Both are in one copy of the catalog, so it exists. */
+  public Found source(TableSchema view, String name) {
+    Database database =
+        backend.databases().stream()
+            .filter(each -> each.id() == view.databaseId())
+            .findAny()
+            .orElseThrow(StaleSchemaException::new);
+    TableSchema table = backend.table(database, name);
+    if (table == null) {
+      throw new StaleSchemaException();
+    }
+    return found(table);
+  }
+
+  /** The database in which the client may make a table or a view of this name. */
+  public Database homeOf(TableName name) {
+    return catalog.database(catalog.authorize(name, Backend.Access.ADMIN));
+  }
+
+  private Found found(TableSchema table) {
+    View view = table.view();
+    if (view == null) {
+      return new Stored(note(table), backend.regionCount(table));
+    }
+    if (++viewUses > MOST_VIEW_USES) {
+      throw Errors.pastLimit(
+          "a statement can read views in "
+              + MOST_VIEW_USES
+              + " places, those within views included");
+    }
+    // A change of a view gives a table below it a new version. Without one, no region would know.
+    if (view.sources().isEmpty()) {
+      requireFresh();
+    }
+    return new Viewed(table, view);
+  }
+
+  private void requireFresh() {
+    if (!refreshed) {
+      throw refresh(backend.refreshCatalog());
+    }
   }
 
   public TableSchema stored(TableName name, Backend.Access access) {
+    return confirmable(resolve(name, access)).requireTable();
+  }
+
+  /** A table or a view, for a statement that reads no rows. */
+  TableSchema described(TableName name) {
+    return confirmable(resolve(name, Backend.Access.READ));
+  }
+
+  private TableSchema confirmable(TableSchema table) {
+    if (!table.isView()) {
+      return note(table);
+    }
+    requireFresh();
+    return table;
+  }
+
+  private TableSchema resolve(TableName name, Backend.Access access) {
     String database = catalog.authorize(name, access);
     TableSchema table = catalog.find(database, name.name());
     if (table == null) {
@@ -80,6 +147,10 @@ public final class Tables {
               .refreshCatalog()
               .exceptionallyCompose(failure -> failedFuture(unconfirmed(failure))));
     }
+    return table;
+  }
+
+  private TableSchema note(TableSchema table) {
     TableSchema earlier = named.putIfAbsent(table.id(), table);
     if (earlier != null && earlier.version() != table.version()) {
       throw new StaleSchemaException();
@@ -106,6 +177,7 @@ public final class Tables {
 
   void startBinding() {
     named.clear();
+    viewUses = 0;
   }
 
   private Pending refresh(CompletableFuture<?> refreshing) {

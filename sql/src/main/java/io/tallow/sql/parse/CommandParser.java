@@ -13,9 +13,8 @@ import java.util.Set;
 final class CommandParser {
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
-          "update delete merge copy grant revoke vacuum analyze prepare execute declare fetch move"
-              + " close listen notify unlisten lock call do comment reindex"
-              + " cluster checkpoint refresh table values use");
+          "update delete merge grant revoke vacuum analyze prepare execute listen notify lock call do comment reindex"
+              + " cluster checkpoint refresh use");
 
   private final Tokens tokens;
 
@@ -46,6 +45,12 @@ final class CommandParser {
       case "deallocate" -> {
         tokens.accept("prepare");
         yield new SessionCommand.Deallocate(tokens.accept("all") ? null : tokens.name().text());
+      }
+      case "unlisten" -> {
+        if (!tokens.accept("*")) {
+          tokens.name();
+        }
+        yield new SessionCommand.Unlisten();
       }
       case "begin" -> {
         skipNoiseWord();
@@ -84,7 +89,7 @@ final class CommandParser {
     if (tokens.accept("columns") && acceptFrom()) {
       return new Statement.ShowColumns(tokens.tableName());
     }
-    if (tokens.accept("create", "table")) {
+    if (tokens.accept("create", "table") || tokens.accept("create", "view")) {
       return new Statement.ShowCreateTable(tokens.tableName());
     }
     return new SessionCommand.ShowSetting(setting());

@@ -49,10 +49,25 @@ final class DefinitionParser {
     }
     if (tokens.accept("drop", "table")) {
       boolean ifExists = tokens.accept("if", "exists");
-      return new Definition.DropTable(onlyTable("DROP TABLE"), ifExists);
+      return new Definition.DropTable(onlyTable("DROP TABLE"), ifExists, cascade());
+    }
+    boolean orReplace = tokens.accept("create", "or", "replace", "view");
+    if (orReplace || tokens.accept("create", "view")) {
+      TableName name = tokens.tableName();
+      List<Name> columns = tokens.namesInParentheses();
+      refuseUnless("as", "CREATE VIEW ... ");
+      String text = tokens.rest();
+      return new Definition.CreateView(name, columns, Parser.query(tokens), text, orReplace);
+    }
+    if (tokens.accept("drop", "view")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return new Definition.DropView(onlyTable("DROP VIEW"), ifExists, cascade());
     }
     if (tokens.accept("truncate", "table") || tokens.accept("truncate")) {
-      return new Definition.TruncateTable(onlyTable("TRUNCATE"));
+      TableName table = onlyTable("TRUNCATE");
+      // No table refers to another's rows, so both rules mean the same.
+      var _ = cascade();
+      return new Definition.TruncateTable(table);
     }
     if (!tokens.peek(1).isName()) {
       throw tokens.peek(1).unexpected();
@@ -65,15 +80,11 @@ final class DefinitionParser {
     if (tokens.peek(0).is(",")) {
       throw Errors.unsupported(command + " of several tables at once");
     }
-    skipDependencyRule();
     return table;
   }
 
-  /** Nothing can depend on a table or a column, so both rules mean the same. */
-  private void skipDependencyRule() {
-    if (!tokens.accept("cascade")) {
-      tokens.accept("restrict");
-    }
+  private boolean cascade() {
+    return !tokens.accept("restrict") && tokens.accept("cascade");
   }
 
   private Definition createTable() {
@@ -141,9 +152,7 @@ final class DefinitionParser {
     if (tokens.accept("drop")) {
       tokens.accept("column");
       boolean ifExists = tokens.accept("if", "exists");
-      Name column = tokens.name();
-      skipDependencyRule();
-      return new Definition.DropColumn(column, ifExists);
+      return new Definition.DropColumn(tokens.name(), ifExists, cascade());
     }
     if (tokens.accept("rename", "to")) {
       return new Definition.RenameTable(tokens.name());

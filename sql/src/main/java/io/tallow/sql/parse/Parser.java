@@ -33,7 +33,8 @@ public final class Parser {
     for (int end = 0; end <= tokens.size(); end++) {
       if (end == tokens.size() || tokens.get(end).is(";")) {
         if (end > start) {
-          statements.add(statement(new Tokens(tokens.subList(start, end))));
+          int offset = end == tokens.size() ? sql.length() : tokens.get(end).start();
+          statements.add(statement(new Tokens(tokens.subList(start, end), sql, offset)));
         }
         start = end + 1;
       }
@@ -70,6 +71,8 @@ public final class Parser {
         switch (first.kind() == Token.Kind.WORD || first.is("(") ? first.text() : "") {
           case "select", "with", "values", "table", "(" -> query(tokens);
           case "insert" -> new InsertParser(tokens).parse();
+          case "copy" -> new CopyParser(tokens).parse();
+          case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();
           case "explain" -> explain(tokens);
           case "create", "alter", "drop", "truncate" -> new DefinitionParser(tokens).parse();
           default -> new CommandParser(tokens).parse();

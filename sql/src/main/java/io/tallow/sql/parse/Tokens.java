@@ -11,9 +11,14 @@ final class Tokens {
   private static final Token END = new Token(Token.Kind.END, "", 0);
 
   private final List<Token> tokens;
+  private final String text;
+  private final int end;
   private int position;
 
-  Tokens(List<Token> tokens) {
+  /** The statement ends at an offset of the text. */
+  Tokens(List<Token> tokens, String text, int end) {
+    this.text = text;
+    this.end = end;
     this.tokens = tokens;
   }
 
@@ -27,6 +32,11 @@ final class Tokens {
     Token token = peek(0);
     position++;
     return token;
+  }
+
+  /** The rest of the statement, as it was written. */
+  String rest() {
+    return atEnd() ? "" : text.substring(peek(0).start(), end).strip();
   }
 
   boolean atEnd() {

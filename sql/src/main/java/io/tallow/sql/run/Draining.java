@@ -6,11 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Reads pages to their end. */
-final class Draining {
+public final class Draining {
   private Draining() {}
 
   /** Asks for each page once the previous one is handled, without growing the stack. */
-  static CompletableFuture<Boolean> forEach(
+  public static CompletableFuture<Boolean> forEach(
       Pages pages, Function<Page, ? extends CompletableFuture<?>> handler) {
     while (true) {
       CompletableFuture<Boolean> ended =

@@ -26,7 +26,11 @@ public sealed interface Body permits Query, Body.Select, Body.Values, Body.SetOp
 
     /** {@code SELECT value FROM from}. */
     public static Select of(Syntax value, @Nullable From from) {
-      List<Item> items = List.of(new Item(value, null));
+      return ofAll(List.of(value), from);
+    }
+
+    public static Select ofAll(List<Syntax> values, @Nullable From from) {
+      List<Item> items = values.stream().map(value -> new Item(value, null)).toList();
       return new Select(false, List.of(), items, from, null, List.of(), null, Map.of());
     }
   }

@@ -24,7 +24,13 @@ public sealed interface Definition extends Statement {
 
   record TruncateTable(TableName name) implements Definition {}
 
-  record DropTable(TableName name, boolean ifExists) implements Definition {}
+  record DropTable(TableName name, boolean ifExists, boolean cascade) implements Definition {}
+
+  /** The text is that of the query. */
+  record CreateView(TableName name, List<Name> columns, Query query, String text, boolean orReplace)
+      implements Definition {}
+
+  record DropView(TableName name, boolean ifExists, boolean cascade) implements Definition {}
 
   /** {@code inKey} is set by TAG or PRIMARY KEY after the type. */
   record NewColumn(Name name, TypeName type, boolean inKey, boolean notNull) {}
@@ -34,7 +40,7 @@ public sealed interface Definition extends Statement {
 
   record AddColumn(NewColumn column, boolean ifNotExists) implements Action {}
 
-  record DropColumn(Name column, boolean ifExists) implements Action {}
+  record DropColumn(Name column, boolean ifExists, boolean cascade) implements Action {}
 
   record RenameColumn(Name column, Name newName) implements Action {}
 

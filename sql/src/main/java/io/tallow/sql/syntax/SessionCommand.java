@@ -25,6 +25,18 @@ public sealed interface SessionCommand extends Statement {
   /** Forgets one prepared statement, or all when the name is null. */
   record Deallocate(@Nullable String name) implements SessionCommand {}
 
+  /** A cursor with hold outlives its transaction. */
+  record Declare(String cursor, Query query, boolean withHold) implements SessionCommand {}
+
+  /** To move is to pass over the rows. */
+  record Fetch(String cursor, long count, boolean move) implements SessionCommand {}
+
+  /** Closes one cursor, or all when the name is null. */
+  record Close(@Nullable String cursor) implements SessionCommand {}
+
+  /** No session can listen, so this has nothing to do. Pools send it. */
+  record Unlisten() implements SessionCommand {}
+
   /** The reply repeats how the command was spelled. */
   record Begin(String spelling, Map<String, String> modes) implements SessionCommand {}
 

@@ -5,10 +5,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One parsed statement. */
 public sealed interface Statement
-    permits Query, Definition, SessionCommand, Statement.Insert, Statement.Explain, Statement.Show {
-  /** With no columns named, the values go to the table's columns in order. */
-  record Insert(TableName table, List<Name> columns, List<List<Syntax>> rows)
-      implements Statement {}
+    permits Query,
+        Definition,
+        SessionCommand,
+        Statement.Insert,
+        Statement.InsertQuery,
+        Statement.CopyIn,
+        Statement.CopyOut,
+        Statement.Explain,
+        Statement.Show {
+  record Insert(Into into, List<List<Syntax>> rows) implements Statement {
+    public TableName table() {
+      return into.table();
+    }
+  }
+
+  record InsertQuery(Into into, Query query) implements Statement {}
+
+  record CopyIn(Into into, CopyFormat format) implements Statement {}
+
+  record CopyOut(Query query, CopyFormat format) implements Statement {}
 
   record Explain(Query query, boolean analyze) implements Statement {}
 

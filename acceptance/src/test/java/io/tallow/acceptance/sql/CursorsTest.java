@@ -1,0 +1,53 @@
+package io.tallow.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class CursorsTest extends InDatabase {
+  private static final String NUMBERS = " FOR SELECT n FROM generate_series(1, 3000000) n";
+
+  @Test
+  void aCursorMovesForwardAcrossPages() throws SQLException {
+    run("BEGIN; DECLARE c NO SCROLL CURSOR" + NUMBERS);
+    expect("FETCH c", "[[1]]");
+    expect("FETCH FORWARD 2 FROM c", "[[2], [3]]");
+    try (var move = connection.createStatement()) {
+      assertThat(move.executeUpdate("MOVE 2999995 IN c")).isEqualTo(2_999_995);
+    }
+    expect("FETCH ALL c", "[[2999999], [3000000]]");
+    expect("FETCH NEXT FROM c", "[]");
+    run("CLOSE c");
+    refuse("FETCH c", "34000", "does not exist");
+  }
+
+  @Test
+  void onlyACommittedCursorWithHoldOutlivesItsBlock() throws SQLException {
+    refuse("DECLARE c CURSOR" + NUMBERS, "25P01", "transaction blocks");
+    run(
+        "BEGIN; DECLARE plain CURSOR"
+            + NUMBERS
+            + "; DECLARE held CURSOR WITH HOLD"
+            + NUMBERS
+            + "; COMMIT");
+    run("BEGIN; DECLARE undone CURSOR WITH HOLD" + NUMBERS + "; ROLLBACK");
+    refuse("FETCH plain", "34000", "does not exist");
+    refuse("FETCH undone", "34000", "does not exist");
+    refuse("FETCH PRIOR held", "0A000", "other than forward");
+    expect("FETCH held", "[[1]]");
+    run("CLOSE ALL");
+    expect(
+        "SELECT count(*) FROM system.queries WHERE database = current_database() AND statement LIKE 'DECLARE%'",
+        "[[0]]");
+    refuse("FETCH held", "34000", "does not exist");
+  }
+
+  @Test
+  void aTimeoutStopsAndClosesACursor() throws SQLException {
+    run(
+        "SET statement_timeout = '1s'; DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 1000000000000)");
+    refuse("MOVE ALL IN c", "57014", "statement timeout");
+    refuse("FETCH c", "34000", "does not exist");
+  }
+}

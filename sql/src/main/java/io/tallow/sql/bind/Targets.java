@@ -1,0 +1,183 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Into;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The columns that a statement fills, in one version of its table. */
+public final class Targets {
+  private final TableSchema table;
+  private final List<Column> columns;
+  private final boolean ignoresCase;
+  private final List<Column> required;
+
+  /** The fields for which ON CONFLICT would store a NULL, where a merge keeps the old value. */
+  private final Set<Column> replaced = new HashSet<>();
+
+  /** Unless columns are named, at most {@code given} are taken. */
+  public Targets(TableSchema table, Into into, int given) {
+    this.table = table;
+    List<Column> all = table.visibleColumns();
+    columns =
+        into.columns().isEmpty()
+            ? all.subList(0, Math.min(given, all.size()))
+            : named(into.columns());
+    ignoresCase =
+        IntStream.range(0, into.columns().size())
+            .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
+    required = table.hasTime() ? List.of(table.timeColumn()) : table.key();
+    if (into.onConflict() != null) {
+      requireMerge(into.onConflict());
+    }
+  }
+
+  public TableSchema table() {
+    return table;
+  }
+
+  public List<Column> columns() {
+    return columns;
+  }
+
+  /** Whether a column's name matched only by ignoring case. */
+  public boolean ignoresCase() {
+    return ignoresCase;
+  }
+
+  /** Whether rows for these columns mean the same in another version. */
+  public boolean fit(TableSchema later) {
+    Map<Integer, ColumnType> types =
+        later.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
+    return later.id() == table.id()
+        && columns.stream().allMatch(column -> types.get(column.id()) == column.type());
+  }
+
+  /** Refuses a row that lacks a value which it needs. */
+  public void check(IntPredicate isNull) {
+    for (Column column : required) {
+      int position = columns.indexOf(column);
+      if (position < 0 || isNull.test(position)) {
+        throw new TallowException(
+            ErrorCode.NOT_NULL_VIOLATION,
+            "null value in column \"" + column.name() + "\" violates not-null constraint");
+      }
+    }
+    for (int position = 0; !replaced.isEmpty() && position < columns.size(); position++) {
+      if (isNull.test(position) && replaced.contains(columns.get(position))) {
+        throw new TallowException(
+            ErrorCode.NOT_SUPPORTED,
+            "ON CONFLICT cannot set \"%s\" to NULL, since a NULL leaves a field as it was; to ask for that, write coalesce(EXCLUDED.%1$s, %s.%1$s)"
+                .formatted(columns.get(position).name(), table.name()));
+      }
+    }
+  }
+
+  /** Does what {@link InsertedRows#fill} does, with the values by position. */
+  public long fill(IntFunction<Expression.Constant> values, RowBuilder builder) {
+    builder.clear();
+    long time = 0;
+    for (int i = 0; i < columns.size(); i++) {
+      Column column = columns.get(i);
+      Expression.Constant value = values.apply(i);
+      if (!value.hasValue()) {
+        continue;
+      }
+      switch (column.role()) {
+        case TIME -> time = value.asLong();
+        case TAG -> builder.tag(column.id(), value.asText());
+        case FIELD -> {
+          switch (column.type()) {
+            case DOUBLE -> builder.doubleField(column.id(), value.asDouble());
+            case TEXT -> builder.textField(column.id(), value.asText());
+            case BIGINT, UNSIGNED, BOOLEAN, TIMESTAMP ->
+                builder.integerField(column.id(), value.asLong());
+          }
+        }
+      }
+    }
+    return time;
+  }
+
+  /** Binds a value for a column, converted as INSERT does. */
+  static Expression assign(Binder binder, Syntax syntax, Column column) {
+    ValueType type = ValueType.of(column.type());
+    if (type == ValueType.DOUBLE && syntax instanceof Syntax.Numeral(String digits)) {
+      // Most values are these, and by way of a numeric they would lose time and the sign of zero.
+      return ValueText.parse(type, digits, ZoneOffset.UTC);
+    }
+    Expression value = binder.bindPreferring(syntax, type);
+    if (!Types.isAssignable(value.type(), type)) {
+      throw Calls.mismatch(
+          "column \"%s\" is of type %s but expression is of type %s"
+              .formatted(column.name(), type.sqlName(), value.type().sqlName()));
+    }
+    return binder.convert(value, type);
+  }
+
+  private List<Column> named(List<Name> names) {
+    Set<Column> found = new LinkedHashSet<>();
+    for (Name name : names) {
+      if (!found.add(named(name))) {
+        throw Errors.syntax("column " + name + " specified more than once");
+      }
+    }
+    return List.copyOf(found);
+  }
+
+  private Column named(Name name) {
+    Column column = name.find(table.visibleColumns(), Column::name);
+    if (column == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_COLUMN,
+          "column " + name + " of table \"" + table.name() + "\" does not exist");
+    }
+    return column;
+  }
+
+  /** Rows always merge, so ON CONFLICT is taken only where it asks for just that. */
+  private void requireMerge(Into.OnConflict conflict) {
+    Name constraint = conflict.constraint();
+    if ((constraint != null && !constraint.text().equals(table.keyName()))
+        || (!conflict.key().isEmpty()
+            && !Set.copyOf(named(conflict.key())).equals(Set.copyOf(table.key())))) {
+      throw new TallowException(
+          ErrorCode.INVALID_DEFINITION,
+          "there is no unique constraint matching the ON CONFLICT specification");
+    }
+    Set<Column> updated = new HashSet<>();
+    for (Into.Update update : conflict.updates()) {
+      Column column = named(update.column());
+      updated.add(column);
+      if (!update.unlessNull() && column.role() == ColumnRole.FIELD) {
+        replaced.add(column);
+      }
+    }
+    if (!columns.containsAll(replaced)
+        || columns.stream()
+            .anyMatch(column -> column.role() == ColumnRole.FIELD && !updated.contains(column))) {
+      throw Errors.unsupported(
+          "ON CONFLICT that does not update just the fields which are inserted (rows always merge)");
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.tallow.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.Column;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.View;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.parse.Parser;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.TableName;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the tables in a view's query: by their names when it is made, and as they were then ever
+ * after.
+ */
+public abstract sealed class ViewBinder {
+  private static final int DEEPEST = 16;
+  private static final Parser PARSER = new Parser(SqlLimits.DEFAULT);
+
+  /** How many views lie around this one. */
+  final int depth;
+
+  final ZoneId zone;
+
+  private ViewBinder(int depth, ZoneId zone) {
+    this.depth = depth;
+    this.zone = zone;
+  }
+
+  abstract Relation source(Scope scope, TableName name);
+
+  /** Called with each column that the query names. */
+  void note(Expression.Column column) {}
+
+  public static View define(Context context, Tables tables, Definition.CreateView create) {
+    Defining defining = new Defining(tables.homeOf(create.name()).id(), context.zone());
+    Relation rows =
+        defining
+            .bind(context, tables, new ColumnIds(), create.query())
+            .as(create.name(), create.columns());
+    Set<String> names = new HashSet<>();
+    for (String name : rows.names()) {
+      if (!names.add(name)) {
+        throw new TallowException(
+            ErrorCode.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+    List<View.Output> outputs =
+        rows.resultColumns().stream()
+            .map(each -> new View.Output(each.name(), each.type().sqlName()))
+            .toList();
+    return new View(create.text(), context.zone().getId(), outputs, defining.sources());
+  }
+
+  static Relation use(Scope scope, Tables.Viewed viewed) {
+    ViewBinder outer = scope.context().view();
+    int depth = outer == null ? 0 : outer.depth + 1;
+    if (depth == DEEPEST) {
+      throw Errors.pastLimit("views can be built on each other " + DEEPEST + " deep");
+    }
+    View view = viewed.view();
+    Query query = (Query) PARSER.parse(view.query()).getFirst();
+    Relation rows =
+        new Using(depth, viewed)
+            .bind(scope.context(), requireNonNull(scope.tables()), scope.ids(), query);
+    return Relation.of(
+        rows.node(), view.outputs().stream().map(View.Output::name).toList(), rows.values());
+  }
+
+  final Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
+    return context.within(this, () -> QueryBinder.bind(context, tables, ids, query));
+  }
+
+  private static String spelling(TableName name) {
+    return (name.qualifier() == null ? "" : name.qualifier() + ".") + name.name();
+  }
+
+  private static final class Defining extends ViewBinder {
+    private record Read(TableSchema table, List<Node.Table> steps) {}
+
+    private final long databaseId;
+    private final Map<String, Read> reads = new LinkedHashMap<>();
+    private final Set<Expression.Column> named = new HashSet<>();
+
+    Defining(long databaseId, ZoneId zone) {
+      super(0, zone);
+      this.databaseId = databaseId;
+    }
+
+    @Override
+    Relation source(Scope scope, TableName name) {
+      Tables.Found found = requireNonNull(scope.tables()).find(name);
+      Relation rows = FromBinder.rowsOf(scope, found);
+      TableSchema table =
+          switch (found) {
+            case Tables.Stored stored -> stored.schema();
+            case Tables.Viewed viewed -> viewed.schema();
+            case Tables.Listed _ -> throw Errors.unsupported("a view of a system table");
+          };
+      if (table.databaseId() != databaseId) {
+        throw Errors.unsupported("a view of a table in another database");
+      }
+      Read read = reads.computeIfAbsent(spelling(name), _ -> new Read(table, new ArrayList<>()));
+      if (!table.isView()) {
+        read.steps().add((Node.Table) rows.node());
+      }
+      return rows;
+    }
+
+    @Override
+    void note(Expression.Column column) {
+      named.add(column);
+    }
+
+    List<View.Source> sources() {
+      List<View.Source> sources = new ArrayList<>();
+      reads.forEach((spelling, read) -> {
+        Set<Integer> used = new HashSet<>();
+        for (Node.Table step : read.steps()) {
+          read.table().columns().stream()
+              .filter(column -> named.contains(step.column(column)))
+              .forEach(column -> used.add(column.id()));
+        }
+        TableSchema table = read.table();
+        sources.add(
+            new View.Source(
+                spelling,
+                table.name(),
+                View.inputsOf(table, id -> table.isView() || used.contains(id))));
+      });
+      return sources;
+    }
+  }
+
+  private static final class Using extends ViewBinder {
+    private final Tables.Viewed viewed;
+
+    Using(int depth, Tables.Viewed viewed) {
+      super(depth, ZoneId.of(viewed.view().zone()));
+      this.viewed = viewed;
+    }
+
+    @Override
+    Relation source(Scope scope, TableName name) {
+      View.Source source =
+          viewed.view().sources().stream()
+              .filter(each -> each.writtenAs().equals(spelling(name)))
+              .findAny()
+              .orElseThrow();
+      Tables.Found found = requireNonNull(scope.tables()).source(viewed.schema(), source.table());
+      Relation rows = FromBinder.rowsOf(scope, found);
+      Map<Integer, Expression> byId = new HashMap<>();
+      List<Expression> values = rows.values();
+      List<Column> stored =
+          found instanceof Tables.Stored table ? table.schema().visibleColumns() : null;
+      for (int position = 0; position < values.size(); position++) {
+        byId.put(stored == null ? position : stored.get(position).id(), values.get(position));
+      }
+      // A column that is gone was not used, but keeps its place for lists of aliases.
+      Expression gone = Expression.Constant.nullOf(ValueType.TEXT);
+      return Relation.of(
+          rows.node(),
+          source.columns().stream().map(View.Input::name).toList(),
+          source.columns().stream().map(input -> byId.getOrDefault(input.id(), gone)).toList());
+    }
+  }
+}

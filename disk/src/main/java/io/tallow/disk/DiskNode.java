@@ -154,8 +154,7 @@ public final class DiskNode {
           case DiskRequest<?> own -> serve(own);
           case Probe probe -> {
             gate.setStandingAside(probe.advice().standAside());
-            // Its writers leave, and could not tell when it is quick again.
-            syncTimer.setRunning(probe.advice().standAside());
+            syncTimer.setRunning(needsTiming(probe));
             yield presence.answer(probe);
           }
           default ->
@@ -164,6 +163,14 @@ public final class DiskNode {
       } catch (TallowException refusal) {
         return CompletableFuture.failedFuture(refusal);
       }
+    }
+
+    /** A disk may have too few writers to judge it. A lone machine's may rest when it is idle. */
+    boolean needsTiming(Probe probe) {
+      boolean amongOthers = !probe.leader().host().equals(self.address().host());
+      return probe.advice().standAside()
+          || condition.mayBeSlow()
+          || (amongOthers && condition.isIdle());
     }
 
     CompletableFuture<?> serve(DiskRequest<?> request) {

@@ -7,11 +7,13 @@ import io.tallow.gateway.http.Endpoint;
 import io.tallow.model.Database;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import io.tallow.wire.netty.FreePorts;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Transport;
+import io.tallow.wire.runtime.Network;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +59,7 @@ class GatewayHttpTest {
   private StandInCoordinator coordinator;
   private Database north;
   private Gateway gateway;
+  private Network leader;
 
   private void start(String rootToken, long memoryBytes) throws IOException {
     Transport transport = new Transport(Optional.empty());
@@ -67,8 +71,8 @@ class GatewayHttpTest {
         new NodeIdentity("gateway", Role.GATEWAY, "h", new Address(Transport.IN_PROCESS, 3), 1);
     onLoop(() -> {
       storage = new StandInStorage(transport.network(loop, owner.address()));
-      coordinator =
-          new StandInCoordinator(loop, transport.network(loop, coordinatorAddress), List.of(owner));
+      leader = transport.network(loop, coordinatorAddress);
+      coordinator = new StandInCoordinator(loop, leader, List.of(owner));
       north = coordinator.addDatabase("north", Database.Options.DEFAULT);
       coordinator.addDatabase("south", Database.Options.DEFAULT);
     });
@@ -274,6 +278,35 @@ class GatewayHttpTest {
           .asString()
           .contains(" 204 ", "connection: close");
       drained.get(30, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
+  void aGatewayThatShouldStandAsideFailsItsHealthCheckAndStillServes() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    post("/write?db=north", text("m v=1"));
+    var standAside = new AtomicBoolean(true);
+    onLoop(() -> keepProbing(standAside));
+    awaitHealth(" 503 ");
+
+    assertThat(raw("POST /write?db=north HTTP/1.1\r\nContent-Length: 5\r\n\r\nm v=2"))
+        .contains(" 204 ", "connection: close");
+    standAside.set(false);
+    awaitHealth(" 200 ");
+  }
+
+  private void keepProbing(AtomicBoolean standAside) {
+    var advice = new Probe.Advice(standAside.get(), List.of());
+    var probe = new Probe(new Address(Transport.IN_PROCESS, 1), 10, 0, 0, 0, advice);
+    leader
+        .call(new Address(Transport.IN_PROCESS, 3), probe, Duration.ofMinutes(1))
+        .thenRun(() -> keepProbing(standAside));
+  }
+
+  private void awaitHealth(String status) throws IOException {
+    long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!raw("GET /health HTTP/1.1\r\nConnection: close\r\n\r\n").contains(status)) {
+      assertThat(System.nanoTime()).as("/health answers" + status).isLessThan(end);
     }
   }
 

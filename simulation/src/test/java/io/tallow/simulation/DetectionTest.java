@@ -70,20 +70,20 @@ final class DetectionTest {
 
   @Test
   void aNodeThatReachesNoDiskLosesItsRegions() {
-    cut(List.of(owner), Role.DISK);
+    stage.cut(List.of(owner), Role.DISK);
     awaitAnotherOwner();
   }
 
   @Test
   void aNodeThatNoGatewayReachesLosesItsRegions() {
-    cut(List.of(owner), Role.GATEWAY);
+    stage.cut(List.of(owner), Role.GATEWAY);
     awaitAnotherOwner();
   }
 
   @Test
   void aLeaderThatHearsNoStorageNodeHandsOverAndFencesNobody() {
     Machine leader = stage.leader();
-    cut(List.of(leader), Role.STORAGE);
+    stage.cut(List.of(leader), Role.STORAGE);
     stage.world.runFor(Duration.ofSeconds(10));
 
     assertThat(stage.leader()).isNotSameAs(leader);
@@ -93,7 +93,7 @@ final class DetectionTest {
   @Test
   void aLeaderThatNoGatewayReachesHandsOver() {
     Machine leader = stage.leader();
-    cut(List.of(leader), Role.GATEWAY);
+    stage.cut(List.of(leader), Role.GATEWAY);
 
     stage.await(stage.change(Stage.addColumn("pitch")));
     stage.world.runFor(Duration.ofSeconds(7));
@@ -193,15 +193,6 @@ final class DetectionTest {
 
   private int liveLeases() {
     return (int) stage.state().leases().all().stream().filter(Lease::isLive).count();
-  }
-
-  private void cut(List<Machine> machines, Role from) {
-    for (Machine one : machines) {
-      stage
-          .cluster
-          .machines(from)
-          .forEach(m -> stage.world.links().cutBothWays(one.address(), m.address()));
-    }
   }
 
   private void awaitAnotherOwner() {

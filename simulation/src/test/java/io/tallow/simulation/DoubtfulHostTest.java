@@ -3,17 +3,22 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
+import io.tallow.gateway.routing.Router;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Service while a host of seven stays slow or half cut off. All times are simulated. */
@@ -23,8 +28,15 @@ final class DoubtfulHostTest {
 
   private Stage stage;
 
+  /** {@code -Dtallow.seeds=FIRST-LAST} picks others. */
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("tallow.cuts", 10));
+    return SimulationTest.seeds("1-10");
+  }
+
+  static Stream<Arguments> impairments() {
+    return SimulationTest.seeds("1-4")
+        .boxed()
+        .flatMap(seed -> Stream.of(Impairment.values()).map(kind -> Arguments.of(kind, seed)));
   }
 
   @ParameterizedTest
@@ -57,13 +69,66 @@ final class DoubtfulHostTest {
         .allMatch(failover -> failover.subject().startsWith(struck.replace("host", "storage")));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twoSetsOfHostsCutFromEachOtherAreServedThroughTheRest(long seed) {
+    start(seed);
+    var random = stage.world.random();
+    List<String> hosts = new ArrayList<>(stage.cluster.hosts());
+    Collections.shuffle(hosts, random);
+    int middle = random.nextInt(1, hosts.size() - 1);
+    int end = random.nextInt(middle + 1, hosts.size());
+    boolean bothWays = random.nextBoolean();
+    for (String one : hosts.subList(0, middle)) {
+      for (String other : hosts.subList(middle, end)) {
+        cut(one, other);
+        if (bothWays) {
+          cut(other, one);
+        }
+      }
+    }
+
+    assertThat(worstTimeToServe(stage.cluster.machines(Role.GATEWAY), Duration.ofSeconds(10)))
+        .as("%s cut from %s", hosts.subList(0, middle), hosts.subList(middle, end))
+        .isLessThan(Duration.ofSeconds(10));
+    stage.await(stage.change(Stage.addColumn("pitch")));
+    stage.world.machine(stage.ownerName(stage.region())).kill();
+    // The node that died may have been some gateway's only way through.
+    stage.world.runFor(Duration.ofSeconds(5));
+    List<Machine> fit =
+        stage.cluster.machines(Role.GATEWAY).stream()
+            .filter(gateway -> stage.cluster.router(gateway).isFit())
+            .toList();
+    assertThat(fit).isNotEmpty();
+    assertThat(stage.timeToServe(fit)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aHostCutFromAllButTheCoordinatorsHostsIsEmptiedAndGivenNothing() {
+    start(8);
+    for (String other : List.of("host-4", "host-6", "host-7")) {
+      cut(DOUBTED, other);
+      cut(other, DOUBTED);
+    }
+    List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
+
+    assertThat(worstTimeToServe(gateways, Duration.ofSeconds(10)))
+        .isLessThan(Duration.ofSeconds(1));
+    for (int second = 0; second < 60; second++) {
+      assertThat(regionsOn(STORAGE)).as("after %d s", 10 + second).isZero();
+      assertThat(worstTimeToServe(gateways, Duration.ofSeconds(1)))
+          .isLessThan(Duration.ofSeconds(1));
+    }
+  }
+
   @Test
   void aHostCutFromTheGatewaysIsNamedAndEmptiedWithoutAFailover() {
     start(1);
     cut(DOUBTED, "host-1");
     cut(DOUBTED, "host-2");
 
-    stage.world.runFor(Duration.ofSeconds(40));
+    assertThat(worstTimeToServe(stage.cluster.machines(Role.GATEWAY), Duration.ofSeconds(40)))
+        .isLessThan(Duration.ofSeconds(1));
 
     Reports.Node report = stage.report(STORAGE);
     assertThat(report.state()).isEqualTo("unhealthy");
@@ -74,9 +139,9 @@ final class DoubtfulHostTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Impairment.class)
-  void aSlowHostIsAvoidedUntilItHasServedATrialRegion(Impairment impairment) {
-    start(2);
+  @MethodSource("impairments")
+  void aSlowHostIsAvoidedUntilItHasServedATrialRegion(Impairment impairment, long seed) {
+    start(seed);
     Runnable undo = impair(impairment, DOUBTED);
 
     stage.world.runFor(Duration.ofSeconds(12));
@@ -104,9 +169,9 @@ final class DoubtfulHostTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Impairment.class)
-  void aSlowLeaderHandsOverAndGivesUpOnNoOtherHost(Impairment impairment) {
-    start(3);
+  @MethodSource("impairments")
+  void aSlowLeaderHandsOverAndGivesUpOnNoOtherHost(Impairment impairment, long seed) {
+    start(seed);
     Machine leader = stage.leader();
     String host = stage.cluster.hostOf(leader);
     impair(impairment, host);
@@ -117,14 +182,16 @@ final class DoubtfulHostTest {
     Machine successor = stage.leader();
     stage.world.runFor(Duration.ofSeconds(20));
     assertThat(stage.leader()).isSameAs(successor);
+    assertThat(timeToChangeASchema(gatewaysOff(host).getFirst()))
+        .isLessThan(Duration.ofMillis(100));
     assertThat(stage.results("failover"))
         .allMatch(failover -> failover.subject().startsWith(host.replace("host", "storage")));
   }
 
   @ParameterizedTest
-  @EnumSource(Impairment.class)
-  void whenAllAreSlowNobodyIs(Impairment impairment) {
-    start(4);
+  @MethodSource("impairments")
+  void whenAllAreSlowNobodyIs(Impairment impairment, long seed) {
+    start(seed);
     stage.cluster.hosts().forEach(host -> impair(impairment, host));
 
     stage.world.runFor(Duration.ofSeconds(20));
@@ -151,6 +218,21 @@ final class DoubtfulHostTest {
       stage.world.runFor(Duration.ofNanos(next - stage.world.nanoTime()));
     }
     assertThat(stage.results("failover")).hasSize(5);
+  }
+
+  @Test
+  void theThirdProcessToStallIsGivenUpAsSoonAsTheFirst() {
+    start(9);
+    for (String node : List.of("storage-7", "storage-6", STORAGE)) {
+      stage.world.machine(node).pause();
+      assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
+          .as(node)
+          .isLessThan(Duration.ofMillis(1300));
+      stage.world.runFor(Duration.ofSeconds(3));
+      stage.world.machine(node).resume();
+      stage.world.runFor(Duration.ofMillis(700));
+    }
+    assertThat(stage.results("failover")).hasSize(3);
   }
 
   @Test
@@ -230,6 +312,16 @@ final class DoubtfulHostTest {
       stage.world.runFor(Duration.ofMillis(400));
     }
     return Duration.ofNanos(worst);
+  }
+
+  private Duration timeToChangeASchema(Machine gateway) {
+    Router router = stage.cluster.router(gateway);
+    long start = stage.world.nanoTime();
+    stage.await(
+        CompletableFuture.completedFuture(Stage.addColumn("pitch"))
+            .thenComposeAsync(
+                change -> router.changeSchema(change, "pitch", Router.PATIENCE), router.loop()));
+    return Duration.ofNanos(stage.world.nanoTime() - start);
   }
 
   private int regionsOn(String node) {

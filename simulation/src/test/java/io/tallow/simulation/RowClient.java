@@ -21,6 +21,7 @@ import io.tallow.model.scan.ScanResults;
 import io.tallow.simulation.RowHistory.Cell;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,6 +118,11 @@ final class RowClient {
 
   /** Gives the cells of one farm, or of all if that is null; or nothing if the schema is stale. */
   CompletableFuture<Optional<Map<Cell, Long>>> scan(Router router, TableView table, String farm) {
+    return scan(router, table, farm, Router.PATIENCE);
+  }
+
+  CompletableFuture<Optional<Map<Cell, Long>>> scan(
+      Router router, TableView table, String farm, Duration limit) {
     TableSchema schema = table.schema();
     List<Column> fields = fieldsOf(schema);
     List<Expression.Column> columns = new ArrayList<>();
@@ -139,7 +145,7 @@ final class RowClient {
             schema,
             table.routesOf(plan.keyRanges(KeyRange.ALL)),
             plan,
-            Errand.of(router.loop(), "", Router.PATIENCE))
+            Errand.of(router.loop(), "", limit))
         .thenApply(
             results -> results.map(found -> cellsOf(ScanResults.finish(plan, found), fields)));
   }

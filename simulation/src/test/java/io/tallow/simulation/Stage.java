@@ -24,6 +24,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
@@ -185,6 +186,12 @@ final class Stage {
   void killForAWhile(Machine machine, Duration time) {
     machine.kill();
     world.schedule(time, () -> cluster.bootIfDown(machine));
+  }
+
+  void cut(List<Machine> machines, Role from) {
+    for (Machine one : machines) {
+      cluster.machines(from).forEach(m -> world.links().cutBothWays(one.address(), m.address()));
+    }
   }
 
   void hold(String step, boolean held) {

@@ -37,8 +37,8 @@ public record Probe(
    * @param lease the lease that a storage node believes it holds, or 0
    * @param healthy false when a storage node cannot reach its disks, or a disk node cannot write
    * @param disk what only a disk node reports
-   * @param syncMillis how long a sync usually takes on a coordinator, or on a disk node that stands
-   *     aside
+   * @param syncMillis how long a sync usually takes on a coordinator, or on a disk node that has
+   *     cause to time it
    * @param busy whether its loop has been behind with its own work since the last reply
    * @param wallNanos the node's wall clock, which {@link Presence} fills in
    */

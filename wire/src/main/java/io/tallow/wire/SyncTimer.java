@@ -10,6 +10,9 @@ import java.util.Arrays;
 
 /** Times a small sync now and then, to judge a disk that other nodes cannot see at work. */
 public final class SyncTimer {
+  /** A disk whose syncs usually take less is never held to be slow. */
+  public static final Duration SLOW = Duration.ofMillis(100);
+
   private static final String FILE = "sync-timer";
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final int SAMPLES = 7;

@@ -18,7 +18,7 @@ import java.util.Map;
 /** Empties storage nodes that are slow or cut off, by planned moves, which fail no request. */
 public final class Evacuation {
   private static final Duration PERIOD = Duration.ofMillis(200);
-  private static final int MOVES_AT_ONCE_A_NODE = 64;
+  private static final int MOVES_AT_ONCE_A_NODE = 256;
 
   private final Term term;
   private final ClusterState state;

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.health;
 
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -12,12 +13,15 @@ import java.util.stream.Stream;
 final class Advisor {
   private static final int MOST_WATCHED = 8;
   private static final int YARDSTICKS = 3;
+  private static final int RELAYS_AT_ONCE = 2;
 
   private final ClusterState state;
   private final Liveness liveness;
   private final NodeIdentity self;
   private List<Address> forGateways = List.of();
   private List<Address> forFollowers = List.of();
+  private List<Address> possibleRelays = List.of();
+  private long relaysSuggested;
 
   Advisor(ClusterState state, Liveness liveness, NodeIdentity self) {
     this.state = state;
@@ -27,15 +31,27 @@ final class Advisor {
 
   Probe.Advice adviceFor(NodeIdentity node) {
     return switch (node.role()) {
-      case STORAGE -> Probe.Advice.NONE;
+      case STORAGE -> new Probe.Advice(false, withRelays(node, List.of()));
       case DISK -> new Probe.Advice(liveness.shouldStandAside(node.name()), List.of());
       case GATEWAY ->
-          new Probe.Advice(liveness.shouldStandAside(node.name()) || isUnheard(node), forGateways);
+          new Probe.Advice(
+              liveness.shouldStandAside(node.name()) || isUnheard(node),
+              withRelays(node, forGateways));
       case COORDINATOR ->
           node.name().equals(self.name())
               ? Probe.Advice.NONE
               : new Probe.Advice(false, forFollowers);
     };
+  }
+
+  /** A node knows only those that it calls, and the way around its cut may be through another. */
+  private List<Address> withRelays(NodeIdentity node, List<Address> watched) {
+    Probe.Reply reply = liveness.lastReply(node.name());
+    return reply != null
+            && reply.complaints().stream().anyMatch(Probe.Complaint::cut)
+            && liveness.finding(node.name()).verdict().isWorseThan(Verdict.PROBATION)
+        ? Stream.concat(watched.stream(), possibleRelays.stream()).toList()
+        : watched;
   }
 
   /** A probe may still reach a node whose answers reach nobody. */
@@ -50,6 +66,12 @@ final class Advisor {
    * measure the leader against a few other hosts, and try the nodes that it is cut from.
    */
   void refresh() {
+    List<Node> disks = state.nodes(Role.DISK);
+    possibleRelays =
+        Stream.generate(() -> disks.get(Math.floorMod(relaysSuggested++, disks.size())))
+            .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
+            .map(disk -> disk.identity().address())
+            .toList();
     forGateways =
         state.nodes(Role.STORAGE).stream()
             .filter(node -> liveness.isDueForTrial(node.name()))

@@ -3,9 +3,12 @@ package io.tallow.coordinator.health;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.SyncTimer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Turns the evidence of one moment into a verdict on every node and host. */
@@ -18,7 +21,6 @@ final class Review {
   private static final Finding TROUBLED = new Finding(Verdict.SUSPECT, "it cannot write");
   private static final Finding SLOW_DISK = new Finding(Verdict.SLOW, "its disk is slow");
 
-  private static final long SLOW_SYNC_MILLIS = 100;
   private static final int TIMES_THE_USUAL = 4;
 
   private final Health health;
@@ -27,14 +29,14 @@ final class Review {
   private final Blame blame;
   private final long commonStrain;
   private final boolean disksAreToBlame;
-  private final long usualSyncMillis;
+  private final Map<Role, Long> usualSyncMillis = new EnumMap<>(Role.class);
 
   Review(Health health, NodeIdentity leader, long now) {
     this.health = health;
     this.timings = health.timings;
     this.now = now;
     List<NodeWatch> witnesses = new ArrayList<>();
-    List<Long> syncs = new ArrayList<>();
+    Map<Role, List<Long>> syncs = new EnumMap<>(Role.class);
     List<String> useless = new ArrayList<>();
     int storage = 0;
     for (NodeWatch node : health.nodes()) {
@@ -45,8 +47,8 @@ final class Review {
       if (!reply.complaints().isEmpty()) {
         witnesses.add(node);
       }
-      if (node.identity.role() == Role.COORDINATOR) {
-        syncs.add(reply.syncMillis());
+      if (node.identity.role() == Role.COORDINATOR || reply.disk() != null) {
+        syncs.computeIfAbsent(node.identity.role(), _ -> new ArrayList<>()).add(reply.syncMillis());
       }
       if (node.uselessSince != NodeWatch.NEVER) {
         useless.add(node.identity.host());
@@ -55,7 +57,8 @@ final class Review {
     }
     blame = new Blame(health.byAddress, witnesses, leader, health.hosts().size(), now);
     disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
-    usualSyncMillis = syncs.stream().sorted().skip(syncs.size() / 3).findFirst().orElse(0L);
+    syncs.forEach((role, all) ->
+        usualSyncMillis.put(role, all.stream().sorted().toList().get((all.size() - 1) / 2)));
     commonStrain = commonStrain();
   }
 
@@ -173,7 +176,7 @@ final class Review {
     }
     Finding finding = blame.of(node);
     Probe.Reply reply = node.reply;
-    if (reply != null && hasSlowDisk(reply)) {
+    if (reply != null && hasSlowDisk(node.identity.role(), reply)) {
       finding = finding.orWorse(SLOW_DISK);
     }
     if (reply != null && !reply.healthy()) {
@@ -182,9 +185,13 @@ final class Review {
     return health.isUp(node, now) ? finding : finding.orWorse(LATE);
   }
 
-  private boolean hasSlowDisk(Probe.Reply reply) {
+  private boolean hasSlowDisk(Role role, Probe.Reply reply) {
+    long usual =
+        Math.max(
+            usualSyncMillis.getOrDefault(role, 0L),
+            usualSyncMillis.getOrDefault(Role.COORDINATOR, 0L));
     return (reply.disk() != null && reply.disk().slow())
-        || reply.syncMillis() > Math.max(SLOW_SYNC_MILLIS, TIMES_THE_USUAL * usualSyncMillis);
+        || reply.syncMillis() > Math.max(SyncTimer.SLOW.toMillis(), TIMES_THE_USUAL * usual);
   }
 
   private static Finding dead(String reason) {

@@ -2,6 +2,7 @@ package io.tallow.disk.io;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.SyncTimer;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public final class DiskCondition {
   private boolean syncing;
   private long syncStartedAt;
   private long slowUntil;
+  private long doubtfulUntil;
   private long journalSyncs;
   private long journalNanos;
 
@@ -34,6 +36,8 @@ public final class DiskCondition {
     this.volume = volume;
     this.reserveBytes = reserveBytes;
     this.slowUntil = loop.nanoTime();
+    this.doubtfulUntil = slowUntil;
+    this.syncStartedAt = slowUntil;
   }
 
   /** Runs a write. If it fails, the disk is out of use until a write to the journal succeeds. */
@@ -60,6 +64,9 @@ public final class DiskCondition {
         .whenComplete((_, failure) -> {
           if (syncIsLate()) {
             slowUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
+          }
+          if (loop.nanoTime() - syncStartedAt > SyncTimer.SLOW.toNanos()) {
+            doubtfulUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
           }
           syncing = false;
           journalSyncs++;
@@ -115,6 +122,15 @@ public final class DiskCondition {
 
   public boolean isSlow() {
     return syncIsLate() || loop.nanoTime() - slowUntil < 0;
+  }
+
+  /** Whether a sync has lately been slow enough to make the disk worth timing. */
+  public boolean mayBeSlow() {
+    return loop.nanoTime() - doubtfulUntil < 0;
+  }
+
+  public boolean isIdle() {
+    return loop.nanoTime() - syncStartedAt > SLOW_MEMORY.toNanos();
   }
 
   public long freeBytes() {

@@ -33,7 +33,7 @@ final class Peer {
   private static final long LATELY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A detour that has lasted this long is a cut, and not a few lost packets. */
-  private static final long CUT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long CUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long IDLE_IN_TROUBLE_NANOS = Duration.ofMinutes(10).toNanos();
@@ -109,7 +109,13 @@ final class Peer {
     if (needed) {
       neededAt = loop.nanoTime();
     }
-    if (!sampling && !punctuality.wasJustSampled()) {
+    if (!punctuality.wasJustSampled()) {
+      sampleNow();
+    }
+  }
+
+  void sampleNow() {
+    if (!sampling) {
       sampling = true;
       Call<?> call = new Call<>(PING, loop.nanoTime(), PING_LIMIT);
       calls.add(call);
@@ -163,7 +169,8 @@ final class Peer {
   }
 
   private void ping(@Nullable Address through) {
-    send(through, PING, PING_LIMIT)
+    // However late it is, a direct answer shows that there is no cut.
+    send(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
         .thenRun(() -> {
           if (Objects.equals(through, relay)) {
             heard();
@@ -268,7 +275,7 @@ final class Peer {
         return;
       }
       if (tries == 1 && isTimed(request)) {
-        punctuality.answeredAfter(heardAt - dueAt);
+        punctuality.answeredAfter(heardAt - dueAt, request instanceof PeerRequest.Ping);
       }
       if (cause == null) {
         reply.complete(Objects.requireNonNull(value));

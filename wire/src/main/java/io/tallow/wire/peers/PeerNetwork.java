@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerNetwork implements Network {
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration MANY_LATE_MEMORY = Duration.ofSeconds(3);
   private static final int MOST_COMPLAINTS = 64;
   private static final int MOST_TENDED_A_TICK = 64;
+  private static final int MOST_EXAMINED = 32;
   private static final int RANDOM_RELAYS = 2;
 
   private final Loop loop;
@@ -40,11 +43,13 @@ public final class PeerNetwork implements Network {
   private @Nullable List<Address> possibleRelays;
   private long writes;
   private long lastTick;
+  private long manyLateUntil;
 
   public PeerNetwork(Loop loop, Network direct) {
     this.loop = loop;
     this.direct = direct;
     sender = loop.random().nextLong();
+    manyLateUntil = loop.nanoTime();
   }
 
   /** The coordinator that last probed this node. Any thread may ask. */
@@ -121,6 +126,7 @@ public final class PeerNetwork implements Network {
     watched.forEach(address -> peer(address).sample(true));
     int allowance = attentive ? MOST_TENDED_A_TICK : 0;
     boolean troubled = false;
+    List<Peer> late = new ArrayList<>();
     for (Peer peer : peers.values()) {
       peer.punctuality.tick();
       if (allowance > 0 && peer.tend(now, this::chooseRelays)) {
@@ -129,22 +135,31 @@ public final class PeerNetwork implements Network {
       if (peer.relay() != null) {
         provenRelay = peer.relay();
       }
+      if (peer.punctuality.wasLateLately()) {
+        late.add(peer);
+      }
       troubled |= peer.relay() != null || peer.punctuality.mayBeSlow();
     }
-    complaints = troubled ? complain(now) : List.of();
+    if (late.size() > 1 && late.size() > known().count() / 2) {
+      manyLateUntil = now + MANY_LATE_MEMORY.toNanos();
+    }
+    complaints = troubled ? complain(now, manyLateUntil - now > 0) : List.of();
+    // Requests alone give too few samples. But when many peers are late, pings only add load.
+    if (late.size() <= Math.clamp(peers.size() / 2, 1, MOST_EXAMINED)) {
+      late.forEach(Peer::sampleNow);
+    }
   }
 
-  private List<Probe.Complaint> complain(long now) {
-    double[] shares =
-        peers.values().stream()
-            .filter(peer -> peer.punctuality.isKnown())
-            .mapToDouble(peer -> peer.punctuality.lateShare())
-            .sorted()
-            .toArray();
+  private Stream<Punctuality> known() {
+    return peers.values().stream().map(peer -> peer.punctuality).filter(Punctuality::isKnown);
+  }
+
+  private List<Probe.Complaint> complain(long now, boolean manyAreLate) {
+    double[] shares = known().mapToDouble(Punctuality::lateShare).sorted().toArray();
     double usual = shares.length == 0 ? 1 : shares[(shares.length - 1) / 2];
     List<Probe.Complaint> found = new ArrayList<>();
     for (Peer peer : peers.values()) {
-      peer.punctuality.compareWith(usual);
+      peer.punctuality.compareWith(usual, manyAreLate);
       if (found.size() < MOST_COMPLAINTS && (peer.isCut(now) || peer.punctuality.isSlow())) {
         found.add(new Probe.Complaint(peer.address, peer.isCut(now)));
         // The complaint must outlast the requests, which stop when the peer is emptied.

@@ -1,27 +1,35 @@
 package io.tallow.wire.peers;
 
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
- * How often one peer has answered late in the last 64 ticks. Only the first answer of each tick
- * counts, so one pause counts once, however many calls it holds up.
+ * How often one peer has answered late in the last 64 ticks. Only pings and the first request of
+ * each tick count, so a peer that gets many requests has no more chances to be late.
  */
 final class Punctuality {
   private static final long LATE_NANOS = Duration.ofMillis(80).toNanos();
   private static final int FEWEST_SAMPLES = 4;
   private static final int FEWEST_LATE = 5;
   private static final double LEAST_LATE_SHARE = 0.07;
+  private static final double LEAST_LATE_SHARE_AMONG_MANY = 0.4;
   private static final int TIMES_THE_USUAL = 4;
-  private static final int QUARTER = Long.SIZE / 4;
+
+  /** The last 0.6 s, the 1.8 s before, and the 1.6 s before those. No burst under 2 s is in all. */
+  private static final long[] STRETCHES = {ticks(0, 6), ticks(6, 24), ticks(24, 40)};
+
+  private static final long LATELY = ticks(0, 20);
 
   /** One bit for each tick, the present one lowest. */
   private long sampled;
 
   private long late;
+  private boolean requestSampled;
   private boolean slow;
 
-  void answeredAfter(long nanos) {
-    if ((sampled & 1) == 0) {
+  void answeredAfter(long nanos, boolean ping) {
+    if (ping || !requestSampled) {
+      requestSampled |= !ping;
       sampled |= 1;
       late |= nanos > LATE_NANOS ? 1 : 0;
     }
@@ -30,6 +38,11 @@ final class Punctuality {
   void tick() {
     sampled <<= 1;
     late <<= 1;
+    requestSampled = false;
+  }
+
+  boolean wasLateLately() {
+    return (late & LATELY) != 0;
   }
 
   boolean wasJustSampled() {
@@ -48,14 +61,19 @@ final class Punctuality {
     return slow || Long.bitCount(late) >= FEWEST_LATE;
   }
 
-  /** It takes much more to be found slow than to stay so, or a lossy link would come and go. */
-  void compareWith(double usualLateShare) {
+  /**
+   * It takes much more to be found slow than to stay so, or a lossy link would come and go.
+   *
+   * @param manyAreLate whether that is so of late, when one of them may stand out by chance
+   */
+  void compareWith(double usualLateShare, boolean manyAreLate) {
+    double least = manyAreLate ? LEAST_LATE_SHARE_AMONG_MANY : LEAST_LATE_SHARE;
     slow =
         slow
             ? Long.bitCount(late) > 1 && lateShare() > usualLateShare * TIMES_THE_USUAL / 2
             : mayBeSlow()
                 && isLateThroughout()
-                && lateShare() > Math.max(LEAST_LATE_SHARE, usualLateShare * TIMES_THE_USUAL);
+                && lateShare() > Math.max(least, usualLateShare * TIMES_THE_USUAL);
   }
 
   boolean isSlow() {
@@ -64,11 +82,10 @@ final class Punctuality {
 
   /** A burst, as when a node opens many regions, is not slowness. */
   private boolean isLateThroughout() {
-    for (int shift = 0; shift < Long.SIZE; shift += QUARTER) {
-      if ((short) (late >>> shift) == 0) {
-        return false;
-      }
-    }
-    return true;
+    return Arrays.stream(STRETCHES).allMatch(stretch -> (late & stretch) != 0);
+  }
+
+  private static long ticks(int from, int to) {
+    return (1L << to) - (1L << from);
   }
 }

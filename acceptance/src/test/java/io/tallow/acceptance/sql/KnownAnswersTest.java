@@ -62,7 +62,9 @@ class KnownAnswersTest {
         "SELECT time + INTERVAL '5 7' FROM t",
         "SELECT DATE '2024-07-10' + TIMETZ '09:00+02' FROM t",
         "SELECT ARRAY[['a'], ['b']]::text[]",
-        "SELECT generate_series(0, 'NaN'::numeric)", "ALTER TABLE t SET (ttl = '12m')",
+        "SELECT generate_series(0, 'NaN'::numeric)",
+        "SELECT (SELECT max((SELECT i.n FROM t i WHERE i.n = o.n))) FROM t o",
+        "ALTER TABLE t SET (ttl = '12m')",
         "CREATE TABLE u (time TIMESTAMPTZ, turbine TEXT NOT NULL, PRIMARY KEY (turbine, time))",
         "CREATE TABLE u (time TIMESTAMPTZ, turbine VARCHAR(3), PRIMARY KEY (turbine, time))"
       })

@@ -115,13 +115,14 @@ final class Grouping {
   }
 
   /** The groups of some rows, which are known to pass the conditions. */
-  Node plan(Node rows, List<Expression> conditions) {
+  Node plan(Node rows, List<Expression> conditions, Subqueries subqueries) {
     Map<Column, Expression> keyValues = new LinkedHashMap<>();
     keys.forEach((value, column) -> keyValues.put(column, value));
     Map<Column, Reduction> reduced = new LinkedHashMap<>();
     reductions.forEach((reduction, column) -> {
-      Set<Column> read = Expressions.columns(reduction.inputs());
-      if (!read.isEmpty() && read.stream().allMatch(scope::isOuter)) {
+      Set<Column> read = subqueries.readBy(reduction.inputs());
+      if (read.stream().anyMatch(scope::isOuter)
+          && read.stream().noneMatch(each -> Nodes.provides(scope.relation().node(), each))) {
         throw Errors.unsupported("an aggregate over only the columns of an outer query");
       }
       reduced.put(column, reduction);

@@ -104,7 +104,7 @@ final class SelectBinder {
         throw Errors.unsupported("a function that gives rows in an aggregate, GROUP BY or HAVING");
       }
     }
-    node = grouping.plan(prepared(node, early), Nodes.conditionsOf(node));
+    node = grouping.plan(prepared(node, early), Nodes.conditionsOf(node), clause.subqueries());
     over = grouping::output;
     node = grouping.filled(prepared(node, grouping.filledValues()));
     if (having != null) {

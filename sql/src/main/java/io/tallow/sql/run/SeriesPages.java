@@ -1,11 +1,11 @@
 package io.tallow.sql.run;
 
-import io.tallow.model.expression.Values;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.sql.api.Page;
@@ -125,11 +125,13 @@ final class SeriesPages implements Pages {
 
     private boolean step(VectorBuilder values) {
       if (given == 0 && type == ValueType.NUMERIC) {
-for (Vector argument : List.of(starts, stops, steps)) {
-if (Values.at(type, argument, row) instanceof Double) {
-throw Errors.invalid("an argument of generate_series() cannot be NaN or infinite");
-}}}
-int[] only = {row};
+        for (Vector argument : List.of(starts, stops, steps)) {
+          if (Values.at(type, argument, row) instanceof Double) {
+            throw Errors.invalid("an argument of generate_series() cannot be NaN or infinite");
+          }
+        }
+      }
+      int[] only = {row};
       Vector before = given == 0 ? starts.take(only) : value;
       Vector after =
           Evaluator.evaluate(series.next(), Rows.of(1, List.of(before, steps.take(only))));

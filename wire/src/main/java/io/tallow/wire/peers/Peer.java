@@ -87,8 +87,9 @@ final class Peer {
     return relay;
   }
 
-  boolean isCut(long now) {
-    return relay != null && now - relayedSince > CUT_NANOS;
+  /** Where many links lose packets, some stall for seconds. */
+  boolean isCut(long now, boolean manyAreLate) {
+    return relay != null && now - relayedSince > (manyAreLate ? 4 : 1) * CUT_NANOS;
   }
 
   boolean isUnreachable(long now) {

@@ -160,8 +160,9 @@ public final class PeerNetwork implements Network {
     List<Probe.Complaint> found = new ArrayList<>();
     for (Peer peer : peers.values()) {
       peer.punctuality.compareWith(usual, manyAreLate);
-      if (found.size() < MOST_COMPLAINTS && (peer.isCut(now) || peer.punctuality.isSlow())) {
-        found.add(new Probe.Complaint(peer.address, peer.isCut(now)));
+      boolean cut = peer.isCut(now, manyAreLate);
+      if (found.size() < MOST_COMPLAINTS && (cut || peer.punctuality.isSlow())) {
+        found.add(new Probe.Complaint(peer.address, cut));
         // The complaint must outlast the requests, which stop when the peer is emptied.
         peer.sample(false);
       }

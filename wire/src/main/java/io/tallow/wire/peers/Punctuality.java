@@ -12,7 +12,7 @@ final class Punctuality {
   private static final int FEWEST_SAMPLES = 4;
   private static final int FEWEST_LATE = 5;
   private static final double LEAST_LATE_SHARE = 0.07;
-  private static final double LEAST_LATE_SHARE_AMONG_MANY = 0.4;
+  private static final double LEAST_LATE_SHARE_AMONG_MANY = 0.7;
   private static final int TIMES_THE_USUAL = 4;
 
   /** The last 0.6 s, the 1.8 s before, and the 1.6 s before those. No burst under 2 s is in all. */
@@ -67,7 +67,8 @@ final class Punctuality {
    * @param manyAreLate whether that is so of late, when one of them may stand out by chance
    */
   void compareWith(double usualLateShare, boolean manyAreLate) {
-    double least = manyAreLate ? LEAST_LATE_SHARE_AMONG_MANY : LEAST_LATE_SHARE;
+    boolean noisy = manyAreLate || usualLateShare > LEAST_LATE_SHARE / 2;
+    double least = noisy ? LEAST_LATE_SHARE_AMONG_MANY : LEAST_LATE_SHARE;
     slow =
         slow
             ? Long.bitCount(late) > 1 && lateShare() > usualLateShare * TIMES_THE_USUAL / 2

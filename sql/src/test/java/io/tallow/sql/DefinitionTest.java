@@ -86,6 +86,12 @@ class DefinitionTest {
   }
 
   @Test
+  void theCatalogShowsATablesTtl() {
+    String query = "SELECT count(*) FROM information_schema.tables WHERE ttl = INTERVAL '30 days'";
+    assertThat(client.run(query)).containsExactly("1");
+  }
+
+  @Test
   void onlyTheCoordinatorRefusesAnUnknownTable() {
     assertThat(changeOf("DROP TABLE gone"))
         .isEqualTo(new SchemaChange.DropTable("north", "gone", false));

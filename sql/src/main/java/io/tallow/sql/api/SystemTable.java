@@ -1,6 +1,7 @@
 package io.tallow.sql.api;
 
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ public record SystemTable(
           case Number number when column.type() == ValueType.DOUBLE ->
               vector.addDouble(number.doubleValue());
           case Number number -> vector.addLong(number.longValue());
-          default -> vector.addText(cell.toString());
+          default -> vector.addText(Values.pack(column.type(), cell));
         }
       }
       vectors.add(vector.build());

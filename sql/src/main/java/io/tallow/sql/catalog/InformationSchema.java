@@ -1,8 +1,11 @@
 package io.tallow.sql.catalog;
 
+import static io.tallow.model.expression.Timestamps.DAY;
+
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.ResultColumn;
@@ -36,7 +39,8 @@ final class InformationSchema {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (Database database : databases) {
       for (TableSchema table : byName(backend, database)) {
-        Long ttl = table.ttlNanos() == 0 ? null : table.ttlNanos();
+        long nanos = table.ttlNanos();
+        Interval ttl = nanos == 0 ? null : new Interval(0, nanos / DAY, nanos % DAY);
         rows.add(row(database, table, "BASE TABLE", backend.regionCount(table), ttl));
       }
     }

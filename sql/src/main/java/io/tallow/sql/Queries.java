@@ -1,8 +1,10 @@
 package io.tallow.sql;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Description;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Plans a query, and then runs, explains or describes it. */
@@ -80,12 +83,12 @@ final class Queries {
   }
 
   private CompletableFuture<Result> run(Context context, Binding binding) {
-    return withPlan(
+    return withExecution(
         context,
         binding,
-        planned -> {
-          Pages pages = start(planned)::next;
-          // Rows have left by then, so it is too late to plan again.
+        (planned, execution) -> {
+          Pages pages = execution::next;
+          // Rows have left by then, so it is too late to start again.
           Pages rest =
               () ->
                   pages
@@ -95,7 +98,10 @@ final class Queries {
                               Replanning.isStale(failure) ? Replanning.tableChanged() : failure));
           return pages
               .next()
-              .thenApply(first -> new Result(Result.SELECT, planned.columns(), first, rest));
+              .thenApply(first -> {
+                execution.keepOffLoop();
+                return new Result(Result.SELECT, planned.columns(), first, rest);
+              });
         });
   }
 
@@ -111,19 +117,18 @@ final class Queries {
   }
 
   CompletableFuture<Result> explain(Context context, Statement.Explain explain) {
-    return withPlan(
-            context,
-            Binding.of(explain.query()),
-            planned ->
-                explain.analyze()
-                    ? analyze(planned)
-                    : planned.tables().confirm(PlanText.lines(planned.plan())))
-        .thenApply(lines -> Result.of(SystemTable.ofText(PLAN_COLUMN, lines)));
+    CompletableFuture<List<String>> text =
+        explain.analyze()
+            ? withExecution(context, Binding.of(explain.query()), this::analyze)
+            : withPlan(
+                context,
+                Binding.of(explain.query()),
+                planned -> planned.tables().confirm(PlanText.lines(planned.plan())));
+    return text.thenApply(lines -> Result.of(SystemTable.ofText(PLAN_COLUMN, lines)));
   }
 
-  private CompletableFuture<List<String>> analyze(Planned planned) {
+  private CompletableFuture<List<String>> analyze(Planned planned, Execution execution) {
     Backend backend = planned.context().session().backend();
-    Execution execution = start(planned);
     long start = backend.nanoTime();
     return execution
         .count()
@@ -141,6 +146,27 @@ final class Queries {
           lines.add(String.format(Locale.ROOT, "Execution time: %.3f ms", millis));
           return lines;
         });
+  }
+
+  /** Starts again on workers if a step was too slow for the session's thread. */
+  private <T> CompletableFuture<T> withExecution(
+      Context context, Binding binding, BiFunction<Planned, Execution, CompletableFuture<T>> use) {
+    Function<Planned, CompletableFuture<T>> onWorkers =
+        planned -> {
+          Execution execution = start(planned);
+          execution.keepOffLoop();
+          return use.apply(planned, execution);
+        };
+    return withPlan(
+            context,
+            binding,
+            planned ->
+                completedFuture(start(planned))
+                    .thenCompose(execution -> use.apply(planned, execution)))
+        .exceptionallyCompose(failure ->
+            Scratch.isTooSlow(failure)
+                ? withPlan(context, binding, onWorkers)
+                : CompletableFuture.failedFuture(failure));
   }
 
   private Execution start(Planned planned) {

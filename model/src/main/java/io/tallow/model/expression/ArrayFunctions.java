@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import io.tallow.model.memory.Scratch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -8,7 +9,6 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on arrays, which have one dimension and start at 1. */
@@ -125,15 +125,17 @@ final class ArrayFunctions {
     }
     String text = row.text(0);
     List<String> parts =
-        switch (row.orNull(1)) {
-          case null -> text.codePoints().mapToObj(Character::toString).toList();
-          case String delimiter when !delimiter.isEmpty() ->
-              List.of(text.split(Pattern.quote(delimiter), -1));
-          default -> List.of(text);
-        };
+        row.orNull(1) instanceof String delimiter
+            ? TextSearch.split(text, delimiter)
+            : text.codePoints().mapToObj(ArrayFunctions::character).toList();
     List<@Nullable Object> elements = new ArrayList<>();
     parts.forEach(part -> elements.add(part.equals(row.orNull(2)) ? null : part));
     return elements;
+  }
+
+  private static String character(int codePoint) {
+    Scratch.chargeText(1);
+    return Character.toString(codePoint);
   }
 
   private static Long truth(boolean value) {

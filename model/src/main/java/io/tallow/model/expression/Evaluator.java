@@ -2,6 +2,7 @@ package io.tallow.model.expression;
 
 import static io.tallow.model.expression.Arithmetic.mapDoubles;
 
+import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,15 +19,22 @@ public final class Evaluator {
       case Expression.Constant constant -> constant.repeat(rows.size());
       case Expression.Bucket bucket -> TimeFunctions.bucket(bucket, rows);
       case Expression.Call call -> {
+        Scratch.work(rows.size());
         RowFunction function = RowFunction.of(call);
         yield function == null ? call(call, rows) : RowByRow.evaluate(call, function, rows);
       }
     };
   }
 
-  /** The value of an expression that reads no column. */
+  /**
+   * The value of an expression that reads no column, if it can be had {@linkplain Scratch#briefly
+   * briefly}.
+   */
   public static Expression.Constant fold(Expression expression) {
-    return Expression.Constant.at(expression.type(), evaluate(expression, ONE_ROW), 0);
+    return expression instanceof Expression.Constant constant
+        ? constant
+        : Expression.Constant.at(
+            expression.type(), Scratch.briefly(() -> evaluate(expression, ONE_ROW)), 0);
   }
 
   /** The rows, ascending, at which a condition is true. */

@@ -6,6 +6,7 @@ import static io.tallow.model.expression.Numerics.sign;
 import static java.math.BigDecimal.ONE;
 import static java.math.BigDecimal.ZERO;
 
+import io.tallow.model.memory.Scratch;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -13,6 +14,7 @@ import java.math.RoundingMode;
 /** Roots, powers and logarithms of {@linkplain Numerics numerics}, to PostgreSQL's decimals. */
 final class NumericPowers {
   private static final int GUARD_DIGITS = 20;
+  private static final long WORK_PER_DIGIT = 16;
   private static final double LN_10 = Math.log(10);
   private static final BigDecimal NEAR = new BigDecimal("0.1");
 
@@ -114,6 +116,7 @@ final class NumericPowers {
     BigDecimal sum = ONE;
     BigDecimal term = small;
     for (int n = 2; term.signum() != 0 && exponent(term) > -digits.getPrecision(); n++) {
+      Scratch.work(WORK_PER_DIGIT * digits.getPrecision());
       sum = sum.add(term, digits);
       term = term.multiply(small, digits).divide(BigDecimal.valueOf(n), digits);
     }

@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import io.tallow.model.memory.Scratch;
 import java.time.DateTimeException;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The evaluated arguments of a call that is null wherever one of them is. */
 final class Operands {
+  private static final int FEW_ARGUMENTS = 8;
+
   private final Expression.Call call;
   private final Vector[] vectors;
   private final int size;
@@ -17,10 +20,21 @@ final class Operands {
   Operands(Expression.Call call, Rows rows) {
     this.call = call;
     this.size = rows.size();
+    chargeFor(call, rows);
     this.vectors = new Vector[call.arguments().size()];
     for (int i = 0; i < vectors.length; i++) {
       vectors[i] = Evaluator.evaluate(call.argument(i), rows);
       nulls = union(nulls, vectors[i].nulls());
+    }
+  }
+
+  /** A call holds all its arguments at once, and some take thousands. */
+  static void chargeFor(Expression.Call call, Rows rows) {
+    if (call.arguments().size() > FEW_ARGUMENTS) {
+      long computed =
+          call.arguments().stream().filter(each -> !(each instanceof Expression.Constant)).count();
+      Scratch.charge(computed * rows.size() * Long.BYTES);
+      Scratch.work((long) call.arguments().size() * rows.size());
     }
   }
 
@@ -64,7 +78,9 @@ final class Operands {
   }
 
   String text(int index, int row) {
-    return ((Vector.Texts) vectors[index]).get(row);
+    String text = ((Vector.Texts) vectors[index]).get(row);
+    TextLimits.read(text.length());
+    return text;
   }
 
   Expression.Constant constant(int index) {

@@ -1,7 +1,5 @@
 package io.tallow.model.expression;
 
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import java.util.HashMap;
@@ -11,18 +9,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * LIKE and regular expressions. Both take time linear in the text, so no pattern can stall a node.
- */
+/** LIKE and the operators on regular expressions. */
 final class Patterns {
   private static final int LONGEST_PATTERN = 4096;
   private static final int ANY_RUN = -1;
   private static final int ANY_ONE = -2;
-
-  /** RE2/J expands counted repeats when it compiles, and nested ones multiply. */
-  private static final long LARGEST_EXPANSION = 100_000;
-
-  private static final Pattern COUNTED_REPEAT = Pattern.compile("\\{(?:\\d+,)?(\\d{1,4}),?\\}");
 
   private Patterns() {}
 
@@ -37,7 +28,14 @@ final class Patterns {
   }
 
   static Vector matches(Operands operands) {
-    return match(operands, Patterns::regularExpression);
+    Regex regex = new Regex();
+    return match(
+        operands,
+        pattern -> {
+          // Text in telemetry takes few values, so each is matched only once.
+          Map<String, Boolean> known = new HashMap<>();
+          return text -> known.computeIfAbsent(text, _ -> regex.matcher(pattern, 0, text).find());
+        });
   }
 
   private static Vector match(Operands operands, Function<String, Predicate<String>> compile) {
@@ -49,11 +47,7 @@ final class Patterns {
     return operands.toBooleans(row -> {
       String source = operands.text(1, row);
       if (!source.equals(last.source)) {
-        if (source.length() > LONGEST_PATTERN) {
-          throw new TallowException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "a pattern is longer than " + LONGEST_PATTERN + " characters");
-        }
+        checkLength(source);
         last.source = source;
         last.compiled = compile.apply(source);
       }
@@ -61,29 +55,11 @@ final class Patterns {
     });
   }
 
-  /** Text in telemetry takes few values, so each is matched only once. */
-  private static Predicate<String> regularExpression(String source) {
-    try {
-      Pattern pattern =
-          Pattern.compile(PatternDialect.toRe2(checkExpansion(source)), Pattern.DOTALL);
-      Map<String, Boolean> known = new HashMap<>();
-      return text -> known.computeIfAbsent(text, _ -> pattern.matcher(text).find());
-    } catch (PatternSyntaxException invalid) {
-      throw Failures.invalidArgument("invalid regular expression: " + invalid.getDescription());
+  static void checkLength(String pattern) {
+    if (pattern.length() > LONGEST_PATTERN) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED, "a pattern is longer than " + LONGEST_PATTERN + " characters");
     }
-  }
-
-  private static String checkExpansion(String source) {
-    long expansion = source.length();
-    for (var repeats = COUNTED_REPEAT.matcher(source); repeats.find(); ) {
-      long count = Math.max(1, Long.parseLong(repeats.group(1)));
-      boolean ofGroup = repeats.start() > 0 && source.charAt(repeats.start() - 1) == ')';
-      expansion = ofGroup ? expansion * count : expansion + count;
-      if (expansion > LARGEST_EXPANSION) {
-        throw new TallowException(ErrorCode.LIMIT_EXCEEDED, "regular expression is too complex");
-      }
-    }
-    return source;
   }
 
   /** The pattern's code points, with its two wildcards as negative numbers. */
@@ -122,6 +98,7 @@ final class Patterns {
         element++;
         at += Character.charCount(codePoint);
       } else if (afterRun >= 0) {
+        TextLimits.read((long) at - runEnd);
         element = afterRun;
         runEnd += Character.charCount(text.codePointAt(runEnd));
         at = runEnd;

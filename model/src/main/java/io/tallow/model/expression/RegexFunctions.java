@@ -5,12 +5,12 @@ import com.google.re2j.Pattern;
 import io.tallow.model.memory.Scratch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that take apart what a regular expression matches. */
 final class RegexFunctions {
-  private String source = "";
-  private @Nullable Pattern compiled;
+  private final Regex regex = new Regex();
 
   RowFunction of(Operation operation) {
     return switch (operation) {
@@ -28,19 +28,9 @@ final class RegexFunctions {
       throw Failures.unsupported("\"" + Failures.shortened(flags) + "\" as a pattern's options");
     }
     String wanted = (flags.contains("i") ? "(?i)" : "") + row.text(1);
-    if (compiled == null || !wanted.equals(source)) {
-      // PostgreSQL takes the longest match, unless a quantifier asks for less.
-      boolean reluctant = wanted.matches("(?s).*[*+?}]\\?.*");
-      // The operator refuses a pattern that is invalid or too large.
-      Expression text = Expression.Constant.of(wanted);
-      Evaluator.fold(Expression.Call.of(Operation.MATCHES, ValueType.BOOLEAN, text, text));
-      compiled =
-          Pattern.compile(
-              PatternDialect.toRe2(wanted),
-              Pattern.DOTALL | (reluctant ? 0 : Pattern.LONGEST_MATCH));
-      source = wanted;
-    }
-    return compiled.matcher(row.text(0));
+    // PostgreSQL takes the longest match, unless a quantifier asks for less.
+    boolean reluctant = Stream.of("*?", "+?", "??", "}?").anyMatch(wanted::contains);
+    return regex.matcher(wanted, reluctant ? 0 : Pattern.LONGEST_MATCH, row.text(0));
   }
 
   private @Nullable String substring(Row row) {
@@ -68,6 +58,7 @@ final class RegexFunctions {
     for (Matcher match = matcher(row, row.text(2), "i"); match.find(); ) {
       Scratch.check();
       if (match.end() > start && match.start() < text.length()) {
+        Scratch.chargeText((long) match.start() - start);
         parts.add(text.substring(start, match.start()));
         start = match.end();
       }
@@ -82,22 +73,22 @@ final class RegexFunctions {
     StringBuilder result = new StringBuilder();
     int copied = 0;
     for (boolean more = true; more && match.find(); more = everyMatch) {
-      Scratch.check();
-      expand(row.text(2), match, result.append(row.text(0), copied, match.start()));
+      Scratch.work(1L + row.text(2).length());
+      expand(row.text(0), row.text(2), match, result.append(row.text(0), copied, match.start()));
       copied = match.end();
     }
     return result.append(row.text(0), copied, row.text(0).length()).toString();
   }
 
   /** \1 to \9 stand for groups, and \& for the whole match. */
-  private static void expand(String replacement, Matcher match, StringBuilder result) {
+  private static void expand(String text, String replacement, Matcher match, StringBuilder result) {
     for (int at = 0; at < replacement.length(); at++) {
       boolean escapes = replacement.charAt(at) == '\\' && at + 1 < replacement.length();
       int group = escapes ? "&123456789".indexOf(replacement.charAt(at + 1)) : -1;
       if (group < 0) {
         result.append(replacement.charAt(at));
-      } else if (group <= match.groupCount() && match.group(group) != null) {
-        result.append(match.group(group));
+      } else if (group <= match.groupCount() && match.start(group) >= 0) {
+        result.append(text, match.start(group), match.end(group));
       }
       at += group >= 0 || replacement.startsWith("\\\\", at) ? 1 : 0;
       TextLimits.checkValue(result.length());

@@ -29,6 +29,18 @@ final class Row {
     return values.length;
   }
 
+  /** The characters and elements of all arguments. */
+  long length() {
+    long length = 0;
+    for (Object value : values) {
+      length +=
+          value instanceof String text
+              ? text.length()
+              : value instanceof List<?> array ? array.size() : 0;
+    }
+    return length;
+  }
+
   ValueType resultType() {
     return call.type();
   }

@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import io.tallow.model.memory.Scratch;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RowByRow {
   /** About what an element of an array takes in memory, counted as characters. */
   private static final int ELEMENT_WEIGHT = 8;
+
+  private static final int WORK_PER_ROW = 32;
 
   private RowByRow() {}
 
@@ -35,6 +38,7 @@ final class RowByRow {
   }
 
   private static @Nullable Object[] apply(Expression.Call call, RowFunction function, Rows rows) {
+    Operands.chargeFor(call, rows);
     @Nullable Object[][] columns = new Object[call.arguments().size()][];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = objects(call.argument(i), rows);
@@ -55,6 +59,7 @@ final class RowByRow {
         if (!changes) {
           results[row] = results[row - 1];
         } else if (takesNulls || !hasNull) {
+          Scratch.work(WORK_PER_ROW + arguments.length());
           results[row] = function.apply(arguments);
           long weight = weight(results[row]);
           characters += weight;

@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /** Functions on text. Positions and lengths count code points. */
@@ -71,14 +72,15 @@ final class TextFunctions {
       if (target.isEmpty()) {
         return text;
       }
-      long length = text.length();
-      for (int at = text.indexOf(target);
-          at >= 0;
-          at = text.indexOf(target, at + target.length())) {
-        length += replacement.length() - target.length();
+      StringBuilder result = new StringBuilder();
+      int copied = 0;
+      for (int at; (at = TextSearch.indexOf(text, target, copied)) >= 0; ) {
+        TextLimits.checkValue((long) result.length() + replacement.length());
+        result.append(text, copied, at).append(replacement);
+        copied = at + target.length();
       }
-      TextLimits.checkValue(length);
-      return text.replace(target, replacement);
+      TextLimits.checkValue((long) result.length() + text.length() - copied);
+      return copied == 0 ? text : result.append(text, copied, text.length()).toString();
     });
   }
 
@@ -90,19 +92,16 @@ final class TextFunctions {
       if (field == 0) {
         throw Failures.invalidArgument("field position must not be zero");
       }
-      String[] parts =
-          delimiter.isEmpty()
-              ? new String[] {text}
-              : text.split(java.util.regex.Pattern.quote(delimiter), -1);
-      long index = field > 0 ? field - 1 : parts.length + field;
-      return index >= 0 && index < parts.length ? parts[(int) index] : "";
+      List<String> parts = TextSearch.split(text, delimiter);
+      long index = field > 0 ? field - 1 : parts.size() + field;
+      return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
     });
   }
 
   static Vector position(Operands operands) {
     return operands.toLongs(row -> {
       String text = operands.text(0, row);
-      int index = text.indexOf(operands.text(1, row));
+      int index = TextSearch.indexOf(text, operands.text(1, row), 0);
       return index < 0 ? 0 : text.codePointCount(0, index) + 1;
     });
   }

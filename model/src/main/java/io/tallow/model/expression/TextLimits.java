@@ -9,7 +9,16 @@ public final class TextLimits {
   private static final long LONGEST_VALUE = 1 << 22;
   private static final long MOST_IN_BATCH = 1 << 26;
 
+  private static final int SHORT = 64;
+
   private TextLimits() {}
+
+  /** Counts the work of reading a value, unless that is no more than its row stands for. */
+  static void read(long characters) {
+    if (characters > SHORT) {
+      Scratch.work(characters);
+    }
+  }
 
   /** Call this before building a value that can be much longer than its parts. */
   public static void checkValue(long characters) {

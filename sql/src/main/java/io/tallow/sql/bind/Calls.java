@@ -2,11 +2,11 @@ package io.tallow.sql.bind;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.Expressions;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,9 @@ final class Calls {
 
   static Expression call(Operation operation, ValueType type, List<Expression> arguments) {
     Expression call = new Expression.Call(operation, arguments, type);
-    return arguments.stream().allMatch(Constant.class::isInstance) ? foldIfPossible(call) : call;
+    return arguments.stream().allMatch(Constant.class::isInstance)
+        ? Expressions.foldIfPossible(call)
+        : call;
   }
 
   static Expression test(Operation operation, Expression... arguments) {
@@ -31,7 +33,7 @@ final class Calls {
 
   static Expression bucket(Expression time, long width, long anyStart) {
     Expression bucket = new Expression.Bucket(time, width, Math.floorMod(anyStart, width));
-    return time instanceof Constant ? foldIfPossible(bucket) : bucket;
+    return time instanceof Constant ? Expressions.foldIfPossible(bucket) : bucket;
   }
 
   /** The value where the condition holds, and null elsewhere. */
@@ -113,17 +115,5 @@ final class Calls {
 
   static TallowException mismatch(String message) {
     return new TallowException(ErrorCode.TYPE_MISMATCH, message);
-  }
-
-  private static Expression foldIfPossible(Expression expression) {
-    try {
-      return Evaluator.fold(expression);
-    } catch (TallowException failure) {
-      if (failure.code() == ErrorCode.LIMIT_EXCEEDED) {
-        throw failure;
-      }
-      // It may be in a branch that no row takes. If one does, it fails then.
-      return expression;
-    }
   }
 }

@@ -8,6 +8,7 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
@@ -162,12 +163,12 @@ public final class Expressions {
     return comparison == null ? call : comparison.flipped().toExpression();
   }
 
-  /** Computes an expression that reads no column, unless that fails. */
+  /** Computes an expression that reads no column, unless that fails or takes long. */
   public static Expression foldIfPossible(Expression expression) {
     try {
       return Evaluator.fold(expression);
     } catch (TallowException failure) {
-      if (failure.code() == ErrorCode.LIMIT_EXCEEDED) {
+      if (failure.code() == ErrorCode.LIMIT_EXCEEDED && !Scratch.isTooSlow(failure)) {
         throw failure;
       }
       // It may be in a branch that no row takes. If one does, it fails then.

@@ -12,6 +12,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -169,7 +170,8 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
     Map<Integer, Vector> byId = new HashMap<>();
     values.columns().forEach(column -> byId.put(column.id(), page.column(byId.size())));
     try {
-      return Evaluator.evaluate(value, Rows.of(page.size(), id -> requireNonNull(byId.get(id))));
+      return Scratch.briefly(() ->
+          Evaluator.evaluate(value, Rows.of(page.size(), id -> requireNonNull(byId.get(id)))));
     } catch (TallowException failure) {
       // If the query needs that row's value, it fails then.
       return null;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -37,6 +38,7 @@ public final class Execution {
   private ScanStatistics statistics = ScanStatistics.NONE;
   private int regionsInReach;
   private long startNanos;
+  private boolean mayUseLoop = true;
   private long valuesOnLoop;
   private long valuesHeld;
 
@@ -47,6 +49,14 @@ public final class Execution {
     this.cancellationsBefore = session.cancellations();
     this.unconfirmed = new ArrayList<>(tables);
     this.output = new Slices(new Steps(this).pages(plan), plan.types().size());
+  }
+
+  /**
+   * Leaves all further steps to workers. Until then a step that looks small runs on the caller's
+   * thread, and the run fails as {@link Scratch#isTooSlow} if it is not.
+   */
+  public void keepOffLoop() {
+    mayUseLoop = false;
   }
 
   /** The next page of the result. Time that the client takes in between is not the query's. */
@@ -90,8 +100,8 @@ public final class Execution {
 
   <T> CompletableFuture<T> work(long values, Supplier<T> task) {
     valuesOnLoop += Math.clamp(values, VALUES_IN_ANY_STEP, VALUES_WORTH_A_THREAD);
-    if (valuesOnLoop < VALUES_WORTH_A_THREAD) {
-      return completedFuture(task.get());
+    if (mayUseLoop && valuesOnLoop < VALUES_WORTH_A_THREAD) {
+      return completedFuture(Scratch.briefly(task));
     }
     valuesOnLoop = 0;
     return backend().compute(task);

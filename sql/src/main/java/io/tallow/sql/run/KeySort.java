@@ -3,6 +3,7 @@ package io.tallow.sql.run;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import io.tallow.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -20,7 +21,13 @@ record KeySort(Vector column, Plan.SortKey key) {
   private static final int ABSENT = -1;
   private static final int MOST_EXPECTED_VALUES = 4096;
 
+  /** It is odd, so that the sums of neighbours meet it too. */
+  private static final int ROWS_BETWEEN_CHECKS = 255;
+
   int compare(int left, int right) {
+    if ((left + right) % ROWS_BETWEEN_CHECKS == 1) {
+      Scratch.work(ROWS_BETWEEN_CHECKS);
+    }
     if (column.isNull(left) || column.isNull(right)) {
       int nullsLast = Boolean.compare(column.isNull(left), column.isNull(right));
       return key.nullsFirst() ? -nullsLast : nullsLast;
@@ -148,9 +155,12 @@ record KeySort(Vector column, Plan.SortKey key) {
     String first = rows.length == 0 ? "" : texts.get(rows[0]);
     int length = first.length();
     for (int row : rows) {
-      while (!texts.get(row).regionMatches(0, first, 0, length)) {
-        length--;
+      String text = texts.get(row);
+      int same = 0;
+      while (same < Math.min(length, text.length()) && text.charAt(same) == first.charAt(same)) {
+        same++;
       }
+      length = same;
     }
     return length;
   }

@@ -4,6 +4,8 @@ import io.tallow.wire.fair.FairQueue.Turn;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The time that requests take on a node's loop. Once they are a slice ahead of its other work, the
@@ -11,6 +13,8 @@ import java.util.concurrent.Executor;
  * on its loop.
  */
 public final class SharedLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLoop.class);
+  private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Waiting requests may make up for this much of the other work at once. */
@@ -66,6 +70,10 @@ public final class SharedLoop {
       lastEnd = loop.nanoTime();
       turn.job.use(lastEnd - start);
       turn.end(lastEnd - start);
+      if (lastEnd - start > STALL_NANOS) {
+        LOG.warn(
+            "request {} held up the node for {} ms", turn.job.id(), (lastEnd - start) / 1_000_000);
+      }
       aheadNanos += lastEnd - start;
       if (aheadNanos > SLICE_NANOS) {
         resting = true;

@@ -6,10 +6,19 @@ import java.util.concurrent.CompletionException;
 public final class TallowException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A message may quote a value of any length. */
+  private static final int LONGEST_MESSAGE = 16 << 10;
+
   private final ErrorCode code;
 
   public TallowException(ErrorCode code, String message) {
-    super(message, null, false, false);
+    super(
+        message.length() > LONGEST_MESSAGE
+            ? message.substring(0, LONGEST_MESSAGE) + "..."
+            : message,
+        null,
+        false,
+        false);
     this.code = code;
   }
 

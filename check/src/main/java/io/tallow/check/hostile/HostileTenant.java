@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.TallowClient;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,14 +20,18 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Sends one database's requests on several connections. It leaves many replies unread and many
  * requests unfinished. The seed decides what each connection sends, but not the order between them.
  */
 public final class HostileTenant {
-  private static final int CONNECTIONS = 4;
+  private static final int CONNECTIONS = 6;
+
+  /** These send only statements and do not wait long, so that many shapes are tried. */
+  private static final int HASTY_CONNECTIONS = 2;
+
   private static final int MOST_AT_ONCE = 300;
   private static final int LONGEST_WAIT_MILLIS = 5000;
   private static final int LONGEST_MESSAGE = 4 << 20;
@@ -55,14 +61,32 @@ public final class HostileTenant {
         .orThrow();
     long end = System.nanoTime() + length.toNanos();
     Parallel.forEach(
-        Stream.generate(() -> new Dice(random.split())).limit(CONNECTIONS).toList(),
+        IntStream.range(0, CONNECTIONS)
+            .mapToObj(i -> Map.entry(i, new Dice(random.split())))
+            .toList(),
         CONNECTIONS,
-        dice -> {
+        connection -> {
           while (System.nanoTime() - end < 0) {
-            act(dice);
+            if (connection.getKey() < HASTY_CONNECTIONS) {
+              ask(connection.getValue());
+            } else {
+              act(connection.getValue());
+            }
           }
         });
     return outcomes;
+  }
+
+  private void ask(Dice dice) throws IOException {
+    Shot shot = new Statements(dice).next();
+    URI gateway = dice.oneOf(gateways);
+    int waitMillis = dice.large(LONGEST_WAIT_MILLIS / 10);
+    log.accept(describe(shot));
+    count(
+        dice.oneIn(3)
+            ? exchangeAsPostgres(gateway, shot, waitMillis)
+            : exchange(gateway, shot, waitMillis),
+        1);
   }
 
   private void act(Dice dice) throws IOException {
@@ -78,7 +102,7 @@ public final class HostileTenant {
           gateway.getPort() + 1,
           count,
           waitMillis,
-          socket -> sendHalfAMessage(socket, length));
+          socket -> beginQuery(socket, length).write(new byte[length / 2]));
       return;
     }
     Shot shot =
@@ -148,16 +172,47 @@ public final class HostileTenant {
     socket.getOutputStream().write(shot.body(), 0, bytes);
   }
 
-  private void sendHalfAMessage(Socket socket, int length) throws IOException {
+  /** An internal error counts as a 500. */
+  private String exchangeAsPostgres(URI gateway, Shot shot, int waitMillis) throws IOException {
+    try (var socket = new Socket(gateway.getHost(), gateway.getPort() + 1)) {
+      try {
+        DataOutputStream out = beginQuery(socket, Integer.BYTES + shot.body().length + 1);
+        out.write(shot.body());
+        out.writeByte(0);
+        socket.setSoTimeout(waitMillis);
+        long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
+        var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        while (System.nanoTime() - end < 0) {
+          byte kind = in.readByte();
+          byte[] message = in.readNBytes(in.readInt() - Integer.BYTES);
+          if (kind == 'E' && new String(message, UTF_8).contains("\0CXX000")) {
+            fault.accept(describe(shot) + " got " + new String(message, UTF_8));
+          }
+          if (kind == 'E' || kind == 'C') {
+            return "postgres";
+          }
+        }
+        return "left";
+      } catch (IOException _) {
+        return "left";
+      }
+    }
+  }
+
+  private DataOutputStream beginQuery(Socket socket, int length) throws IOException {
+    socket.setTcpNoDelay(true);
     var out = new DataOutputStream(socket.getOutputStream());
     byte[] startup = ("\0\3\0\0user\0hostile\0database\0" + database + "\0\0").getBytes(UTF_8);
     out.writeInt(startup.length + Integer.BYTES);
     out.write(startup);
     socket.setSoTimeout(LONGEST_WAIT_MILLIS);
-    var _ = socket.getInputStream().read();
+    var in = new DataInputStream(socket.getInputStream());
+    for (byte kind = 0; kind != 'Z'; in.skipNBytes(in.readInt() - Integer.BYTES)) {
+      kind = in.readByte();
+    }
     out.writeByte('Q');
     out.writeInt(length);
-    out.write(new byte[length / 2]);
+    return out;
   }
 
   /** Opens many connections, sends on each, and closes them all after a while. */

@@ -5,29 +5,24 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Statements that ask for much time or memory. Many are rightly refused. */
+/** Statements at the edge of each stated limit, and those of the {@link Grammar}. */
 record Statements(Dice dice) {
   private static final int BILLION = 1_000_000_000;
 
   Shot next() {
     String statement =
-        switch (dice.random().nextInt(10)) {
-          case 0, 1 ->
+        switch (dice.random().nextInt(12)) {
+          case 0 ->
               "SELECT "
                   + text()
                   + dice.oneOf("", " FROM t", " FROM t ORDER BY 1", " FROM t GROUP BY 1");
-          case 2 -> "SELECT count(*) FROM t WHERE " + condition();
-          case 3 ->
-              "SELECT "
-                  + condition()
-                  + dice.oneOf(" FROM t", " FROM (SELECT 1 AS v, 'a' AS s, 'b' AS unit) x");
-          case 4 -> rows();
-          case 5, 6 -> groups();
-          case 7 -> combination();
-          case 8 -> oversized();
-          default -> change();
+          case 1 -> rows();
+          case 2 -> groups();
+          case 3 -> oversized();
+          case 4 -> change();
+          default -> new Grammar(dice).statement();
         };
-    return Shot.sql(statement.substring(0, Math.min(200, statement.length())), statement);
+    return Shot.sql(statement.substring(0, Math.min(400, statement.length())), statement);
   }
 
   private String text() {
@@ -44,26 +39,6 @@ record Statements(Dice dice) {
               ", '" + dice.oneOf("a", "t", "u") + "', 'atuatuatuatuatu')");
       case 3 -> nested(dice.upTo(30), "regexp_replace(", source, ", '.', '\\&\\&\\&\\&', 'g')");
       default -> "concat(" + joined(dice.upTo(10_000), ", ", _ -> source) + ")";
-    };
-  }
-
-  private String condition() {
-    return switch (dice.random().nextInt(6)) {
-      case 0 -> joined(dice.upTo(3000), " OR ", i -> "sin(v * " + i + ") > 2");
-      case 1 -> "unit IN (" + joined(dice.around(24_000), ",", i -> "'u" + i + "'") + ")";
-      case 2 ->
-          dice.oneOf("s", "unit")
-              + " ~ '"
-              + nested(
-                  dice.upTo(8),
-                  "(",
-                  dice.oneOf("a", "\\w", "[^x]|.", "\\pL"),
-                  "){" + dice.upTo(1000) + "}")
-              + "'";
-      case 3 ->
-          "s ~ '" + dice.oneOf("(x*)*", "(.*x)", "x?", "(a|b|x)+").repeat(dice.upTo(1000)) + "y'";
-      case 4 -> "s LIKE '" + dice.oneOf("%x", "_%", "%").repeat(dice.around(2048)) + "y'";
-      default -> "length(" + text() + ") > 3";
     };
   }
 
@@ -91,7 +66,7 @@ record Statements(Dice dice) {
     return switch (dice.random().nextInt(4)) {
       case 0 -> "SELECT " + aggregate + " FROM t";
       case 1 ->
-          "SELECT date_bin_gapfill(%s, time), unit, %s FROM t WHERE time > '1970-01-01' AND time < '%d-01-02' GROUP BY 1, 2"
+          "SELECT time_bucket_gapfill(%s, time), unit, %s FROM t WHERE time > '1970-01-01' AND time < '%d-01-02' GROUP BY 1, 2"
               .formatted(step, aggregate, 1969 + dice.upTo(200));
       default ->
           "SELECT %s, %s FROM t GROUP BY 1"
@@ -102,33 +77,12 @@ record Statements(Dice dice) {
     };
   }
 
-  private String combination() {
-    String series = "generate_series(1, " + dice.upTo(BILLION) + ")";
-    return dice.oneOf(
-        "SELECT count(*) FROM t a, t b",
-        "SELECT * FROM t a JOIN t b ON a.farm = b.farm",
-        "SELECT count(*) FROM t a JOIN t b ON a.v < b.v",
-        "SELECT count(*) FROM " + series + " a, " + series + " b",
-        "SELECT * FROM " + series + " g ORDER BY 1 DESC",
-        "SELECT count(*) FROM t a WHERE v > (SELECT avg(v) FROM t b WHERE b.time < a.time)",
-        "SELECT time, max(s) OVER (ORDER BY v ROWS " + dice.upTo(BILLION) + " PRECEDING) FROM t",
-        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT count(*) FROM r",
-        "WITH c0 AS (SELECT v FROM t), " + doubling(dice.upTo(60)),
-        joined(dice.around(128), " UNION ", _ -> "SELECT * FROM t"),
-        "SELECT " + dice.upTo(99) + "::numeric ^ " + dice.upTo(BILLION));
-  }
-
-  private static String doubling(int depth) {
-    return joined(
-            depth,
-            ", ",
-            i -> "c%d AS (SELECT v FROM c%d UNION ALL SELECT v FROM c%d)".formatted(i + 1, i, i))
-        + " SELECT count(*) FROM c"
-        + depth;
-  }
-
   private String oversized() {
-    return switch (dice.random().nextInt(6)) {
+    return switch (dice.random().nextInt(7)) {
+      case 5 ->
+          "SELECT count(*) FROM t WHERE unit IN ("
+              + joined(dice.around(24_000), ",", i -> "'u" + i + "'")
+              + ")";
       case 0 -> "SELECT " + nested(dice.around(dice.oneOf(List.of(32, 100_000))), "(", "1", ")");
       case 1 ->
           "SELECT "

@@ -32,7 +32,8 @@ final class Hostile extends Scenario {
 
   /** A reply that has begun cannot turn into a 500, so the logs are searched too. */
   private static final Pattern BUG =
-      Pattern.compile("OutOfMemoryError|StackOverflowError|a (request|task) failed");
+      Pattern.compile(
+          "OutOfMemoryError|StackOverflowError|a (request|task) failed|could not write its objects");
 
   private static final String LEASES =
       "SELECT node || ' with lease ' || lease::text FROM system.nodes WHERE role = 'storage'";
@@ -108,10 +109,11 @@ final class Hostile extends Scenario {
             .mapToLong(request -> request.call().end() - request.call().start())
             .sorted()
             .toArray();
-    return "the polite tenant had %d of %d requests refused, and a p99 of %d ms"
+    return "the polite tenant had %d of %d requests refused, a p99 of %d ms, and waited %d ms at most"
         .formatted(
             requests.stream().filter(request -> !request.call().succeeded()).count(),
             micros.length,
-            micros[micros.length * 99 / 100] / 1000);
+            micros[micros.length * 99 / 100] / 1000,
+            micros[micros.length - 1] / 1000);
   }
 }

@@ -93,7 +93,7 @@ record Statements(Dice dice) {
               + joined(dice.around(8192), ", ", _ -> dice.oneOf("v", "s", "unit"))
               + " FROM t";
       case 3 -> "SELECT '" + "x".repeat(dice.around((1 << 20) - 16)) + "' FROM t";
-      case 4 -> "SELECT " + dice.oneOf("-", "NOT ", "- -").repeat(dice.upTo(100_000)) + " 1";
+      case 4 -> "SELECT " + dice.oneOf("-", "NOT ", "- ").repeat(dice.upTo(100_000)) + " 1";
       default ->
           nested(
               dice.upTo(31),

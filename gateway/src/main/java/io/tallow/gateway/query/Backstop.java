@@ -10,8 +10,10 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.CallFailure;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A query is suspect once a node has died while running it, and is cleared when it succeeds. If
  * another node dies on a later try, it is refused for good. Nodes that die together count once,
- * since a host's failure says nothing of its queries. Use it on its loop.
+ * since a host's failure says nothing of its queries. Nor is a query blamed that came to both nodes
+ * when they had already stopped answering. Use it on its loop.
  */
 final class Backstop {
   private static final Logger LOG = LoggerFactory.getLogger(Backstop.class);
@@ -31,13 +34,24 @@ final class Backstop {
   private static final long SUSPECT_NANOS = Duration.ofMinutes(10).toNanos();
   private static final int MOST_REMEMBERED = 10_000;
 
-  /** {@code dead} turns false if only the connection broke. */
-  private record Death(String node, long at, CompletableFuture<Boolean> dead) {}
+  /** Queries that come this close together cannot be told apart. */
+  private static final long TOGETHER_NANOS = Duration.ofMillis(200).toNanos();
+
+  /**
+   * One loss of a query's scan.
+   *
+   * @param cameLate whether the node was already silent when the scan was sent
+   * @param dead turns false if only the connection broke
+   */
+  private record Death(String node, long at, boolean cameLate, CompletableFuture<Boolean> dead) {}
 
   private final Router router;
   private final Consumer<RefuseQuery> convict;
   private final SequencedMap<String, Death> suspects = new LinkedHashMap<>();
   private final SequencedMap<String, String> refused = new LinkedHashMap<>();
+
+  /** By a node's boot id: when the first scan was sent since one last ended there without loss. */
+  private final Map<Long, Long> unansweredSince = new HashMap<>();
 
   Backstop(Router router, Consumer<RefuseQuery> convict) {
     this.router = router;
@@ -52,6 +66,14 @@ final class Backstop {
     }
   }
 
+  void sent(NodeIdentity node, long at) {
+    unansweredSince.putIfAbsent(node.bootId(), at);
+  }
+
+  void answered(NodeIdentity node) {
+    unansweredSince.remove(node.bootId());
+  }
+
   /** Hears that the connection to a node broke while the node had a scan of the statement. */
   void lost(RunningStatement statement, NodeIdentity node, long sentAt) {
     String hash = statement.origin().hash();
@@ -59,9 +81,14 @@ final class Backstop {
     if (statement.origin().text().isEmpty() || (first != null && sentAt - first.at() <= 0)) {
       return;
     }
-    var death = new Death(node.name(), router.loop().nanoTime(), isDead(node));
+    boolean cameLate =
+        sentAt - unansweredSince.getOrDefault(node.bootId(), sentAt) > TOGETHER_NANOS;
+    var death = new Death(node.name(), router.loop().nanoTime(), cameLate, isDead(node));
     remember(suspects, hash, death);
-    if (first == null || death.at() - first.at() > SUSPECT_NANOS || !first.dead().getNow(true)) {
+    if (first == null
+        || death.at() - first.at() > SUSPECT_NANOS
+        || !first.dead().getNow(true)
+        || (first.cameLate() && cameLate)) {
       return;
     }
     String cause =

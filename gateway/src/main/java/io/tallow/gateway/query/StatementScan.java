@@ -86,14 +86,19 @@ final class StatementScan {
   private BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node) {
     statement.nodes().add(node.name());
     long sentAt = router.loop().nanoTime();
+    Backstop backstop = shared.statements.backstop();
+    backstop.sent(node, sentAt);
     return (answer, failure) -> {
       statement.nodes().remove(node.name());
-      if (answer instanceof StorageRequest.Scanned(_, ScanResult result) && result != null) {
-        charge(result);
-      } else if (failure != null
+      if (failure != null
           && TallowException.unwrap(failure) instanceof CallFailure lost
           && lost.kind() == CallFailure.Kind.LOST) {
-        shared.statements.backstop().lost(statement, node, sentAt);
+        backstop.lost(statement, node, sentAt);
+      } else {
+        backstop.answered(node);
+      }
+      if (answer instanceof StorageRequest.Scanned(_, ScanResult result) && result != null) {
+        charge(result);
       }
     };
   }

@@ -139,6 +139,28 @@ class StatementsTest {
     assertThat(scans).hasSize(3);
   }
 
+  @Test
+  void aQueryThatOnlyMetTwoDyingNodesIsNotRefused() {
+    String innocent = "SELECT max(v) FROM m";
+    answerScans(world.machine("spare"), _ -> new CompletableFuture<>());
+    for (Machine dying : List.of(cluster.ownerMachine, world.machine("spare"))) {
+      run(QUERY, Duration.ZERO);
+      world.runFor(Duration.ofMillis(500));
+      run(innocent, MOMENT.multipliedBy(2));
+      world.runFor(MOMENT);
+      dying.kill();
+      world.runFor(MOMENT.multipliedBy(2));
+      cluster.coordinator.assign(cluster.coordinator.routes().getFirst(), 2, cluster.spareNode);
+    }
+
+    answerScans(world.machine("spare"), _ -> new CompletableFuture<>());
+    var guilty = run(QUERY, Duration.ZERO);
+    var again = run(innocent, Duration.ZERO);
+    world.runFor(MOMENT);
+    assertThat(failureOf(guilty)).hasMessageContaining("died");
+    assertThat(again).isNotDone();
+  }
+
   private CompletableFuture<Result> killTheOwnerAndFailOver() {
     answerScans(world.machine("spare"), _ -> new CompletableFuture<>());
     var query = run(QUERY, Duration.ZERO);

@@ -1,5 +1,6 @@
 package io.tallow.wire.layout;
 
+import io.tallow.model.TableSchema;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.List;
@@ -16,6 +17,9 @@ public abstract class Layout {
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
+          if (type == TableSchema.class) {
+            return new SchemaLayout();
+          }
           if (type.isRecord()) {
             return new RecordLayout(type);
           }

@@ -3,7 +3,9 @@ package io.tallow.wire.layout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one message's bytes. Large arrays are kept by reference, to be sent after the rest. */
 public final class Sink {
@@ -14,6 +16,7 @@ public final class Sink {
   private int size;
   private final List<byte[]> attachments = new ArrayList<>();
   private long attachedBytes;
+  private @Nullable IdentityHashMap<Object, Integer> schemas;
 
   /** Takes a message piece by piece. */
   public interface Target {
@@ -79,6 +82,12 @@ public final class Sink {
     for (int i = 1; i <= Integer.BYTES; i++, length >>>= Byte.SIZE) {
       bytes[mark - i] = (byte) length;
     }
+  }
+
+  /** The tables' versions that are written so far, with their numbers. */
+  IdentityHashMap<Object, Integer> schemas() {
+    schemas = schemas == null ? new IdentityHashMap<>() : schemas;
+    return schemas;
   }
 
   private void makeRoom(int length) {

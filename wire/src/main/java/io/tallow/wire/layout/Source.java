@@ -3,14 +3,18 @@ package io.tallow.wire.layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link Sink} collected. Damaged bytes throw before anything large is allocated. */
 public final class Source {
   private final byte[] bytes;
   private final Message message;
   private int position;
+  private @Nullable List<Object> schemas;
 
   /** A whole message, which throws when asked for bytes that it does not have. */
   public interface Message {
@@ -72,6 +76,12 @@ public final class Source {
 
   void endSpan(int end) {
     skip(end - position);
+  }
+
+  /** The tables' versions that are read so far. */
+  List<Object> schemas() {
+    schemas = schemas == null ? new ArrayList<>() : schemas;
+    return schemas;
   }
 
   private int skip(int length) {

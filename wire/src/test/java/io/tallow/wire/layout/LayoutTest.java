@@ -3,10 +3,14 @@ package io.tallow.wire.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.Tag;
 import io.tallow.model.version.Tagged;
+import io.tallow.wire.CoordinatorRequest.Versions;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -133,6 +138,25 @@ class LayoutTest {
     Tagged.casesOf(Request.class).forEach(request -> check(Replies.typeOfReply(request), checked));
 
     assertThat(checked).contains(Probe.Reply.class, TableSchema.class, double[].class);
+  }
+
+  @Test
+  void aTablesVersionIsSentOnceAndHeldOnce() {
+    List<Column> columns =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> new Column(i, "c" + i, ColumnType.BIGINT, ColumnRole.FIELD))
+            .toList();
+    var one = new TableSchema(1, 1, "t", 1, 1, columns, TableSchema.NO_TAG, 1000, 0, 0);
+    var next = new TableSchema(1, 1, "t", 2, 1, columns, TableSchema.NO_TAG, 1000, 0, 0);
+    var sent = new Versions(List.of(), List.of(one, next, one, one, next, next));
+
+    Versions first = convert(sent, Versions.class, Versions.class);
+    Versions second = convert(sent, Versions.class, Versions.class);
+
+    assertThat(first).isEqualTo(sent);
+    assertThat(second.changed().get(3)).isSameAs(first.changed().getFirst());
+    assertThat(Layout.of(Versions.class).encode(sent).totalBytes())
+        .isLessThan(3 * Layout.of(TableSchema.class).encode(one).totalBytes());
   }
 
   private static void check(Type type, Set<Type> checked) {

@@ -1,15 +1,21 @@
 package io.tallow.acceptance.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.CodedOutputStream;
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Pause;
 import io.tallow.client.TallowClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,19 +33,29 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.Driver;
+import org.xerial.snappy.Snappy;
 
 /** Sends a gateway with a small heap more than it can hold. It must refuse, and go on serving. */
 class MemoryCapTest {
   private static final int ROWS = 400_000;
   private static final int CLIENTS = 24;
 
+  /** It stands for one that is mounted noexec, which only root could make. */
+  private static final String NO_TEMPORARY_FOLDER = " -Djava.io.tmpdir=/dev/null/none";
+
   private static LocalCluster cluster;
   private static TallowClient client;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    List<String> smallGateway = List.of("env", "TALLOW_GATEWAY_JAVA_OPTIONS=-Xmx256m");
+    List<String> smallGateway =
+        List.of(
+            "env",
+            "TALLOW_GATEWAY_JAVA_OPTIONS=-Xmx256m" + NO_TEMPORARY_FOLDER,
+            "TALLOW_STORAGE_JAVA_OPTIONS=" + NO_TEMPORARY_FOLDER);
     cluster = LocalCluster.start(new ClusterShape(1, 1, 1, 1, 1), folder, 0, smallGateway);
     client = cluster.client();
     client.execute(null, "CREATE DATABASE greedy");
@@ -78,6 +94,101 @@ class MemoryCapTest {
 
     assertThat(statusesOf(attempt)).isSubsetOf(413, 503);
     assertThat(TallowClient.retrying(attempt).status()).isEqualTo(413);
+  }
+
+  @Test
+  void aRemoteWriteOfManySamplesWithALongLabel() throws Exception {
+    var series = new ByteArrayOutputStream();
+    var fields = CodedOutputStream.newInstance(series);
+    fields.writeByteArray(1, label("__name__", "metric"));
+    fields.writeByteArray(1, label("long", "v".repeat(4000)));
+    for (int time = 1; time <= 100_000; time++) {
+      byte[] sample = new byte[CodedOutputStream.computeInt64Size(2, time)];
+      CodedOutputStream.newInstance(sample).writeInt64(2, time);
+      fields.writeByteArray(2, sample);
+    }
+    fields.flush();
+    byte[] request = new byte[CodedOutputStream.computeByteArraySize(1, series.toByteArray())];
+    CodedOutputStream.newInstance(request).writeByteArray(1, series.toByteArray());
+
+    TallowClient.retrying(() -> client.post("/api/v1/write?db=greedy", Snappy.compress(request)))
+        .orThrow();
+    assertThat(client.execute("greedy", "SELECT count(*) FROM metric").integer(0, 0))
+        .isEqualTo(100_000);
+  }
+
+  private static byte[] label(String name, String value) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var fields = CodedOutputStream.newInstance(bytes);
+    fields.writeString(1, name);
+    fields.writeString(2, value);
+    fields.flush();
+    return bytes.toByteArray();
+  }
+
+  @Test
+  void textsAreFlushedWithoutATemporaryFolder() throws IOException {
+    String text = "compressible ".repeat(100);
+    client.store("quiet", "notes s=\"" + text + "\" 1");
+    TallowClient.retrying(() -> client.post("/admin/flush?db=quiet", new byte[0])).orThrow();
+
+    assertThat(client.execute("quiet", "SELECT s FROM notes").cell(0, 0)).isEqualTo(text);
+  }
+
+  @Test
+  void hundredsOfUnreadRepliesAndHalfSentMessages() throws Exception {
+    String select =
+        "POST /sql?db=greedy HTTP/1.1\r\nHost: localhost\r\nContent-Length: 15\r\n\r\nSELECT * FROM m";
+    byte[] login = "\0\3\0\0user\0a\0database\0greedy\0\0".getBytes(UTF_8);
+    var halfSent =
+        ByteBuffer.allocate(2 << 20)
+            .putInt(login.length + Integer.BYTES)
+            .put(login)
+            .put((byte) 'Q')
+            .putInt(4 << 20);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int i = 0; i < 300; i++) {
+        sockets.add(send(client.url().getPort(), select.getBytes(UTF_8)));
+        sockets.add(send(client.url().getPort() + 1, halfSent.array()));
+      }
+      anotherTenantIsServed();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    Pause.until(
+        "the memory to be given back",
+        Duration.ofSeconds(60),
+        () -> client.sql("greedy", "SELECT a FROM m ORDER BY a").status() == 200);
+  }
+
+  private static Socket send(int port, byte[] bytes) throws IOException {
+    var socket = new Socket(client.url().getHost(), port);
+    try {
+      socket.getOutputStream().write(bytes);
+    } catch (IOException _) {
+      // The gateway hangs up on what it has no room for.
+    }
+    return socket;
+  }
+
+  /** Each would hold the gateway's own thread for minutes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT repeat('a', 4000000) ~ '(a?){500}b'",
+        "SELECT strpos(repeat('a', 4000000), repeat(farm, 0) || repeat('a', 2000000) || 'b') FROM (SELECT * FROM m LIMIT 1) x"
+      })
+  void aCostlyExpressionOverOneRowCanBeTimedOut(String statement) throws IOException {
+    client.execute(null, "ALTER DATABASE greedy SET (statement_timeout = '500 ms')");
+    try {
+      assertThat(TallowClient.retrying(() -> client.sql("greedy", statement)).code())
+          .isEqualTo("57014");
+    } finally {
+      client.execute(null, "ALTER DATABASE greedy SET (statement_timeout = 0)");
+    }
   }
 
   @Test

@@ -35,8 +35,9 @@ final class NodeProcess {
   NodeProcess(ServerCommand options) throws IOException {
     this.options = options;
     this.name = options.nodeName();
-    this.transport = new Transport(options.shared.nodeCredentials());
     this.folder = new NodeFolder(options.folder, options.role, name);
+    NativeLibraries.load(options.role, options.folder);
+    this.transport = new Transport(options.shared.nodeCredentials());
     this.monitoring = new Monitoring(transport, options.folder);
   }
 

@@ -28,6 +28,7 @@ public final class Scratch {
   /** A piece as small as the reading of a date is done whatever came before it. */
   private static final long LEAST_BRIEF_WORK = 256;
 
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
   private static final TallowException TOO_SLOW =
       new TallowException(
           ErrorCode.LIMIT_EXCEEDED, "the statement's constants take too long to compute");

@@ -1,0 +1,59 @@
+package io.tallow.cli.server;
+
+import com.github.luben.zstd.util.Native;
+import io.netty.channel.epoll.Epoll;
+import io.tallow.client.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
+
+/**
+ * Loads the libraries that unpack native code, before a node serves. Otherwise it would seem
+ * healthy until its first flush of a text or its first remote write.
+ */
+final class NativeLibraries {
+  private static final List<String> FOLDER_PROPERTIES =
+      List.of("ZstdTempFolder", "org.xerial.snappy.tempdir", "io.netty.native.workdir");
+
+  private NativeLibraries() {}
+
+  /** Unpacks them in the temporary folder, or in the node's own if code cannot run from there. */
+  static void load(NodeKind kind, Path nodeFolder) throws IOException {
+    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+    Path folder =
+        Files.createTempDirectory(allowsCode(temporary) ? temporary : nodeFolder, "tallow-native");
+    try {
+      FOLDER_PROPERTIES.forEach(
+          name -> System.getProperties().putIfAbsent(name, folder.toString()));
+      // Without it, Java's own sockets are used.
+      var _ = Epoll.isAvailable();
+      if (kind == NodeKind.STORAGE || kind == NodeKind.ALL) {
+        Native.load();
+      }
+      if (kind == NodeKind.GATEWAY || kind == NodeKind.ALL) {
+        var _ = Snappy.maxCompressedLength(0);
+      }
+    } catch (LinkageError | SnappyError failure) {
+      throw new IOException(
+          "cannot load native code from %s or %s. If both are mounted noexec, name another folder with TALLOW_JAVA_OPTIONS=-Djava.io.tmpdir=FOLDER"
+              .formatted(temporary, nodeFolder),
+          failure);
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private static boolean allowsCode(Path folder) {
+    try {
+      Path probe = Files.createTempFile(folder, "tallow", null);
+      boolean allowed = probe.toFile().setExecutable(true) && Files.isExecutable(probe);
+      Files.delete(probe);
+      return allowed;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

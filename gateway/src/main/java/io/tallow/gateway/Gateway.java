@@ -74,7 +74,8 @@ public final class Gateway {
     router = new Router(loop, network, self, coordinators);
     int cores = Runtime.getRuntime().availableProcessors();
     writer = new Writer(router, cores);
-    latencies = new Latencies(loop);
+    latencies = new Latencies(router);
+    writer.counts().tell(latencies::stored);
     var workers = new SharedWorkers(loop, cores);
     var turns = new SharedLoop(loop);
     var authenticator = new Authenticator(router.mirror(), config.rootToken());

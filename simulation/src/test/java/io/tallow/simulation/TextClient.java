@@ -164,7 +164,7 @@ final class TextClient {
           var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
           var resources =
               new Resources(new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
-          var statements = new Statements(router, new Latencies(loop), Duration.ofDays(1));
+          var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
           return new Front(writer, new Backends(router, writer, anyone, resources, statements));
         });
   }

@@ -33,6 +33,11 @@ final class LogTail {
     return inherited;
   }
 
+  /** Returns the logged bytes that no committed flush holds. */
+  long unflushedBytes() {
+    return firstInFlush == null ? bytes : bytes + bytesInFlush;
+  }
+
   /** Returns the logged bytes that no flush has started on. */
   long bytes() {
     return bytes;

@@ -19,6 +19,7 @@ final class Tenure {
   private final Regions regions;
   private final Writes writes;
   private final Scans scans;
+  private final Census census;
   private final Housekeeper housekeeper;
   private final ProcedureWork procedureWork;
 
@@ -32,6 +33,7 @@ final class Tenure {
     VersionCheck versions = new VersionCheck(services.coordinator());
     writes = new Writes(services, log, regions, versions, housekeeper);
     scans = new Scans(services, log, regions, versions);
+    census = new Census(services, regions);
     log.ended()
         .thenRun(() -> {
           housekeeper.stop();
@@ -71,6 +73,7 @@ final class Tenure {
     return switch (request) {
       case StorageRequest.Write write -> writes.write(write);
       case StorageRequest.Scan scan -> scans.scan(scan);
+      case StorageRequest.Measure measure -> census.measure(measure);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
       case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
       case StorageRequest.StandBy hint -> {

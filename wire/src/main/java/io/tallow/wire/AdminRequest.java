@@ -12,9 +12,21 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
   /** Lists the visible regions of one database, or of all. */
   record ListRegions(@Nullable String database) implements AdminRequest<Reports.Regions> {}
 
-  /** Lists all unfinished procedures, their locks, and the latest finished ones. */
-  record ListProcedures(@Nullable String database, int finishedLimit)
-      implements AdminRequest<Reports.Procedures> {}
+  /**
+   * Lists all unfinished procedures, their locks, and the latest finished ones.
+   *
+   * @param matching if not null, only procedures with this text in their type, target or state
+   * @param after if not 0, only the finished ones that would be listed after this one
+   */
+  record ListProcedures(
+      @Nullable String database, int finishedLimit, @Nullable String matching, long after)
+      implements AdminRequest<Reports.Procedures> {
+    public ListProcedures(@Nullable String database, int finishedLimit) {
+      this(database, finishedLimit, null, 0);
+    }
+  }
+
+  record ListFailovers() implements AdminRequest<Reports.Failovers> {}
 
   /** Answers once the operation is queued, or at once with the one that has the same key. */
   record StartOperation(Operation operation, String idempotencyKey)

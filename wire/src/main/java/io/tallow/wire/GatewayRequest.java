@@ -39,4 +39,22 @@ public sealed interface GatewayRequest<R> extends Request<R> {
 
   /** Says that the statement with this hash kills storage nodes, and must not run again. */
   record RefuseQuery(String hash, String reason) implements GatewayRequest<Done> {}
+
+  /**
+   * Reads the counts of one database's recent requests, or with {@link Token#ALL_DATABASES} of all.
+   *
+   * @param byDatabase the last minute for each database, in place of each interval for all together
+   */
+  record ListTraffic(long databaseId, boolean byDatabase) implements GatewayRequest<Traffic> {}
+
+  /** The loads cover this many whole intervals. One without requests is left out. */
+  record Traffic(int intervals, List<Load> loads) {}
+
+  /**
+   * Requests of one kind.
+   *
+   * @param group a database's id, or how many intervals ago
+   * @param histogram how many took how long
+   */
+  record Load(long group, String kind, long errors, long samples, int[] histogram) {}
 }

@@ -40,7 +40,8 @@ public final class Reports {
   /**
    * A region.
    *
-   * @param state open, opening, releasing or failing_over
+   * @param state open, opening, releasing, failing_over, or unavailable while its owner is silent
+   *     or cannot write
    * @param schemaVersion the table's version, which an open region has unless a change is pending
    */
   public record Region(
@@ -55,7 +56,9 @@ public final class Reports {
       boolean changePending,
       List<String> disks) {}
 
-  public record Procedures(List<Procedure> procedures, List<Lock> locks, List<Hold> holds)
+  /** {@code nowMillis} is on the leader's clock, like the procedures' times. */
+  public record Procedures(
+      List<Procedure> procedures, List<Lock> locks, List<Hold> holds, long nowMillis)
       implements SharedReply {}
 
   /**
@@ -86,4 +89,27 @@ public final class Reports {
   public record Lock(String name, String mode, long procedureId, boolean granted) {}
 
   public record Hold(String step, @Nullable String database) {}
+
+  /** The latest first. {@code nowMillis} is on the leader's clock. */
+  public record Failovers(List<Failover> failovers, long nowMillis) implements SharedReply {}
+
+  /**
+   * The loss of one lease.
+   *
+   * @param silentMillis how long the node's answer was overdue when it was given up
+   * @param finishedAtMillis when the last of its regions served again, or 0 until then
+   */
+  public record Failover(
+      long lease,
+      String node,
+      String host,
+      String cause,
+      int regions,
+      long silentMillis,
+      long startedAtMillis,
+      long finishedAtMillis) {
+    public Failover finishedAt(long millis) {
+      return new Failover(lease, node, host, cause, regions, silentMillis, startedAtMillis, millis);
+    }
+  }
 }

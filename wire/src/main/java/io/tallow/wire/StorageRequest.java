@@ -103,4 +103,18 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * Flushes the regions, and deletes the rows from before their version's {@code expiredBefore}.
    */
   record Purge(List<Target> targets) implements StorageRequest<Outcome> {}
+
+  /** Measures the serving regions of one database, or with {@link Token#ALL_DATABASES} of all. */
+  record Measure(long databaseId, String tenant) implements StorageRequest<Sizes> {}
+
+  record Sizes(List<Size> regions) {}
+
+  /**
+   * How large a region is.
+   *
+   * @param unflushedBytes rows that are only in the log so far
+   * @param series as last counted, or null if there has not yet been time to
+   */
+  record Size(
+      long regionId, long epoch, long storedBytes, long unflushedBytes, @Nullable Long series) {}
 }

@@ -50,8 +50,8 @@ final class AdminRequests {
       case AdminRequest.ListNodes _ -> report(reporter.nodes());
       case AdminRequest.RaiseVersion r -> workspace.version().raise(r.to());
       case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
-      case AdminRequest.ListProcedures r ->
-          report(reporter.procedures(r.database(), r.finishedLimit()));
+      case AdminRequest.ListProcedures r -> report(reporter.procedures(r));
+      case AdminRequest.ListFailovers _ -> report(reporter.failovers());
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());
       case AdminRequest.CancelProcedure r -> cancel(r.id());

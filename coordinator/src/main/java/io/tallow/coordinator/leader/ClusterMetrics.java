@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /** The leader's view of the cluster, for monitoring. */
 final class ClusterMetrics {
   private static final List<String> REGION_STATES =
-      List.of("open", "opening", "releasing", "failing_over");
+      List.of("open", "opening", "releasing", "failing_over", "unavailable");
 
   private ClusterMetrics() {}
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
   private final Term term;
   private final Workspace workspace;
+  private final FailoverHistory failovers;
   private final Membership membership;
   private final Succession succession;
   private final Reconciler reconciler;
@@ -52,7 +53,8 @@ public final class Leader {
       Runnable restart) {
     term = new Term(environment, restart);
     workspace = new Workspace(term, config, consensus, termNumber, committed, copy);
-    membership = new Membership(workspace);
+    failovers = new FailoverHistory(workspace);
+    membership = new Membership(workspace, failovers);
     succession =
         new Succession(
             term, config.self().name(), workspace.state(), workspace.liveness(), consensus);
@@ -79,6 +81,7 @@ public final class Leader {
   public void start(@Nullable Predecessor predecessor) {
 
     workspace.version().start();
+    failovers.start();
     membership.start(predecessor);
     succession.start();
     reconciler.start();
@@ -120,6 +123,7 @@ public final class Leader {
     // Owners hear first, so that a gateway finds a region where its new route says.
     reconciler.sendOrders();
     feed.applied(entry);
+    failovers.entryApplied();
     workspace.executor().entryClosed();
     return true;
   }

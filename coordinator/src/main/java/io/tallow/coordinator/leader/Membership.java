@@ -27,10 +27,12 @@ final class Membership implements Prober.Listener {
 
   private final Workspace workspace;
   private final ClusterState state;
+  private final FailoverHistory failovers;
   private final Prober prober;
   private final Watchdog watchdog;
 
-  Membership(Workspace workspace) {
+  Membership(Workspace workspace, FailoverHistory failovers) {
+    this.failovers = failovers;
     this.workspace = workspace;
     state = workspace.state();
     Term term = workspace.term();
@@ -96,6 +98,7 @@ final class Membership implements Prober.Listener {
         lease.node().name(),
         state.regions().countOwnedBy(lease.id()),
         reason);
+    failovers.began(lease, reason);
     workspace.liveness().leaseLost(lease.node().name(), reason);
     workspace.change(new Change.LeaseRevoked(lease.id()));
     workspace.executor().submit(Failover.of(lease));

@@ -19,6 +19,7 @@ import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Progress;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.StepStart;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
@@ -28,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the rows of the system tables from the leader's working state. */
@@ -67,7 +69,13 @@ final class Reporter {
     return new Reports.Regions(rows);
   }
 
-  Reports.Procedures procedures(@Nullable String database, int finishedLimit) {
+  Reports.Failovers failovers() {
+    return new Reports.Failovers(state.failovers(), workspace.wallClockMillis());
+  }
+
+  Reports.Procedures procedures(AdminRequest.ListProcedures request) {
+    String database = request.database();
+    Predicate<Reports.Procedure> matches = matcher(request.matching());
     Predicate<@Nullable String> shown = tenant -> database == null || database.equals(tenant);
     List<Reports.Procedure> rows = new ArrayList<>();
     List<Reports.Lock> locks = new ArrayList<>();
@@ -81,16 +89,34 @@ final class Reporter {
         }
       }
     }
-    workspace.ledger().results().stream()
+    rows.removeIf(matches.negate());
+    Stream<Result> results = workspace.ledger().results().stream();
+    if (request.after() != 0) {
+      results = results.dropWhile(result -> result.id() != request.after()).skip(1);
+    }
+    results
         .filter(result -> shown.test(result.tenant()))
-        .limit(Math.max(0, finishedLimit))
-        .forEach(result -> rows.add(describe(result)));
+        .map(Reporter::describe)
+        .filter(matches)
+        .limit(Math.max(0, request.finishedLimit()))
+        .forEach(rows::add);
     List<Reports.Hold> holds =
         workspace.ledger().holds().stream()
             .filter(hold -> hold.tenant() == null || shown.test(hold.tenant()))
             .map(hold -> new Reports.Hold(hold.step(), hold.tenant()))
             .toList();
-    return new Reports.Procedures(rows, locks, holds);
+    return new Reports.Procedures(rows, locks, holds, workspace.wallClockMillis());
+  }
+
+  private static Predicate<Reports.Procedure> matcher(@Nullable String text) {
+    if (text == null) {
+      return _ -> true;
+    }
+    String wanted = text.toLowerCase(Locale.ROOT);
+    return row ->
+        String.join(" ", row.type(), row.target(), row.state())
+            .toLowerCase(Locale.ROOT)
+            .contains(wanted);
   }
 
   Reports.Procedure procedure(long id) {
@@ -160,10 +186,18 @@ final class Reporter {
     return caughtUp ? "up" : "catching_up";
   }
 
+  /** A lease outlives such trouble for as long as no other node could take its regions. */
+  private boolean cannotServe(String owner) {
+    Probe.Reply reply = liveness.lastReply(owner);
+    return liveness.silence(owner).compareTo(workspace.config().silence()) > 0
+        || (reply != null && !reply.healthy());
+  }
+
   private Reports.Region describe(Database database, Table table, Region region) {
     Lease lease = state.leases().get(region.lease());
     Tenure tenure = region.tenure();
-    String serving = tenure.confirmedAt() > 0 ? "open" : "opening";
+    String confirmed = cannotServe(lease.node().name()) ? "unavailable" : "open";
+    String serving = tenure.confirmedAt() > 0 ? confirmed : "opening";
     String live = tenure.goal() == RegionSpec.Goal.RELEASE ? "releasing" : serving;
     return new Reports.Region(
         database.name(),

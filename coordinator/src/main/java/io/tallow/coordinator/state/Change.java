@@ -7,6 +7,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.Token;
@@ -34,6 +35,9 @@ public sealed interface Change {
   record LeaseGranted(long id, String node, long attempt, int mostRegions) implements Change {}
 
   record LeaseRevoked(long id) implements Change {}
+
+  /** Adds a failover to the history, or replaces the one of the same lease. */
+  record FailoverNoted(Reports.Failover failover) implements Change {}
 
   /** The log is fenced. {@code last} replaces its open segment, if it had one (S12). */
   record LeaseSealed(long id, @Nullable Segment last) implements Change {}

@@ -6,6 +6,7 @@ import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.Route;
 import io.tallow.wire.Segment;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinators agree on, apart from procedures. */
@@ -33,16 +35,20 @@ public final class ClusterState {
       List<Token> tokens,
       List<Region> regions,
       int version,
-      @Nullable List<Build> builds) {
+      @Nullable List<Build> builds,
+      @Nullable List<Reports.Failover> failovers) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of());
+            List.of(), List.of());
   }
+
+  private static final int FAILOVERS_KEPT = 1000;
 
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Map<Role, Map<String, Node>> nodesByRole = new EnumMap<>(Role.class);
   private final Map<String, Build> builds = new LinkedHashMap<>();
+  private final SequencedMap<Long, Reports.Failover> failovers = new LinkedHashMap<>();
   private final Catalog catalog = new Catalog();
   private final Leases leases = new Leases();
   private final Regions regions = new Regions();
@@ -56,6 +62,7 @@ public final class ClusterState {
     version = image.version();
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
+    Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
     image.leases().forEach(leases::put);
     image.closures().forEach(leases::put);
     image.databases().forEach(catalog::put);
@@ -77,7 +84,8 @@ public final class ClusterState {
         List.copyOf(catalog.tokens()),
         List.copyOf(regions.all()),
         version,
-        List.copyOf(builds.values()));
+        List.copyOf(builds.values()),
+        List.copyOf(failovers.values()));
   }
 
   public void apply(Change change, Observer observer) {
@@ -116,6 +124,11 @@ public final class ClusterState {
 
   public Regions regions() {
     return regions;
+  }
+
+  /** The latest first. */
+  public List<Reports.Failover> failovers() {
+    return List.copyOf(failovers.sequencedValues().reversed());
   }
 
   public Collection<Node> nodes() {
@@ -222,6 +235,13 @@ public final class ClusterState {
 
   void put(Build build) {
     builds.put(build.node(), build);
+  }
+
+  void put(Reports.Failover failover) {
+    failovers.put(failover.lease(), failover);
+    if (failovers.size() > FAILOVERS_KEPT) {
+      failovers.pollFirstEntry();
+    }
   }
 
   void raiseVersion(int raised) {

@@ -45,6 +45,7 @@ final class Transition {
         put(leases.get(c.id()).with(Lease.Phase.REVOKED));
         regions.ownedBy(c.id()).forEach(this::publish);
       }
+      case Change.FailoverNoted c -> state.put(c.failover());
       case Change.LeaseSealed c -> seal(leases.get(c.id()), c.last());
       case Change.SegmentOpened c -> roll(leases.get(c.segment().lease()), c.segment());
       case Change.SegmentReplicasSet c ->

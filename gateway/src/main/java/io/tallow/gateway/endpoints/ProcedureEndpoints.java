@@ -116,7 +116,7 @@ public final class ProcedureEndpoints {
   private CompletableFuture<Response> list(HttpCall call) {
     int finished = Math.clamp(call.number("finished", DEFAULT_FINISHED), 0, MAX_FINISHED);
     return new VisibleReports(router, call.principal())
-        .procedures(finished)
+        .procedures(finished, call.parameter("matching"), call.number("after", 0))
         .thenApply(procedures -> Response.json(200, procedures));
   }
 

@@ -53,7 +53,9 @@ public final class SqlEndpoint {
     Session session = Session.ofOneRequest(backend, call.database());
     return backend
         .step(() -> engine.execute(session, statement, key))
-        .thenCompose(result -> new Reply(backend, result).begin(result.first()));
+        .thenCompose(result -> new Reply(backend, result).begin(result.first()))
+        .thenApply(reply ->
+            "inline".equals(call.header("Tallow-Late-Error")) ? reply.endingInItsError() : reply);
   }
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */

@@ -65,7 +65,12 @@ public final class WriteEndpoints {
           ErrorCode.INVALID_VALUE, "a write needs Content-Length or Transfer-Encoding: chunked");
     }
     countBody(call, call.declaredLength());
-    writer.admit(call.job());
+    try {
+      writer.admit(call.job());
+    } catch (TallowException overload) {
+      latencies.shed(databaseOf(call));
+      throw overload;
+    }
   }
 
   private static void countBody(HttpCall call, long length) {
@@ -161,7 +166,7 @@ public final class WriteEndpoints {
           rows.encode(plan);
         };
     return latencies
-        .time(Latencies.Kind.WRITE, () -> writer.write(job, database, permitted, encoder))
+        .timeWrite(database, () -> writer.write(job, database, permitted, encoder))
         .thenApply(outcome -> reply(call, outcome));
   }
 

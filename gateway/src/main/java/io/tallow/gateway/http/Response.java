@@ -92,6 +92,37 @@ public record Response(
     return error(error.code().httpStatus(), error.code(), error.getMessage(), asInfluxV2);
   }
 
+  /**
+   * Makes a failure of the rest end the message properly, with the error on a line of its own. A
+   * browser drops what came just before a broken connection.
+   */
+  public Response endingInItsError() {
+    return rest == null ? this : new Response(status, headers, content, new InlineError(rest));
+  }
+
+  private static final class InlineError implements Rest {
+    private final Rest rest;
+    private boolean failed;
+
+    InlineError(Rest rest) {
+      this.rest = rest;
+    }
+
+    @Override
+    public CompletableFuture<Optional<ByteBuffer>> next() {
+      return failed
+          ? CompletableFuture.completedFuture(Optional.empty())
+          : rest.next().exceptionally(this::line);
+    }
+
+    private Optional<ByteBuffer> line(Throwable failure) {
+      failed = true;
+      ByteBuffer error = of(failure, false).content();
+      return Optional.of(
+          ByteBuffer.allocate(1 + error.remaining()).put((byte) '\n').put(error).flip());
+    }
+  }
+
   public Response with(String header, String value) {
     Map<String, String> more = new LinkedHashMap<>(headers);
     more.put(header, value);

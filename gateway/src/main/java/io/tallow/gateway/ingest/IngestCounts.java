@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Counts by database what became of writes. Most collectors only log a refusal, and move on. */
@@ -17,6 +18,12 @@ public final class IngestCounts {
   }
 
   private final Map<String, Totals> totals = new TreeMap<>();
+  private ObjLongConsumer<String> listener = (_, _) -> {};
+
+  /** Says who hears how many samples each write stored, and in which database. */
+  public void tell(ObjLongConsumer<String> ofSamples) {
+    listener = ofSamples;
+  }
 
   /** Counts a write. Its outcome is null if it failed. */
   void count(Catalog catalog, String database, @Nullable WriteOutcome outcome) {
@@ -31,6 +38,7 @@ public final class IngestCounts {
       own.failedWrites++;
     } else {
       own.storedSamples += outcome.samples();
+      listener.accept(database, outcome.samples());
       own.refusedLines += outcome.refusals().count();
     }
   }

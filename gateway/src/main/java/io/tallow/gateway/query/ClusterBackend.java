@@ -190,7 +190,9 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<SystemTable> systemTable(String name) {
-    return statement().await(new SystemTables(router, principal, shared.statements).read(name));
+    return statement()
+        .monitoring()
+        .await(new SystemTables(router, principal, shared.statements).read(name));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.tallow.gateway.query;
 
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.ingest.WriteOutcome;
+import io.tallow.gateway.routing.Router;
 import io.tallow.wire.Metric;
 import io.tallow.wire.runtime.Loop;
 import java.util.ArrayList;
@@ -11,8 +15,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** How long a gateway's requests take, by kind. Use it on its loop. */
+/** How long a gateway's requests take, by kind, and its recent traffic. Use it on its loop. */
 public final class Latencies {
   private static final double[] BOUNDS_SECONDS = {
     .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 60, Double.POSITIVE_INFINITY
@@ -20,10 +25,20 @@ public final class Latencies {
 
   /** A query is any statement that changes nothing. */
   public enum Kind {
-    WRITE,
-    INSERT,
-    QUERY,
-    SCHEMA_CHANGE
+    WRITE("write"),
+    INSERT("write"),
+    QUERY("query"),
+    SCHEMA_CHANGE("schema_change");
+
+    static final List<String> TRAFFIC =
+        Arrays.stream(values()).map(kind -> kind.traffic).distinct().toList();
+
+    /** What {@code system.traffic} counts it as. */
+    final String traffic;
+
+    Kind(String traffic) {
+      this.traffic = traffic;
+    }
   }
 
   private static final class Histogram {
@@ -33,18 +48,58 @@ public final class Latencies {
 
   private final Loop loop;
   private final Map<Kind, Histogram> histograms = new EnumMap<>(Kind.class);
+  private final CatalogMirror mirror;
+  private final RecentTraffic recent;
 
-  public Latencies(Loop loop) {
-    this.loop = loop;
+  public Latencies(Router router) {
+    loop = router.loop();
+    mirror = router.mirror();
+    long offset = loop.wallNanos() - loop.nanoTime();
+    recent = new RecentTraffic(() -> loop.nanoTime() + offset);
   }
 
-  /** Counts the time from now until a request ends, in any way. */
-  public <T> CompletableFuture<T> time(Kind kind, Supplier<CompletableFuture<T>> request) {
+  /** Counts the time from now until a write ends, in any way. */
+  public CompletableFuture<WriteOutcome> timeWrite(
+      String database, Supplier<CompletableFuture<WriteOutcome>> write) {
     long start = loop.nanoTime();
-    return request.get().whenComplete((_, _) -> count(kind, loop.nanoTime() - start));
+    return write
+        .get()
+        .whenComplete((outcome, failure) -> {
+          long nanos = loop.nanoTime() - start;
+          count(Kind.WRITE, nanos);
+          tally(database, Kind.WRITE)
+              .count(nanos, failure != null || outcome.refusals().count() > 0);
+        });
   }
 
-  void count(Kind kind, long nanos) {
+  /** Counts a write that was turned away before its body was read. */
+  public void shed(String database) {
+    tally(database, Kind.WRITE).count(0, true);
+  }
+
+  public void stored(String database, long samples) {
+    tally(database, Kind.WRITE).countSamples(samples);
+  }
+
+  void ended(RunningStatement statement) {
+    count(statement.kind(), statement.workedNanos());
+    if (!statement.isMonitoring()) {
+      tally(statement.origin().database(), statement.kind())
+          .count(statement.workedNanos(), !statement.hasSucceeded());
+    }
+  }
+
+  RecentTraffic recent() {
+    return recent;
+  }
+
+  /** By id, since a name may later be another tenant's. */
+  private Tally tally(@Nullable String database, Kind kind) {
+    DatabaseView view = database == null ? null : mirror.current().databases().get(database);
+    return recent.of(view == null ? RecentTraffic.NO_DATABASE : view.database().id(), kind.traffic);
+  }
+
+  private void count(Kind kind, long nanos) {
     Histogram histogram = histograms.computeIfAbsent(kind, _ -> new Histogram());
     int found = Arrays.binarySearch(BOUNDS_SECONDS, nanos / 1e9);
     histogram.counts[found < 0 ? -found - 1 : found]++;

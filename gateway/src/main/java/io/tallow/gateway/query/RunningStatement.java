@@ -44,6 +44,7 @@ final class RunningStatement {
   private Latencies.Kind kind = Latencies.Kind.QUERY;
   private boolean failed;
   private boolean writesInPieces;
+  private boolean monitoring;
   private final Executor turns;
   private final Executor workers;
   private long heldBytes;
@@ -92,6 +93,16 @@ final class RunningStatement {
 
   boolean isCancellable() {
     return kind == Latencies.Kind.QUERY || writesInPieces;
+  }
+
+  /** Notes that it reads a system table. Watching the traffic should not add to it. */
+  RunningStatement monitoring() {
+    monitoring = true;
+    return this;
+  }
+
+  boolean isMonitoring() {
+    return monitoring;
   }
 
   /** The storage nodes that it waits for. */

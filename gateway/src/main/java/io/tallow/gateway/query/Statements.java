@@ -10,9 +10,11 @@ import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.GatewayRequest.CancelQuery;
 import io.tallow.wire.GatewayRequest.Cancelled;
 import io.tallow.wire.GatewayRequest.ListQueries;
+import io.tallow.wire.GatewayRequest.ListTraffic;
 import io.tallow.wire.GatewayRequest.Queries;
 import io.tallow.wire.GatewayRequest.Query;
 import io.tallow.wire.GatewayRequest.RefuseQuery;
+import io.tallow.wire.GatewayRequest.Traffic;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
 import io.tallow.wire.Token;
@@ -66,7 +68,7 @@ public final class Statements {
 
   void remove(RunningStatement statement) {
     if (running.remove(statement.job().id()) != null) {
-      latencies.count(statement.kind(), statement.workedNanos());
+      latencies.ended(statement);
       slowLog.ended(statement);
       backstop.ended(statement);
     }
@@ -88,6 +90,22 @@ public final class Statements {
                 .toList());
   }
 
+  /** Adds up the recent requests that the client may see, over all gateways. */
+  CompletableFuture<ClusterTraffic> traffic(Principal principal, boolean byDatabase) {
+    Token token = principal.token();
+    RecentTraffic own = latencies.recent();
+    long now = own.currentNumber();
+    if (token.right() == Token.Right.WRITE) {
+      return completedFuture(new ClusterTraffic(List.of(), now));
+    }
+    var request = new ListTraffic(token.databaseId(), byDatabase);
+    Traffic here = own.read(request);
+    return others
+        .ask(request)
+        .thenApply(answers ->
+            new ClusterTraffic(Stream.concat(answers.stream(), Stream.of(here)).toList(), now));
+  }
+
   /** An administrator may stop any query that it sees, and another token only its own. */
   CompletableFuture<Boolean> cancel(Principal principal, long id) {
     Token token = principal.token();
@@ -103,6 +121,7 @@ public final class Statements {
     return completedFuture(
         switch ((GatewayRequest<?>) request) {
           case ListQueries list -> list(list);
+          case ListTraffic traffic -> latencies.recent().read(traffic);
           case CancelQuery cancel -> cancel(cancel);
           case RefuseQuery refusal -> refuse(refusal);
         });

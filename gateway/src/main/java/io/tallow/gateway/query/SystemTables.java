@@ -2,10 +2,14 @@ package io.tallow.gateway.query;
 
 import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
+import static io.tallow.model.expression.ValueType.DOUBLE;
 import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.gateway.query.ClusterTraffic.Moment;
+import io.tallow.gateway.query.ClusterTraffic.Rates;
+import io.tallow.gateway.query.TableSizes.TableSize;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
@@ -14,6 +18,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.GatewayRequest.Query;
+import io.tallow.wire.Reports.Failover;
 import io.tallow.wire.Reports.Lock;
 import io.tallow.wire.Reports.Node;
 import io.tallow.wire.Reports.Procedure;
@@ -26,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Lays the coordinator's reports out as the tables of the {@code system} schema. */
+/** Lays the cluster's reports out as the tables of the {@code system} schema. */
 final class SystemTables {
   private record Field<R>(String name, ValueType type, Function<R, @Nullable Object> value) {}
 
@@ -85,18 +90,52 @@ final class SystemTables {
           new Field<>("id", BIGINT, Query::id),
           new Field<>("database", TEXT, Query::database),
           new Field<>("statement", TEXT, Query::statement),
-          new Field<>("seconds", ValueType.DOUBLE, query -> query.ageNanos() / 1e9),
+          new Field<>("seconds", DOUBLE, query -> query.ageNanos() / 1e9),
           new Field<>("state", TEXT, query -> query.working() ? "running" : "sending"),
           new Field<>("gateway", TEXT, Query::gateway),
           new Field<>("token", TEXT, Query::token),
           new Field<>("nodes", TEXT, query -> String.join(",", query.nodes())),
           new Field<>("memory_bytes", BIGINT, Query::memoryBytes));
 
+  private static final List<Field<TableSize>> TABLES =
+      List.of(
+          new Field<>("database", TEXT, TableSize::database),
+          new Field<>("table_name", TEXT, TableSize::table),
+          new Field<>("regions", BIGINT, TableSize::regions),
+          new Field<>("bytes", BIGINT, TableSize::bytes),
+          new Field<>("unflushed_bytes", BIGINT, TableSize::unflushedBytes),
+          new Field<>("series", BIGINT, TableSize::series));
+
+  private static final List<Field<Moment>> TRAFFIC =
+      List.of(
+          new Field<>("time", TIMESTAMP, Moment::nanos),
+          new Field<>("kind", TEXT, Moment::kind),
+          new Field<>("requests_per_second", DOUBLE, m -> m.rates().requests()),
+          new Field<>("errors_per_second", DOUBLE, m -> m.rates().errors()),
+          new Field<>("samples_per_second", DOUBLE, m -> m.rates().samples()),
+          new Field<>("p50_ms", DOUBLE, m -> m.rates().tally().percentileMillis(0.5)),
+          new Field<>("p99_ms", DOUBLE, m -> m.rates().tally().percentileMillis(0.99)),
+          new Field<>("gateways", BIGINT, Moment::gateways));
+
+  private record Tenant(String database, Rates writes, Rates queries) {}
+
+  private static final List<Field<Tenant>> TENANTS =
+      List.of(
+          new Field<>("database", TEXT, Tenant::database),
+          new Field<>("samples_per_second", DOUBLE, t -> t.writes().samples()),
+          new Field<>("writes_per_second", DOUBLE, t -> t.writes().requests()),
+          new Field<>("queries_per_second", DOUBLE, t -> t.queries().requests()),
+          new Field<>("errors_per_second", DOUBLE, t -> t.writes().errors() + t.queries().errors()),
+          new Field<>("write_p99_ms", DOUBLE, t -> t.writes().tally().percentileMillis(0.99)),
+          new Field<>("query_p99_ms", DOUBLE, t -> t.queries().tally().percentileMillis(0.99)));
+
+  private final Router router;
   private final VisibleReports reports;
   private final Principal principal;
   private final Statements statements;
 
   SystemTables(Router router, Principal principal, Statements statements) {
+    this.router = router;
     this.principal = principal;
     this.statements = statements;
     reports = new VisibleReports(router, principal);
@@ -110,14 +149,56 @@ final class SystemTables {
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
       case "queries" -> statements.list(principal).thenApply(rows -> tabulate(QUERIES, rows));
+      case "failovers" ->
+          reports
+              .failovers()
+              .thenApply(all -> tabulate(failoverFields(all.nowMillis()), all.failovers()));
+      case "tables" ->
+          new TableSizes(router, principal).read().thenApply(rows -> tabulate(TABLES, rows));
+      case "traffic" ->
+          statements.traffic(principal, false).thenApply(all -> tabulate(TRAFFIC, all.moments()));
+      case "tenants" ->
+          statements.traffic(principal, true).thenApply(all -> tabulate(TENANTS, tenants(all)));
       default ->
           failedFuture(
               new TallowException(
                   ErrorCode.UNKNOWN_TABLE,
                   "system."
                       + name
-                      + " does not exist; there are nodes, regions, procedures, locks and queries"));
+                      + " does not exist; there are nodes, regions, tables, procedures, locks,"
+                      + " failovers, queries, traffic and tenants"));
     };
+  }
+
+  private static List<Field<Failover>> failoverFields(long nowMillis) {
+    return List.of(
+        new Field<>("lease", BIGINT, Failover::lease),
+        new Field<>("node", TEXT, Failover::node),
+        new Field<>("host", TEXT, Failover::host),
+        new Field<>("cause", TEXT, Failover::cause),
+        new Field<>("regions", BIGINT, Failover::regions),
+        new Field<>("started_at", TIMESTAMP, f -> timeOf(f.startedAtMillis())),
+        new Field<>("finished_at", TIMESTAMP, f -> timeOf(f.finishedAtMillis())),
+        new Field<>("silent_ms", BIGINT, Failover::silentMillis),
+        new Field<>(
+            "recovery_ms",
+            BIGINT,
+            f ->
+                Math.max(
+                    0,
+                    (f.finishedAtMillis() == 0 ? nowMillis : f.finishedAtMillis())
+                        - f.startedAtMillis())));
+  }
+
+  private List<Tenant> tenants(ClusterTraffic traffic) {
+    return TableSizes.readableDatabases(router, principal).stream()
+        .map(view -> view.database())
+        .map(database ->
+            new Tenant(
+                database.name(),
+                traffic.of(database.id(), Latencies.Kind.WRITE),
+                traffic.of(database.id(), Latencies.Kind.QUERY)))
+        .toList();
   }
 
   private static <R> SystemTable tabulate(List<Field<R>> fields, List<R> reports) {

@@ -23,6 +23,12 @@ public record VisibleReports(Router router, Principal principal) {
         : completedFuture(List.of());
   }
 
+  public CompletableFuture<Reports.Failovers> failovers() {
+    return sees(null)
+        ? router.ask(new AdminRequest.ListFailovers(), Router.PATIENCE)
+        : completedFuture(new Reports.Failovers(List.of(), 0));
+  }
+
   public CompletableFuture<List<Reports.Region>> regions() {
     return router
         .ask(new AdminRequest.ListRegions(principal.ownDatabase()), Router.PATIENCE)
@@ -34,9 +40,15 @@ public record VisibleReports(Router router, Principal principal) {
   }
 
   public CompletableFuture<Reports.Procedures> procedures(int finishedLimit) {
+    return procedures(finishedLimit, null, 0);
+  }
+
+  public CompletableFuture<Reports.Procedures> procedures(
+      int finishedLimit, @Nullable String matching, long after) {
     return router
         .ask(
-            new AdminRequest.ListProcedures(principal.ownDatabase(), finishedLimit),
+            new AdminRequest.ListProcedures(
+                principal.ownDatabase(), finishedLimit, matching, after),
             Router.PATIENCE)
         .thenApply(this::visible);
   }
@@ -50,7 +62,8 @@ public record VisibleReports(Router router, Principal principal) {
         all.locks().stream()
             .filter(lock -> sees(null) || ids.contains(lock.procedureId()))
             .toList(),
-        all.holds().stream().filter(hold -> sees(hold.database())).toList());
+        all.holds().stream().filter(hold -> sees(hold.database())).toList(),
+        all.nowMillis());
   }
 
   /** What belongs to no database belongs to the cluster. */

@@ -54,7 +54,7 @@ class StatementsTest {
             cluster.writer,
             new Authenticator(router.mirror(), null),
             new Resources(new SharedLoop(loop), new SharedWorkers(loop, 1), memory, memory),
-            new Statements(router, new Latencies(loop), Duration.ofDays(1)));
+            new Statements(router, new Latencies(router), Duration.ofDays(1)));
     cluster.write("m v=1 1");
     answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());
   }

@@ -1,0 +1,112 @@
+package io.tallow.gateway.query;
+
+import io.tallow.gateway.catalog.DatabaseView;
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
+import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest.Measure;
+import io.tallow.wire.StorageRequest.Size;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the storage nodes how large the tables are that one client may see. */
+final class TableSizes {
+  private static final Duration LIMIT = Duration.ofMillis(2500);
+
+  /** A sum is null unless every region is known, since a part would pass for the whole. */
+  record TableSize(
+      String database,
+      String table,
+      int regions,
+      @Nullable Long bytes,
+      @Nullable Long unflushedBytes,
+      @Nullable Long series) {}
+
+  private record Owned(long regionId, long epoch) {}
+
+  private final Router router;
+  private final Principal principal;
+  private final Map<Owned, Size> sizes = new HashMap<>();
+
+  TableSizes(Router router, Principal principal) {
+    this.router = router;
+    this.principal = principal;
+  }
+
+  /** By the latest catalog that the gateway has. */
+  static List<DatabaseView> readableDatabases(Router router, Principal principal) {
+    return router.mirror().current().databases().values().stream()
+        .filter(view -> principal.may(view.database().name(), Access.READ))
+        .sorted(Comparator.comparing(view -> view.database().name()))
+        .toList();
+  }
+
+  CompletableFuture<List<TableSize>> read() {
+    return router
+        .mirror()
+        .confirmed()
+        .thenCompose(_ -> measure(readableDatabases(router, principal)));
+  }
+
+  private CompletableFuture<List<TableSize>> measure(List<DatabaseView> databases) {
+    var request = new Measure(principal.token().databaseId(), principal.tenant(null));
+    CompletableFuture<?>[] answers =
+        databases.stream()
+            .flatMap(database -> database.tables().values().stream())
+            .flatMap(table -> table.routes().stream())
+            .map(Route::owner)
+            .filter(Objects::nonNull)
+            .map(NodeIdentity::address)
+            .distinct()
+            .map(node ->
+                router
+                    .call(node, request, LIMIT)
+                    .thenAccept(found -> found.regions().forEach(this::learn)))
+            .toArray(CompletableFuture[]::new);
+    return CompletableFuture.allOf(answers)
+        .handle(
+            (_, _) -> databases.stream().flatMap(database -> sizesOf(database).stream()).toList());
+  }
+
+  private void learn(Size size) {
+    sizes.put(new Owned(size.regionId(), size.epoch()), size);
+  }
+
+  private List<TableSize> sizesOf(DatabaseView database) {
+    return database.tables().values().stream()
+        .filter(table -> !table.schema().isView())
+        .map(table ->
+            new TableSize(
+                database.database().name(),
+                table.schema().name(),
+                table.routes().size(),
+                sum(table, size -> size.storedBytes() + size.unflushedBytes()),
+                sum(table, Size::unflushedBytes),
+                sum(table, Size::series)))
+        .sorted(Comparator.comparing(TableSize::table))
+        .toList();
+  }
+
+  private @Nullable Long sum(TableView table, Function<Size, @Nullable Long> figure) {
+    long sum = 0;
+    for (Route route : table.routes()) {
+      Size size = sizes.get(new Owned(route.regionId(), route.epoch()));
+      Long part = size == null ? null : figure.apply(size);
+      if (part == null) {
+        return null;
+      }
+      sum += part;
+    }
+    return sum;
+  }
+}

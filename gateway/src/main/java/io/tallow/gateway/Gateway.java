@@ -94,7 +94,7 @@ public final class Gateway {
     new FlushEndpoints(router).addTo(endpoints);
     new ProcedureEndpoints(router).addTo(endpoints);
     new TokenEndpoints(router).addTo(endpoints);
-    new ConsoleEndpoints(router.mirror()).addTo(endpoints);
+    new ConsoleEndpoints(router).addTo(endpoints);
     boolean localOnly =
         !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();
 

@@ -20,8 +20,8 @@ import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ final class Census {
 
   private final Services services;
   private final Regions regions;
-  private final Map<Region, Count> counts = new IdentityHashMap<>();
+  private final Map<Region, Count> counts = new HashMap<>();
   private final Set<Region> counting = new HashSet<>();
 
   Census(Services services, Regions regions) {

@@ -9,18 +9,24 @@ import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Router;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,18 +36,29 @@ public final class ConsoleEndpoints {
   private static final String CHART_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
   private static final List<String> OWN_FILES =
       List.of(
-          "console.css",
-          "icon.svg",
-          "main.js",
           "api.js",
-          "session.js",
+          "chart.js",
+          "cluster.js",
+          "console.css",
           "databases.js",
           "dom.js",
-          "cluster.js",
-          "procedures.js",
-          "tables.js",
+          "drafts.js",
           "editor.js",
-          "chart.js");
+          "failovers.js",
+          "feeds.js",
+          "format.js",
+          "icon.svg",
+          "lines.js",
+          "listing.js",
+          "main.js",
+          "procedures.js",
+          "queries.js",
+          "session.js",
+          "statement.js",
+          "status.js",
+          "tables.js",
+          "tenants.js",
+          "traffic.js");
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -51,7 +68,9 @@ public final class ConsoleEndpoints {
   private static final String POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-  private record Listing(List<String> databases, List<ListedTable> tables) {}
+  private static final Duration CONFIRM_LIMIT = Duration.ofSeconds(1);
+
+  private record Listing(List<String> databases, List<ListedTable> tables, boolean confirmed) {}
 
   private record ListedTable(
       String name, long version, int regions, long ttlMillis, List<ListedColumn> columns) {}
@@ -59,9 +78,11 @@ public final class ConsoleEndpoints {
   private record ListedColumn(String name, String type, ColumnRole role) {}
 
   private final CatalogMirror mirror;
+  private final Loop loop;
 
-  public ConsoleEndpoints(CatalogMirror mirror) {
-    this.mirror = mirror;
+  public ConsoleEndpoints(Router router) {
+    mirror = router.mirror();
+    loop = router.loop();
   }
 
   public void addTo(Endpoints endpoints) {
@@ -69,12 +90,19 @@ public final class ConsoleEndpoints {
     endpoints.add(file("/console/uplot.js", CHART_LIBRARY + "uPlot.iife.min.js"));
     endpoints.add(file("/console/uplot.css", CHART_LIBRARY + "uPlot.min.css"));
     OWN_FILES.forEach(name -> endpoints.add(file("/console/" + name, name)));
-    endpoints.add(
-        Endpoint.of(
-            "GET",
-            "/admin/catalog",
-            call ->
-                mirror.confirmed().thenApply(catalog -> Response.json(200, list(catalog, call)))));
+    endpoints.add(Endpoint.of("GET", "/admin/catalog", this::catalog));
+  }
+
+  /** Queries go on while the coordinators are away, so the last known catalog is still of use. */
+  private CompletableFuture<Response> catalog(HttpCall call) {
+    return Deadline.after(loop, CONFIRM_LIMIT)
+        .bound(mirror.confirmed(), "no coordinator answered in time")
+        .handle((_, failure) -> {
+          if (failure != null && !mirror.isLoaded()) {
+            throw TallowException.of(failure);
+          }
+          return Response.json(200, list(mirror.current(), failure == null, call));
+        });
   }
 
   private static Endpoint file(String path, String resource) {
@@ -94,7 +122,7 @@ public final class ConsoleEndpoints {
   }
 
   /** Lists the databases that the client may read, and the tables of the one that it names. */
-  private static Listing list(Catalog catalog, HttpCall call) {
+  private static Listing list(Catalog catalog, boolean confirmed, HttpCall call) {
     List<String> readable =
         catalog.databases().keySet().stream()
             .filter(name -> call.principal().may(name, Access.READ))
@@ -102,14 +130,15 @@ public final class ConsoleEndpoints {
             .toList();
     String chosen = call.parameter("db");
     if (chosen == null || !readable.contains(chosen)) {
-      return new Listing(readable, List.of());
+      return new Listing(readable, List.of(), confirmed);
     }
     return new Listing(
         readable,
         catalog.database(chosen).tables().values().stream()
             .map(ConsoleEndpoints::listed)
             .sorted(Comparator.comparing(ListedTable::name))
-            .toList());
+            .toList(),
+        confirmed);
   }
 
   private static ListedTable listed(TableView table) {

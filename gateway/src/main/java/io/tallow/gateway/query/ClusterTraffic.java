@@ -1,6 +1,5 @@
 package io.tallow.gateway.query;
 
-import io.tallow.gateway.query.RecentTraffic.Key;
 import io.tallow.wire.GatewayRequest.Traffic;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +31,7 @@ final class ClusterTraffic {
   private final List<Traffic> answers;
   private final long currentInterval;
   private final int intervals;
-  private final Map<Key, Tally> sums = new HashMap<>();
+  private final Map<RecentTraffic.Key, Tally> sums = new HashMap<>();
 
   ClusterTraffic(List<Traffic> answers, long currentInterval) {
     this.answers = answers;

@@ -8,25 +8,42 @@ function exactly(key, value, context) {
   return rounded ? context.source : value;
 }
 
-/** Whether a call failed because its session ended. Nothing of it may then be shown. */
-export const isOutlived = (error) => error.name === "AbortError";
+export const parse = (text) => JSON.parse(text, exactly);
 
-/** Throws an error with the reply's `status` if the gateway refuses. A refused token ends the session. */
-export async function call(method, path, parameters = {}, body = undefined) {
-  const headers = currentToken() === null ? {} : { Authorization: `Bearer ${currentToken()}` };
-  const signal = sessionSignal();
-  const reply = await fetch(`${path}?${new URLSearchParams(parameters)}`, { method, headers, body, signal });
-  const content = JSON.parse(await reply.text(), exactly);
-  if (reply.status === 401 && !signal.aborted) startSession(null, currentToken() === null ? "" : content.error);
-  signal.throwIfAborted();
-  if (!reply.ok) throw Object.assign(new Error(content.error), { status: reply.status });
-  return content;
+/**
+ * Gives a successful reply, whose body is still to be read. A refusal is an error with the reply's `status`, and a
+ * refused token ends the session.
+ */
+export async function send(method, path, { parameters = {}, headers = {}, body, signal }) {
+  const authorization = currentToken() === null ? {} : { Authorization: `Bearer ${currentToken()}` };
+  const wanted = AbortSignal.any([sessionSignal(), signal]);
+  const reply = await fetch(`${path}?${new URLSearchParams(parameters)}`,
+    { method, headers: { ...headers, ...authorization }, body, signal: wanted });
+  if (reply.ok) return reply;
+  // A proxy's refusal need not be JSON.
+  const message = await reply.json().then(({ error }) => error, () => undefined) ?? `HTTP status ${reply.status}`;
+  if (reply.status === 401 && !wanted.aborted) startSession(null, currentToken() === null ? "" : message);
+  wanted.throwIfAborted();
+  throw Object.assign(new Error(message), { status: reply.status });
 }
 
-export const sql = (statement, db = "") => call("POST", "sql", { db }, statement);
+/** Says why a call failed. The browser's own words, such as "Failed to fetch", help nobody. */
+export const reasonOf = (error) => (error.status === undefined ? "the gateway does not answer" : error.message);
+
+export async function get(path, parameters, signal) {
+  return parse(await (await send("GET", path, { parameters, signal })).text());
+}
+
+const ownStatements = new Set();
+
+/** Whether this is a statement by which the console watches the cluster. */
+export const isOwnStatement = (statement) => ownStatements.has(statement);
 
 /** Gives a query's rows as objects, by column name. */
-export async function records(statement) {
-  const { columns, rows } = await sql(statement);
+export async function records(statement, signal) {
+  ownStatements.add(statement);
+  const { columns, rows } = parse(await (await send("POST", "sql", { body: statement, signal })).text());
   return rows.map((row) => Object.fromEntries(columns.map((column, i) => [column.name, row[i]])));
 }
+
+export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));

@@ -1,61 +1,81 @@
-// Draws a result over time: one line for each numeric column and each combination of its texts.
+// Draws lines over time.
+//
+// A line has a `label`, a `stroke`, a `dash`, `times` in seconds, and `values` with null for a gap.
 
-import { span } from "./dom.js";
+import { axisLabels } from "./format.js";
 import { onSessionEnd } from "./session.js";
 
-const COLOURS = ["#d97706", "#2563eb", "#16a34a", "#dc2626", "#9333ea", "#0891b2", "#db2777", "#65a30d"];
-const MAX_LINES = 24;
-const HEIGHT = 300;
-const PADDING = 34;
-const AXIS = { stroke: "#88837a", grid: { stroke: "#88837a30", width: 1 }, ticks: { show: false } };
+const FONT = "12px system-ui, sans-serif";
+const AXIS = { stroke: "#88837a", font: FONT, grid: { stroke: "#88837a28", width: 1 }, ticks: { show: false }, gap: 0 };
+const AXIS_MARGIN = 16;
+const DAY = "{YYYY}-{MM}-{DD}";
+/** In uPlot's layout: the least step, its label, and labels for a new year, month and day. */
+const TIME_LABELS = [
+  [365 * 86400, "{YYYY}"],
+  [86400, DAY],
+  [60, "{HH}:{mm}", `\n${DAY}`, null, `\n${DAY}`, null, null, null, 1],
+  [1, "{HH}:{mm}:{ss}", `\n${DAY}`, null, `\n${DAY}`, null, null, null, 1],
+  [0.001, "{mm}:{ss}.{fff}"],
+];
 
-let plot;
-let resizing;
+/** The containers that have a `plot`. */
+const drawn = new Set();
+const resizing = new ResizeObserver((entries) => entries.forEach(({ target }) =>
+  target.clientWidth > 0 && target.plot.setSize({ width: target.clientWidth, height: target.plot.height })));
 
-function dropChart() {
-  plot?.destroy();
-  resizing?.disconnect();
-  plot = resizing = undefined;
+export function dropChart(container) {
+  resizing.unobserve(container);
+  container.plot?.destroy();
+  container.plot = undefined;
+  drawn.delete(container);
 }
 
-onSessionEnd(dropChart);
+onSessionEnd(() => drawn.forEach(dropChart));
 
-export function drawChart(container, result) {
-  dropChart();
-  const lines = linesOf(result);
-  container.hidden = lines.length === 0;
-  if (container.hidden) return;
-
-  const shown = lines.slice(0, MAX_LINES);
-  container.replaceChildren(
-    span("faint", shown.length < lines.length ? `The first ${MAX_LINES} of ${lines.length} lines, in UTC` : "UTC"));
-  const size = () => ({ width: Math.max(container.clientWidth - PADDING, HEIGHT), height: HEIGHT });
-  const series = shown.map(({ label }, i) => ({ label, stroke: COLOURS[i % COLOURS.length], width: 1.5 }));
-  plot = new uPlot({
-    ...size(),
-    series: [{ label: "time" }, ...series],
-    axes: [AXIS, { ...AXIS, size: 70 }],
+/** Drawing again, until {@link dropChart}, only renews the points. */
+export function drawChart(container, lines, { height, format = String, fromZero = false }) {
+  const data = uPlot.join(lines.map((line) => [line.times, line.values]));
+  if (container.plot !== undefined) {
+    // The time axis stays as it is while the user has zoomed in.
+    const { min, max } = container.plot.scales.x;
+    const [times] = container.plot.data;
+    const zoomed = max < times.at(-1);
+    container.plot.setData(data);
+    if (zoomed) container.plot.setScale("x", { min, max });
+    return;
+  }
+  const series = lines.map(({ label, stroke, dash }) => ({
+    label, stroke, dash, width: 1.5,
+    value: (plot, value) => (value === null || value === undefined ? "" : format(value)),
+    points: { show: false, filter: lonePoints, size: 4, fill: stroke },
+  }));
+  container.plot = new uPlot({
+    width: container.clientWidth,
+    height,
+    series: [{ label: "UTC", value: `${DAY} {HH}:{mm}:{ss}` }, ...series],
+    scales: {
+      x: { range: (plot, min, max) => (min === max && min !== null ? [min - 30, max] : [min, max]) },
+      y: fromZero ? { range: (plot, min, max) => uPlot.rangeNum(0, max || 1, 0.1, true) } : {},
+    },
+    axes: [
+      { ...AXIS, values: TIME_LABELS, space: 90, size: 42 },
+      { ...AXIS, values: (plot, ticks) => axisLabels(ticks), size: widthOfLabels },
+    ],
     tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
-  }, uPlot.join(shown.map((line) => line.points())), container);
-  resizing = new ResizeObserver(() => plot.setSize(size()));
+  }, data, container);
+  drawn.add(container);
   resizing.observe(container);
 }
 
-function linesOf({ columns, rows }) {
-  const where = (type) => columns.flatMap((column, i) => (type.test(column.type) ? [i] : []));
-  const [time] = where(/^timestamp/);
-  if (time === undefined) return [];
-  const texts = where(/^text/);
-  const groups = Map.groupBy(rows.filter((row) => row[time] !== null),
-    (row) => JSON.stringify(texts.map((i) => row[i])));
-  return [...groups.values()].flatMap((own) => where(/^(double|bigint)/).map((value) => ({
-    label: [...texts.map((i) => own[0][i]), columns[value].name].join(" "),
-    points: () => pointsOf(own, time, value),
-  })));
-}
+const ruler = Object.assign(document.createElement("canvas").getContext("2d"), { font: FONT });
 
-function pointsOf(rows, time, value) {
-  const finite = (cell) => (cell !== null && Number.isFinite(Number(cell)) ? Number(cell) : null);
-  const points = rows.map((row) => [Date.parse(row[time]) / 1000, finite(row[value])]).sort((a, b) => a[0] - b[0]);
-  return [points.map((point) => point[0]), points.map((point) => point[1])];
+const widthOfLabels = (plot, labels) =>
+  AXIS_MARGIN + Math.ceil(Math.max(0, ...(labels ?? []).map((label) => ruler.measureText(label).width)));
+
+/** A point between two gaps is part of no line, and would not be seen without a dot. */
+function lonePoints(plot, series) {
+  const values = plot.data[series];
+  const own = [...values.keys()].filter((i) => values[i] !== undefined);
+  const isGap = (position) => (values[own[position]] ?? null) === null;
+  return own.filter((_, position) => !isGap(position) && isGap(position - 1) && isGap(position + 1));
 }

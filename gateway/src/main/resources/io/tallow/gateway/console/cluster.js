@@ -1,9 +1,12 @@
-// The map of hosts, nodes and regions.
+// What serves and what does not: regions, hosts in doubt, and the map of hosts.
 
-import { call, records } from "./api.js";
-import { byId, card, count, element, span, stateLabel, table, toneOf } from "./dom.js";
-import { isUnfinished, procedureTable } from "./procedures.js";
+import { records } from "./api.js";
+import { byId, card, column, element, figure, note, render, span, stateLabel, table, textColumn, toneOf }
+  from "./dom.js";
+import { byName, count, whole } from "./format.js";
+import { listing } from "./listing.js";
 import { onSessionEnd } from "./session.js";
+import { NODES, servingTest, showStatus } from "./status.js";
 
 const SHOWN_PER_NODE = 400;
 const SHOWN_ROWS = 8;
@@ -14,66 +17,95 @@ const ROLES = ["coordinator", "gateway", "disk", "storage"];
 let epochs = new Map();
 onSessionEnd(() => epochs.clear());
 
-export async function showCluster() {
-  const [nodes, regions, report] = await Promise.all([
-    records("SELECT node, role, host, state, is_leader, regions, health, doubt FROM system.nodes"),
-    records("SELECT database, table_name, region_id, node, epoch, state FROM system.regions"),
-    call("GET", "admin/procedures", { finished: SHOWN_ROWS }),
-  ]);
+const showHosts = listing("hosts", {
+  pageSize: 24,
+  draw: (hosts) => element("div", { className: "hosts" }, hosts.map(hostCard)),
+  textOf: ({ name, nodes }) => [name, ...nodes.flatMap((node) => [node.node, node.state, node.health])].join(" "),
+  empty: () => "",
+});
+
+export const clusterFeed = {
+  panels: ["status", "summary", "attention", "hosts"],
+  period: 1000,
+  load: (signal) => Promise.all([
+    records(NODES, signal),
+    records("SELECT database, table_name, region_id, node, epoch, state FROM system.regions", signal),
+  ]),
+  show([nodes, reported]) {
+    const serves = servingTest(nodes);
+    const regions = reported.map((region) =>
+      (region.state === "open" && !serves(region) ? { ...region, state: "unavailable" } : region));
+    noteEpochs(regions);
+    const unserved = regions.filter((region) => !serves(region));
+    const up = nodes.filter((node) => node.state === "up");
+    const doubted = nodes.filter((node) => node.doubt !== null);
+    showStatus(nodes, unserved.length);
+    render(byId("summary"),
+      share("Regions serving", regions.length - unserved.length, regions.length),
+      nodes.length > 0 && share("Nodes up", up.length, nodes.length));
+    render(byId("attention"), doubted.length > 0 && doubtCard(doubted), unserved.length > 0 && unservedCard(unserved));
+    document.body.classList.toggle("tenant", nodes.length === 0);
+    showHosts(hostsOf(nodes, Map.groupBy(regions, (region) => region.node)));
+  },
+};
+
+function noteEpochs(regions) {
   epochs = new Map(regions.map(({ region_id, epoch }) => {
-    const seen = epochs.get(region_id) ?? { epoch, roseAt: 0 };
-    return [region_id, seen.epoch === epoch ? seen : { epoch, roseAt: Date.now() }];
+    const seen = epochs.get(region_id) ?? { epoch, roseAt: -Infinity };
+    return [region_id, seen.epoch === epoch ? seen : { epoch, roseAt: performance.now() }];
   }));
-  const unserved = regions.filter((region) => region.state !== "open");
-  byId("summary").replaceChildren(...summary(nodes, regions, unserved, report.procedures.filter(isUnfinished)));
-  byId("unserved").replaceChildren(...(unserved.length > 0 ? [unservedCard(unserved)] : []));
-  byId("hosts").replaceChildren(...hostCards(nodes, Map.groupBy(regions, (region) => region.node)));
-  byId("recent").replaceChildren(card("Latest procedures", procedureTable(report, SHOWN_ROWS)));
 }
 
-function summary(nodes, regions, unserved, unfinished) {
-  const figure = (label, text, className) =>
-    element("div", { className: "card" }, span("faint", label), element("strong", { className }, text));
-  const share = (label, part, whole) => figure(label, `${part} of ${whole}`, part === whole ? "good" : "bad");
-  const up = nodes.filter((node) => node.state === "up");
-  return [
-    share("Regions serving", regions.length - unserved.length, regions.length),
-    ...(nodes.length > 0 ? [share("Nodes up", up.length, nodes.length)] : []),
-    figure("Procedures unfinished", String(unfinished.length), unfinished.length > 0 ? "busy" : ""),
-  ];
+const share = (label, part, all) => figure(label, `${whole(part)} of ${whole(all)}`, part === all ? "good" : "bad");
+
+function firstRows(columns, rows, keyOf) {
+  const more = rows.length - SHOWN_ROWS;
+  return [table(columns, rows.slice(0, SHOWN_ROWS), keyOf), more > 0 && note(`and ${whole(more)} more`)];
+}
+
+function doubtCard(doubted) {
+  const keyOf = (node) => JSON.stringify([node.host, node.health, node.doubt]);
+  const groups = [...Map.groupBy(doubted, keyOf).values()].sort(([a], [b]) => byName(a.host, b.host));
+  return card("Hosts in doubt", firstRows([
+    textColumn("Host", ([node]) => node.host),
+    column("Health", ([node]) => stateLabel(node.health)),
+    textColumn("Why", ([node]) => node.doubt),
+    textColumn("Nodes", (nodes) => nodes.map((node) => node.node).join(", ")),
+  ], groups, ([node]) => keyOf(node)));
 }
 
 function unservedCard(unserved) {
-  const rows = unserved.slice(0, SHOWN_ROWS).map((region) =>
-    [String(region.region_id), `${region.database}.${region.table_name}`, stateLabel(region.state), region.node]);
-  return card(`${count(unserved.length, "region")} not serving`,
-    table(["Region", "Table", "State", "Node"], rows), regionCells(unserved));
+  return card("Regions not serving", firstRows([
+    column("Region", (region) => String(region.region_id)),
+    textColumn("Table", (region) => `${region.database}.${region.table_name}`),
+    column("State", (region) => stateLabel(region.state)),
+    textColumn("Node", (region) => region.node),
+  ], unserved, (region) => region.region_id));
 }
 
-function hostCards(nodes, regionsByNode) {
-  const byName = (a, b) => a.localeCompare(b, "en", { numeric: true });
+function hostsOf(nodes, regionsByNode) {
   const sorted = nodes.toSorted((a, b) =>
     byName(a.host, b.host) || ROLES.indexOf(a.role) - ROLES.indexOf(b.role) || byName(a.node, b.node));
-  return [...Map.groupBy(sorted, (node) => node.host)].map(([host, own]) =>
-    card(host, own.map((node) => nodeRow(node, regionsByNode.get(node.node) ?? []))));
+  return [...Map.groupBy(sorted, (node) => node.host)].map(([name, own]) => ({ name, nodes: own, regionsByNode }));
 }
+
+const hostCard = ({ name, nodes, regionsByNode }) =>
+  card(name, nodes.map((node) => nodeRow(node, regionsByNode.get(node.node) ?? [])));
 
 function nodeRow(node, regions) {
   const holdsRegions = node.role === "storage" || node.role === "disk";
   const detail = node.is_leader ? "leader" : holdsRegions ? count(node.regions, "region") : "";
-  return element("div", { className: "node" },
-    element("div", {}, span("", node.node), span("faint", detail), stateLabel(node.state)),
-    ...(node.doubt ? [element("div", {}, stateLabel(node.health), span("faint", `: ${node.doubt}`))] : []),
-    regionCells(regions));
+  return element("div", { className: "node", key: node.node },
+    element("div", {}, span("", node.node), span("faint", detail),
+      stateLabel(node.state === "up" && node.doubt !== null ? node.health : node.state)),
+    element("div", { className: "regions" }, regions.slice(0, SHOWN_PER_NODE).map(regionCell)));
 }
 
-function regionCells(regions) {
-  return element("div", { className: "regions" }, regions.slice(0, SHOWN_PER_NODE).map((region) => {
-    const moved = Date.now() - epochs.get(region.region_id).roseAt < MOVED_MILLIS;
-    return element("span", {
-      className: `region ${toneOf(region.state)} ${moved ? "moved" : ""}`,
-      title: `region ${region.region_id} of ${region.database}.${region.table_name}, `
-        + `epoch ${region.epoch}, ${region.state}`,
-    });
-  }));
+function regionCell(region) {
+  const moved = performance.now() - epochs.get(region.region_id).roseAt < MOVED_MILLIS;
+  return element("span", {
+    className: `region ${toneOf(region.state)} ${moved ? "moved" : ""}`,
+    title: `region ${region.region_id} of ${region.database}.${region.table_name}, `
+      + `epoch ${region.epoch}, ${region.state}`,
+  });
 }

@@ -1,25 +1,41 @@
 // The choice of database. Only the user changes it, even when the database is gone.
 
-import { call } from "./api.js";
-import { byId, element } from "./dom.js";
-import { chooseDatabase, chosenDatabase, onSessionEnd } from "./session.js";
+import { get } from "./api.js";
+import { byId, element, render } from "./dom.js";
+import { chooseDatabase, chosenDatabase, onChoice, onSessionEnd } from "./session.js";
 
-/** Gives the databases, and the tables of the chosen one. */
-export async function loadCatalog() {
+let offered = [];
+
+/** Gives the databases and, if asked, the tables of the chosen one. */
+export async function loadCatalog(signal, withTables) {
   const chosen = chosenDatabase();
-  const catalog = await call("GET", "admin/catalog", { db: chosen });
+  const catalog = await get("admin/catalog", { db: withTables ? chosen : "" }, signal);
+  signal.throwIfAborted();
   if (chosenDatabase() === "" && catalog.databases.length === 1) chooseDatabase(catalog.databases[0]);
-  if (chosenDatabase() !== chosen) return loadCatalog();
-  offer(catalog.databases, " (not available)");
-  return catalog;
+  return chosenDatabase() === chosen ? catalog : loadCatalog(signal, withTables);
 }
 
+export function showDatabases({ databases, confirmed }) {
+  offer(databases, " (not available)");
+  byId("unconfirmed").hidden = confirmed;
+}
+
+export const databasesFeed = {
+  panels: [],
+  period: 2000,
+  load: (signal) => loadCatalog(signal, false),
+  show: showDatabases,
+};
+
 function offer(names, remarkIfAbsent) {
+  offered = names;
   const chosen = chosenDatabase();
-  const option = (value, label) => element("option", { value, selected: value === chosen }, label);
+  const option = (value, label) => element("option", { value, key: value }, label);
   const absent = names.includes(chosen) ? [] : [option(chosen, chosen === "" ? "Choose…" : chosen + remarkIfAbsent)];
-  byId("database").replaceChildren(...absent, ...names.map((name) => option(name, name)));
+  render(byId("database"), absent, names.map((name) => option(name, name)));
+  if (byId("database").value !== chosen) byId("database").value = chosen;
 }
 
 offer([], "");
+onChoice(() => offer(offered, ""));
 onSessionEnd(() => offer([], ""));

@@ -4,6 +4,7 @@ const TOKEN_KEY = "tallow-token";
 const DATABASE_KEY = "tallow-database";
 
 const listeners = [];
+const choiceListeners = [];
 let token = sessionStorage.getItem(TOKEN_KEY);
 let requests = new AbortController();
 
@@ -14,7 +15,12 @@ export const sessionSignal = () => requests.signal;
 
 /** The empty string if there is none. */
 export const chosenDatabase = () => sessionStorage.getItem(DATABASE_KEY) ?? "";
-export const chooseDatabase = (name) => sessionStorage.setItem(DATABASE_KEY, name);
+export const onChoice = (listener) => choiceListeners.push(listener);
+
+export function chooseDatabase(name) {
+  sessionStorage.setItem(DATABASE_KEY, name);
+  choiceListeners.forEach((listener) => listener());
+}
 
 /** Whatever keeps something that the gateway said, or that the user typed, must drop it here. */
 export const onSessionEnd = (listener) => listeners.push(listener);

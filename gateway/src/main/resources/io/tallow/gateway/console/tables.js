@@ -1,46 +1,112 @@
-// One database's tables and their columns.
+// One database's tables, their sizes and their columns.
 
-import { byId, card, count, duration, element, span, table } from "./dom.js";
+import { records } from "./api.js";
+import { loadCatalog, showDatabases } from "./databases.js";
+import { button, byId, card, column, element, note, numberColumn, render, table, textColumn } from "./dom.js";
 import { propose } from "./editor.js";
-import { chosenDatabase } from "./session.js";
+import { bytes, count, duration, whole } from "./format.js";
+import { NUMERIC } from "./lines.js";
+import { listing } from "./listing.js";
+import { chosenDatabase, onChoice, onSessionEnd } from "./session.js";
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
-export function showTables({ databases, tables }) {
-  byId("tables-view").replaceChildren(
-    element("div", {}, tables.length === 0 ? card("No tables", hint(databases)) : tables.map(tableCard)));
+let catalog = null;
+let sizes = new Map();
+let opened = null;
+
+const sizeOf = ({ name }) => sizes.get(JSON.stringify([chosenDatabase(), name]));
+
+/** The old tables' buttons would query the new database. */
+function forgetTables() {
+  catalog = opened = null;
+  showRows([], 0);
+  render(byId("table"));
 }
 
-function hint(databases) {
+const showRows = listing("tables", {
+  pageSize: 25,
+  draw: (tables) => table([
+    textColumn("Table", ({ name }) => element("button",
+      { className: "link", ariaPressed: String(name === opened), onclick: () => open(name) }, name)),
+    numberColumn("Columns", (each) => whole(each.columns.length)),
+    numberColumn("Series", (each) => whole(sizeOf(each)?.series)),
+    numberColumn("Disk", (each) => bytes(sizeOf(each)?.bytes)),
+  ], tables, (each) => each.name),
+  textOf: (each) => [each.name, ...each.columns.map(({ name }) => name)].join(" "),
+  empty: hint,
+});
+
+onChoice(forgetTables);
+onSessionEnd(() => {
+  sizes = new Map();
+  forgetTables();
+});
+
+export const tableFeeds = [
+  {
+    panels: ["tables-view"],
+    period: 3000,
+    load: (signal) => loadCatalog(signal, true),
+    show(latest) {
+      catalog = latest;
+      showDatabases(catalog);
+      show();
+    },
+  },
+  {
+    panels: ["tables"],
+    period: 10000,
+    patience: 4000,
+    load: (signal) => records("SELECT database, table_name, bytes, series FROM system.tables", signal),
+    show(latest) {
+      sizes = new Map(latest.map((size) => [JSON.stringify([size.database, size.table_name]), size]));
+      if (catalog !== null) show();
+    },
+  },
+];
+
+function show() {
+  showRows(catalog.tables);
+  const chosen = catalog.tables.find(({ name }) => name === opened);
+  render(byId("table"), chosen !== undefined && tableCard(chosen));
+}
+
+function open(name) {
+  opened = name;
+  show();
+  byId("table").scrollIntoView({ block: "nearest" });
+}
+
+function hint() {
+  if (catalog === null) return "Loading…";
   const chosen = chosenDatabase();
-  if (databases.includes(chosen)) return `Database ${chosen} has no tables. A write or CREATE TABLE makes one.`;
+  if (catalog.databases.includes(chosen)) return `Database ${chosen} has no tables. A write or CREATE TABLE makes one.`;
   if (chosen !== "") return `Database ${chosen} does not exist, or this token may not read it.`;
-  return databases.length === 0
+  return catalog.databases.length === 0
     ? "There is no database to show. Make one with CREATE DATABASE."
     : "Choose a database above.";
 }
 
 function tableCard({ name, version, regions, ttl_millis, columns }) {
   // Only a view has no regions.
-  const facts = regions === 0 ? ["view", count(columns.length, "column")] : [
-    count(columns.length, "column"), count(regions, "region"), `version ${version}`,
-    ttl_millis > 0 ? `kept for ${duration(ttl_millis)}` : "kept for ever"];
-  const details = element("details", { className: "card" },
-    element("summary", {}, element("strong", {}, name), span("faint", ` ${facts.join(" · ")}`)));
-  // A database may have thousands of tables, so columns are drawn only when asked for.
-  details.addEventListener("toggle", () => details.append(
-    columns.some((column) => column.role === "time")
-      ? element("button", { onclick: () => propose(lastHour(name, columns)) }, "Query the last hour")
-      : element("button", { onclick: () => propose(`SELECT * FROM ${quoted(name)} LIMIT 100`) }, "Show some rows"),
-    table(["Column", "Type", "Role"], columns.map((column) => [column.name, column.type, column.role])),
-  ), { once: true });
-  return details;
+  const facts = regions === 0 ? ["A view"]
+    : [count(regions, "region"), `version ${version}`, `kept for ${ttl_millis > 0 ? duration(ttl_millis) : "ever"}`];
+  const time = columns.find((each) => each.role === "time");
+  return card(name, note(facts.join(" · ")),
+    element("div", { className: "actions" },
+      time !== undefined && button("Query the last hour", () => propose(lastHour(name, time, columns))),
+      button("Show some rows", () => propose(`SELECT * FROM ${quoted(name)} LIMIT 100`))),
+    table([textColumn("Column", (each) => each.name), column("Type", (each) => each.type),
+      column("Role", (each) => each.role)], columns));
 }
 
-function lastHour(name, columns) {
-  const time = quoted(columns.find((column) => column.role === "time").name);
-  const numbers = columns.filter((column) => /^(double|bigint)/.test(column.type)).slice(0, 3);
-  const values = numbers.map((column) => `avg(${quoted(column.name)}) AS ${quoted(column.name)}`);
-  return `SELECT date_bin(INTERVAL '1 minute', ${time}) AS minute, ${values.join(", ") || "count(*)"}\n`
+/** Each field by minute: a number's mean, or else how many values it had. */
+function lastHour(name, timeColumn, columns) {
+  const time = quoted(timeColumn.name);
+  const values = columns.filter((each) => each.role === "field").map((field) => (NUMERIC.test(field.type)
+    ? `avg(${quoted(field.name)}) AS ${quoted(field.name)}`
+    : `count(${quoted(field.name)}) AS ${quoted(`count of ${field.name}`)}`));
+  return `SELECT date_bin(INTERVAL '1 minute', ${time}) AS ${time},\n  ${values.join(",\n  ") || "count(*)"}\n`
     + `FROM ${quoted(name)}\nWHERE ${time} > now() - INTERVAL '1 hour' AND ${time} <= now()\nGROUP BY 1 ORDER BY 1`;
 }

@@ -1,0 +1,45 @@
+// Each lost lease, with its cause and how long its regions did not serve.
+
+import { records } from "./api.js";
+import { byId, column, element, note, numberColumn, render, span, table, textColumn } from "./dom.js";
+import { duration, moment, whole } from "./format.js";
+import { listing } from "./listing.js";
+
+const LATEST = 3;
+const NONE = "No failover is on record.";
+
+const COLUMNS = [
+  column("Started (UTC)", (failover) => moment(failover.started_at)),
+  textColumn("Node", (failover) => failover.node),
+  textColumn("Host", (failover) => failover.host),
+  textColumn("Cause", (failover) => failover.cause),
+  numberColumn("Regions", (failover) => whole(failover.regions)),
+  numberColumn("Silent for", (failover) => duration(failover.silent_ms)),
+  numberColumn("Recovery", (failover) => duration(failover.recovery_ms)),
+  numberColumn("Total", ({ silent_ms, recovery_ms, finished_at }) => (finished_at === null
+    ? span("bad", `${duration(silent_ms + recovery_ms)}, unfinished`)
+    : element("strong", {}, duration(silent_ms + recovery_ms)))),
+];
+
+const draw = (failovers) => table(COLUMNS, failovers, (failover) => failover.lease);
+
+const ALL = "SELECT * FROM system.failovers ORDER BY started_at DESC, lease DESC";
+
+export const failoversFeed = {
+  panels: ["failovers"],
+  period: 1000,
+  load: (signal) => records(ALL, signal),
+  show: listing("failovers", {
+    pageSize: 25,
+    draw,
+    textOf: ({ started_at, node, host, cause }) => [moment(started_at), node, host, cause].join(" "),
+    empty: () => `${NONE} Only a token for all databases sees them.`,
+  }),
+};
+
+export const latestFailoversFeed = {
+  panels: ["latest-failovers"],
+  period: 1000,
+  load: (signal) => records(`${ALL} LIMIT ${LATEST}`, signal),
+  show: (failovers) => render(byId("latest-failovers"), failovers.length > 0 ? draw(failovers) : note(NONE)),
+};

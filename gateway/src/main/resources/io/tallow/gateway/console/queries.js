@@ -1,0 +1,51 @@
+// The statements that run on any gateway, and a way to stop them.
+
+import { isOwnStatement, reasonOf, records } from "./api.js";
+import { button, byId, column, element, numberColumn, render, span, table, textColumn } from "./dom.js";
+import { refresh } from "./feeds.js";
+import { bytes, duration } from "./format.js";
+import { listing } from "./listing.js";
+import { sessionSignal } from "./session.js";
+
+const CANCEL_MILLIS = 10000;
+
+const COLUMNS = [
+  column("", (query) => button("Cancel", () => cancel(query.id))),
+  numberColumn("Running for", (query) => duration(query.seconds * 1000)),
+  textColumn("Database", (query) => query.database),
+  column("Statement", (query) => element("code", {}, query.statement), "text statement"),
+  column("State", (query) => query.state),
+  numberColumn("Memory", (query) => bytes(query.memory_bytes)),
+  textColumn("Token", (query) => query.token),
+  textColumn("Gateway", (query) => query.gateway),
+  textColumn("Waits for", (query) => query.nodes.replaceAll(",", ", ")),
+];
+
+export const queriesFeed = {
+  panels: ["queries"],
+  period: 1000,
+  patience: 3500,
+  load: async (signal) => (await records("SELECT * FROM system.queries ORDER BY seconds DESC", signal))
+    .filter((query) => !isOwnStatement(query.statement)),
+  show: listing("queries", {
+    pageSize: 50,
+    draw: (queries) => table(COLUMNS, queries, (query) => query.id),
+    textOf: ({ database, statement, token, gateway }) => [database, statement, token, gateway].join(" "),
+    empty: () => "No statement is running.",
+  }),
+};
+
+async function cancel(id) {
+  const session = sessionSignal();
+  const say = (tone, text) => session.aborted || render(byId("cancelled"), span(tone, text));
+  say("faint", "Cancelling…");
+  try {
+    const statement = `SELECT pg_cancel_backend(${BigInt(id)}) AS found`;
+    const [{ found }] = await records(statement, AbortSignal.timeout(CANCEL_MILLIS));
+    if (found) say("", "The query was cancelled.");
+    else say("busy", "Not cancelled: it has ended, it is a change, or it is another token's.");
+    if (!session.aborted) refresh();
+  } catch (error) {
+    say("bad", `It may not be cancelled: ${reasonOf(error)}`);
+  }
+}

@@ -1,0 +1,79 @@
+// Sends a user's statement, and finds out what became of it.
+
+import { parse, pause, send } from "./api.js";
+
+/** A browser cannot hold much more. */
+const MOST_CHARACTERS = 16 << 20;
+const RETRY_MILLIS = 1000;
+
+function firstWord(statement) {
+  let rest = statement;
+  for (let before = null; rest !== before;) {
+    before = rest;
+    rest = rest.replace(/^(?:[\s(]+|--[^\n]*|\/\*[^]*?\*\/)/, "");
+  }
+  return /^\w*/.exec(rest)[0].toUpperCase();
+}
+
+/** Whether it is known to change nothing, so that a failure leaves no doubt. */
+export const onlyReads = (statement) =>
+  ["SELECT", "WITH", "VALUES", "TABLE", "SHOW", "DESCRIBE", "EXPLAIN"].includes(firstWord(statement));
+
+const changesSchema = (statement) => ["CREATE", "ALTER", "DROP", "TRUNCATE", "UNDROP"].includes(firstWord(statement));
+
+/** Whether the statement may have taken effect all the same. */
+export const isInconclusive = (error) => error.status === undefined || error.status >= 500;
+
+/**
+ * Gives the result. If it has only its first rows, `cutBy` says why, and `failed` whether that is an error. A schema
+ * change is sent again under one key until its outcome is known, and `onRetry` hears why.
+ */
+export async function execute(statement, database, signal, onRetry) {
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const headers = { "Tallow-Late-Error": "inline", "Idempotency-Key": key };
+  for (;;) {
+    try {
+      return await read(await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal }));
+    } catch (error) {
+      if (signal.aborted || !changesSchema(statement) || !isInconclusive(error)) throw error;
+      onRetry(error);
+      await pause(RETRY_MILLIS);
+    }
+  }
+}
+
+async function read(reply) {
+  const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+    text += piece.value;
+    if (text.length > MOST_CHARACTERS) {
+      await reader.cancel();
+      return { ...firstRows(text), cutBy: "the result is too large for the console; use tallow export" };
+    }
+  }
+  const [document, error] = text.split("\n");
+  return error ? { ...firstRows(document), cutBy: parse(error).error, failed: true } : parse(document);
+}
+
+/** Parses a result that stops short, up to its last whole row. */
+function firstRows(text) {
+  const ROW_DEPTH = 2;
+  let depth = 0;
+  let end = 0;
+  let inString = false;
+  for (let i = 0; i < text.length; i++) {
+    const character = text[i];
+    if (inString) {
+      if (character === "\\") i++;
+      else inString = character !== '"';
+    } else if (character === '"') {
+      inString = true;
+    } else if (character === "[" || character === "{") {
+      if (++depth === ROW_DEPTH) end = i + 1;
+    } else if ((character === "]" || character === "}") && --depth === ROW_DEPTH) {
+      end = i + 1;
+    }
+  }
+  return { rows: [], ...parse(`${text.slice(0, end)}]}`) };
+}

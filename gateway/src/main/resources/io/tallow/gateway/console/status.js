@@ -1,0 +1,36 @@
+// The verdict in the header of every view.
+
+import { records } from "./api.js";
+import { byId, element, render, span } from "./dom.js";
+import { count } from "./format.js";
+
+export const NODES = "SELECT node, role, host, state, is_leader, regions, health, doubt FROM system.nodes";
+
+/** Whether a region is open on a node that answers. A tenant sees no nodes. */
+export function servingTest(nodes) {
+  const down = new Set(nodes.filter((node) => node.state === "down").map((node) => node.node));
+  return (region) => region.state === "open" && !down.has(region.node);
+}
+
+export function showStatus(nodes, unservedCount) {
+  const troubled = nodes.filter((node) => node.state !== "up" || node.doubt !== null).length;
+  const [tone, verdict] = unservedCount > 0 ? ["bad", `${count(unservedCount, "region")} not serving`]
+    : troubled > 0 ? ["busy", `Serving; ${count(troubled, "node")} to look at`] : ["good", "All serving"];
+  render(byId("status"),
+    element("a", { href: "#overview", className: `pill when-fresh ${tone}` }, verdict),
+    span("pill when-stale", "State unknown"));
+}
+
+/** For the views that do not list every region anyway. */
+export const statusFeed = {
+  panels: ["status"],
+  period: 2000,
+  load: (signal) => Promise.all([
+    records(NODES, signal),
+    records("SELECT node, state, count(*) AS regions FROM system.regions GROUP BY node, state", signal),
+  ]),
+  show([nodes, groups]) {
+    const serves = servingTest(nodes);
+    showStatus(nodes, groups.reduce((sum, group) => sum + (serves(group) ? 0 : group.regions), 0));
+  },
+};

@@ -116,10 +116,12 @@ final class Census {
             .filter(column -> column.role() == ColumnRole.TAG)
             .<Expression>map(column -> new Expression.Column(column.id(), ValueType.TEXT))
             .toList();
+    // Without any key there would be one group, also in a region without rows.
+    List<Expression> keys = tags.isEmpty() ? List.of(Expression.Constant.TRUE) : tags;
     var time = new Expression.Column(schema.timeColumn().id(), ValueType.TIMESTAMP);
     var groups =
         new ScanPlan.Groups(
-            tags, List.of(new Aggregate(Aggregate.Function.MAX, time, null)), Integer.MAX_VALUE);
+            keys, List.of(new Aggregate(Aggregate.Function.MAX, time, null)), Integer.MAX_VALUE);
     long oldest = schema.oldestLiveTime(services.clock().wallNanosOrOwn());
     return ScanPlan.of(schema, oldest, Long.MAX_VALUE, List.of(), null, null, groups);
   }

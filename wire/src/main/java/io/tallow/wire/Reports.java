@@ -108,6 +108,11 @@ public final class Reports {
       long silentMillis,
       long startedAtMillis,
       long finishedAtMillis) {
+    /** So far, if it has not finished. Two leaders' clocks may disagree. */
+    public long recoveryMillis(long nowMillis) {
+      return Math.max(0, (finishedAtMillis == 0 ? nowMillis : finishedAtMillis) - startedAtMillis);
+    }
+
     public Failover finishedAt(long millis) {
       return new Failover(lease, node, host, cause, regions, silentMillis, startedAtMillis, millis);
     }

@@ -157,6 +157,8 @@ class AccessTest {
             "system.regions",
             "system.procedures",
             "system.locks",
+            "system.tables",
+            "system.tenants",
             "information_schema.tables",
             "information_schema.columns")) {
       assertThat(intruder.execute("intruder", "SELECT * FROM " + table).toString())

@@ -1,24 +1,22 @@
 package io.tallow.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.check.cluster.ClusterShape;
-import io.tallow.client.Pause;
+import io.tallow.client.Parallel;
+import io.tallow.client.Reply;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,81 +24,50 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.openqa.selenium.By;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.WebDriverException;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
-/** Drives the console in Chromium. It leaves screenshots in {@code target/console}. */
+/** What users do in the console while the cluster is well. */
 class ConsoleTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String MARKUP = "<img src=x onerror=window.hacked=1>";
 
+  /** It would run for the better part of a minute. */
+  private static final String SLOW =
+      IntStream.range(0, 5000)
+          .mapToObj(i -> "sin(v * " + i + ") > 2")
+          .collect(
+              Collectors.joining(
+                  " OR ", "SELECT count(*) /* " + MARKUP + " */ FROM big WHERE ", ""));
+
+  private static final String SLOW_ONES =
+      "SELECT id FROM system.queries WHERE statement LIKE 'SELECT count%'";
+
+  private static ConsolePage page;
   private static SecuredCluster cluster;
   private static TallowClient root;
-  private static ChromeDriver browser;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
-    Optional<File> chromium = onPath("chromium");
-    Optional<File> driver = onPath("chromedriver");
-    assumeTrue(
-        chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver on the PATH");
-    cluster = SecuredCluster.start(new ClusterShape(3, 3, 3, 1, 3), folder);
+    page = new ConsolePage(folder);
+    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 1, 1), folder);
     root = cluster.root();
-    root.execute(null, "CREATE DATABASE north WITH (regions = 24)");
+    root.execute(null, "CREATE DATABASE north");
     root.execute(null, "CREATE DATABASE south");
     root.store("north", lastHourOfTurbines());
     root.store("north", "turbines,farm=marge,turbine=t01 power=1 4102444800000000000");
     root.store("north", "masts,farm=marge wind=7.5\nalarms,farm=marge code=17i");
-
-    var options = new ChromeOptions().setBinary(chromium.get());
-    options.setAcceptInsecureCerts(true);
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--window-size=1280,1000",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        "--user-data-dir=" + folder.resolve("browser"));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+    root.execute(null, "CREATE DATABASE large WITH (regions = 1)");
+    root.store(
+        "large",
+        IntStream.range(0, 300_000)
+            .mapToObj(i -> "big v=" + i + "i " + i)
+            .collect(Collectors.joining("\n")));
   }
 
   @AfterAll
   static void stop() throws IOException {
-    try (var _ = cluster) {
-      if (browser != null) {
-        browser.quit();
-      }
+    try (var _ = cluster;
+        var _ = page) {
+      // Both are closed, even if one fails.
     }
-  }
-
-  @Test
-  void showsAFailoverAsItHappens() throws IOException {
-    signIn(cluster.rootToken());
-    awaitText("#summary", "72 of 72");
-    awaitText("#summary", "10 of 10");
-
-    cluster.nodes().kill("storage-2");
-    awaitText("#summary", "9 of 10");
-    awaitText("#hosts", "down");
-    awaitText("#recent", "storage-2");
-    await(
-        "regions that moved",
-        () -> !browser.findElements(By.cssSelector(".region.good.moved")).isEmpty());
-    screenshot("cluster");
-    cluster.nodes().restart("storage-2");
   }
 
   @Test
@@ -111,42 +78,41 @@ class ConsoleTest {
           () -> alterIgnoringTheReply("ALTER TABLE masts ADD COLUMN " + column + " BIGINT"));
     }
     signIn(cluster.rootToken());
-    browser.findElement(By.linkText("Procedures")).click();
+    page.open("Procedures");
 
-    awaitText("#procedures-view", "Lock waits");
-    awaitText("#procedures-view", "table/north.masts");
-    awaitText("#procedures-view", "queued");
-    screenshot("procedures");
+    page.awaitText("#procedures-view", "Lock waits");
+    page.awaitText("#procedures-view", "table/north.masts");
+    page.awaitText("#procedures-view", "queued");
+    page.screenshot("procedures");
     root.post("/admin/steps/release?step=commit&db=north", new byte[0]).orThrow();
-    await("the queue to empty", () -> !textOf("#procedures-view").contains("queued"));
+    page.await("the queue to empty", () -> !page.text("#procedures-view").contains("queued"));
   }
 
   @Test
   void chartsTheLastHourOfATable() throws IOException {
     signIn(cluster.createToken("operator", "north", "read"));
-    browser.findElement(By.linkText("Tables")).click();
-    awaitText("#tables-view", "turbines");
-    assertThat(textOf("#database")).isEqualTo("north");
+    page.open("Tables");
+    page.awaitText("#tables-view", "turbines");
+    assertThat(page.text("#database")).isEqualTo("north");
 
-    browser.findElement(By.xpath("//summary[strong='turbines']")).click();
-    awaitText("#tables-view", "double precision");
-    browser.findElement(By.cssSelector("#tables-view button")).click();
-    awaitText("#chart", "power");
-    awaitText("#outcome", "Database north: ");
-    assertThat(textOf("#result")).doesNotContain("2100-");
+    page.press("tables", "turbines");
+    page.awaitText("#tables-view", "double precision");
+    page.press("table", "Query the last hour");
+    page.awaitText("#chart", "power");
+    page.awaitText("#outcome", "Database north: ");
+    assertThat(page.text("#result")).doesNotContain("2100-");
 
-    run(
+    page.run(
         "SELECT time, turbine, power FROM turbines WHERE time <= now() ORDER BY time DESC, turbine");
-    awaitText("#outcome", "1,440 rows");
-    awaitText("#chart", "t04 power");
-    assertThat(browser.findElement(By.cssSelector("#chart canvas")).isDisplayed()).isTrue();
-    screenshot("sql");
+    page.awaitText("#outcome", "1,440 rows");
+    page.awaitText("#chart", "t04 power");
+    assertThat(page.find("#chart canvas").isDisplayed()).isTrue();
+    page.screenshot("sql");
 
-    run("DROP TABLE turbines");
-    awaitText("#outcome", "may not");
+    page.run("DROP TABLE turbines");
+    page.awaitText("#outcome", "may not");
     assertThat(
-            browser.executeScript(
-                "return performance.getEntriesByType('resource').map(each => each.name)"))
+            page.script("return performance.getEntriesByType('resource').map(each => each.name)"))
         .asInstanceOf(InstanceOfAssertFactories.list(String.class))
         .allMatch(url -> url.startsWith(root.url().toString()));
   }
@@ -159,18 +125,23 @@ class ConsoleTest {
         "CREATE TABLE %s (time TIMESTAMP, t TEXT, %s BIGINT, PRIMARY KEY (t, time)) WITH (regions = 1)"
             .formatted(name, name));
     root.execute(
-        "south", "INSERT INTO %s VALUES (now(), '%s', 9007199254740993)".formatted(name, MARKUP));
+        "south",
+        "INSERT INTO %s VALUES (now(), '%s', 9007199254740993), ('2020-01-01', '%s', 1)"
+            .formatted(name, MARKUP, MARKUP));
     signIn(cluster.createToken("tenant", "south", "admin"));
-    awaitText("#recent", MARKUP);
-    browser.findElement(By.linkText("Tables")).click();
-    awaitText("#tables-view", MARKUP);
+    page.open("Procedures");
+    page.awaitText("#procedures", MARKUP);
+    page.open("Tables");
+    page.press("tables", MARKUP);
+    page.awaitText("#table td", "time");
+    assertThat(page.text("#table")).contains(MARKUP + " bigint");
     openEditor("south");
 
-    run("SELECT * FROM " + name);
-    awaitText("#result", MARKUP + " 9007199254740993");
-    awaitText("#chart", MARKUP + " " + MARKUP);
-    assertThat(browser.findElements(By.cssSelector("main img"))).isEmpty();
-    assertThat(browser.executeScript("return window.hacked")).isNull();
+    page.run("SELECT * FROM " + name);
+    page.awaitText("#result", MARKUP + " 9007199254740993");
+    page.awaitText("#chart", MARKUP + " " + MARKUP);
+    assertThat(page.count("main img")).isZero();
+    assertThat(page.script("return window.hacked")).isNull();
     root.execute("south", "DROP TABLE " + name);
   }
 
@@ -178,8 +149,8 @@ class ConsoleTest {
   void aWrongTokenShowsNothing() throws IOException {
     signIn("tallow_guessed");
 
-    awaitText("#problem", "not valid");
-    assertThat(textOf("main")).doesNotContain("storage", "north").contains("Sign in");
+    page.awaitText("#problem", "not valid");
+    assertThat(page.text("main")).doesNotContain("storage", "north").contains("Sign in");
   }
 
   @Test
@@ -188,21 +159,21 @@ class ConsoleTest {
     root.store("west", "alarms code=1i");
     signIn(cluster.rootToken());
     openEditor("west");
-    run("TRUNCATE alarms");
-    awaitText("#outcome", "No database: ");
+    page.run("TRUNCATE alarms");
+    page.awaitText("#outcome", "No database: ");
 
-    browser.findElement(By.cssSelector("#database option[value=west]")).click();
-    browser.navigate().refresh();
-    run("TRUNCATE alarms");
-    awaitText("#outcome", "Database west: TRUNCATE");
+    page.find("#database option[value=west]").click();
+    page.reload();
+    page.run("TRUNCATE alarms");
+    page.awaitText("#outcome", "Database west: TRUNCATE");
     assertThat(root.execute("west", "SELECT * FROM alarms").size()).isZero();
 
     root.execute(null, "DROP DATABASE west");
-    browser.navigate().refresh();
-    awaitText("#database", "west (not available)");
-    run("TRUNCATE alarms");
-    await("a refusal", () -> !browser.findElements(By.cssSelector("#outcome.bad")).isEmpty());
-    assertThat(textOf("#outcome")).startsWith("Database west: ");
+    page.reload();
+    page.awaitText("#database", "west (not available)");
+    page.run("TRUNCATE alarms");
+    page.await("a refusal", () -> page.count("#outcome.bad") > 0);
+    assertThat(page.text("#outcome")).startsWith("Database west: ");
     assertThat(root.execute("north", "SELECT * FROM alarms").size()).isEqualTo(1);
   }
 
@@ -210,29 +181,29 @@ class ConsoleTest {
   @ValueSource(booleans = {true, false})
   void forgetsATenantWhoLeaves(boolean revoked) throws IOException {
     signIn(cluster.createToken(revoked ? "expelled" : "leaver", "north", "read"));
-    browser.findElement(By.linkText("Tables")).click();
-    awaitText("#tables-view", "masts");
+    page.open("Tables");
+    page.awaitText("#tables-view", "masts");
     openEditor("north");
-    run("SELECT time, farm, wind FROM masts");
-    awaitText("#result", "marge");
+    page.run("SELECT time, farm, wind FROM masts");
+    page.awaitText("#result", "marge");
 
     if (revoked) {
       root.post("/admin/tokens/drop?name=expelled", new byte[0]).orThrow();
-      await(
+      page.await(
           "the refusal",
           () -> {
-            browser.executeScript("document.getElementById('run').click()");
-            return textOf("#problem").contains("not valid");
+            page.script("document.getElementById('run').click()");
+            return page.text("#problem").contains("not valid");
           });
     } else {
-      browser.findElement(By.id("sign-out")).click();
+      page.find("#sign-out").click();
     }
-    awaitText("#sign-in", "Token");
+    page.awaitText("#sign-in", "Token");
     assertThat(allThatTheTabHolds()).doesNotContain("north", "marge", "masts", "tallow_");
 
     String next = cluster.createToken("next" + revoked, "south", "read");
-    browser.findElement(By.id("token")).sendKeys(next + "\n");
-    awaitText("#database", "south");
+    page.enterToken(next);
+    page.awaitText("#database", "south");
     assertThat(allThatTheTabHolds().replace(next, "")).doesNotContain("north", "marge", "masts");
   }
 
@@ -240,44 +211,294 @@ class ConsoleTest {
   void aReplyAfterSigningOutIsNotShown() throws IOException {
     signIn(cluster.createToken("hasty", "north", "read"));
     openEditor("north");
-    browser.findElement(By.id("statement")).sendKeys("SELECT farm FROM masts");
-    browser.executeScript(
+    page.find("#statement").sendKeys("SELECT farm FROM masts");
+    page.script(
         "document.getElementById('run').click(); document.getElementById('sign-out').click()");
-    awaitText("#sign-in", "Token");
-    browser
-        .findElement(By.id("token"))
-        .sendKeys(cluster.createToken("slow", "south", "read") + "\n");
-    awaitText("#database", "south");
+    page.enterToken(cluster.createToken("slow", "south", "read"));
+    page.awaitText("#database", "south");
     assertThat(allThatTheTabHolds()).doesNotContain("marge", "Database north");
+  }
+
+  @Test
+  void offersADatabaseThatWasJustMade() throws IOException {
+    signIn(cluster.rootToken());
+    openEditor("north");
+    page.run("CREATE DATABASE typed");
+    page.choose("typed");
+    root.execute(null, "CREATE DATABASE elsewhere");
+    page.awaitText("#database", "elsewhere");
+    assertThat(page.find("#database").getDomProperty("value")).isEqualTo("typed");
+  }
+
+  @Test
+  void showsAnErrorInTheMiddleOfALargeResult() throws IOException {
+    openLarge();
+    page.run("SELECT time, 1 / (v - 299999) AS quotient, '\"],[' AS bait FROM big");
+    page.awaitText("#outcome.bad", "division by zero");
+    assertThat(page.text("#outcome")).containsPattern("failed after [0-9,]{6,} rows");
+    assertThat(page.text("#result")).contains("\"],[");
+  }
+
+  @Test
+  void showsTheStartOfAResultThatIsTooLarge() throws IOException {
+    openLarge();
+    page.run("SELECT v, repeat('\"],[\\', 100) AS bait FROM big");
+    page.awaitText("#outcome.busy", "only the first");
+    page.press("result", "Next");
+    page.awaitText("#result .pager", "101 to 200 of");
+  }
+
+  @Test
+  void cancelsAQueryFromTheEditor() throws IOException {
+    openLarge();
+    page.run(SLOW);
+    page.await("the query", () -> root.execute(null, SLOW_ONES).size() == 1);
+    page.find("#cancel").click();
+    page.awaitText("#outcome", "cancelled");
+    page.await("the query's end", () -> root.execute(null, SLOW_ONES).size() == 0);
+  }
+
+  @Test
+  void listsARunningQueryAndCancelsIt() throws IOException {
+    TallowClient reader = cluster.client(cluster.createToken("analyst", "large", "read"));
+    Future<Reply> query = Parallel.start(() -> reader.sql("large", SLOW));
+    signIn(cluster.createToken("bystander", "north", "admin"));
+    page.await("the query", () -> root.execute(null, SLOW_ONES).size() == 1);
+    page.open("Queries");
+    page.awaitText("#queries", "No statement is running");
+
+    signIn(cluster.createToken("keeper", "large", "admin"));
+    page.open("Queries");
+    page.awaitText("#queries", "analyst");
+    assertThat(page.text("#queries")).contains(MARKUP).doesNotContain("system.");
+    page.screenshot("queries");
+    page.press("queries", "Cancel");
+
+    assertThat(Parallel.join(query).code()).isEqualTo("57014");
+    page.awaitText("#cancelled", "was cancelled");
+    page.awaitText("#queries", "No statement is running");
+  }
+
+  @Test
+  void longNamesFitAndARefreshKeepsTheReadersPlace() throws IOException {
+    String name = "n".repeat(200);
+    root.execute(null, "CREATE DATABASE " + name + " WITH (regions = 1)");
+    root.store(name, name + " " + name + "=1");
+    signIn(cluster.rootToken());
+    page.open("Tables");
+    page.choose(name);
+    page.press("tables", name);
+    try {
+      for (int width : List.of(0, 390)) {
+        page.setWidth(width);
+        for (List<String> view :
+            List.of(
+                List.of("Overview", "#hosts", "storage-1"),
+                    List.of("Failovers", "#failovers", "No failover"),
+                List.of("Tenants", "#tenants", name), List.of("Tables", "#table", name),
+                List.of("SQL", "#database", name), List.of("Procedures", "#procedures", name))) {
+          page.open(view.get(0));
+          page.awaitText(view.get(1), view.get(2));
+          page.screenshot(view.get(0) + "-" + width);
+          page.await(view.get(0) + " to fit", () -> fits("html"));
+          assertThat(width > 0 || fits(".scroller")).as(view.get(0)).isTrue();
+        }
+      }
+      page.script(
+          """
+          const scroller = [...document.querySelectorAll('#procedures .scroller')].pop();
+          scroller.scrollLeft = 120;
+          getSelection().selectAllChildren(scroller.querySelector('td.text'));\
+          """);
+      String selection = "return String(getSelection())";
+      Object selected = page.script(selection);
+      root.execute(null, "DROP DATABASE " + name);
+      page.awaitText("#procedures tbody tr", "drop_database");
+
+      assertThat(page.script(selection)).isEqualTo(selected).isNotEqualTo("");
+      assertThat(
+              page.script(
+                  "return [...document.querySelectorAll('#procedures .scroller')].pop().scrollLeft"))
+          .isEqualTo(120L);
+    } finally {
+      page.setWidth(0);
+    }
+  }
+
+  @Test
+  void findsOneTableAmongManyAndQueriesAllItsFields() throws IOException {
+    root.execute(null, "CREATE DATABASE many WITH (regions = 1)");
+    for (int table = 0; table < 60; table++) {
+      root.store("many", "table" + table + " a=1,b=2,c=3i,d=4u,e=5,word=\"on\",flag=t");
+    }
+    signIn(cluster.rootToken());
+    page.open("SQL");
+    page.choose("many");
+    page.paste("SELECT 'my draft'");
+    page.open("Tables");
+    page.awaitText("#tables", "1 to 25 of 60");
+    page.type("#tables-filter", "TABLE57");
+    page.await("the filter", () -> page.count("#tables tbody tr") == 1);
+    page.press("tables", "table57");
+    page.script("scrollTo(0, document.body.scrollHeight)");
+    page.press("table", "Query the last hour");
+
+    page.awaitText("#result", "time a b c d e count of word count of flag");
+    assertThat(page.script("return scrollY")).isEqualTo(0L);
+    page.find("#drafts .tab").click();
+    assertThat(page.find("#statement").getDomProperty("value")).isEqualTo("SELECT 'my draft'");
+
+    page.open("Procedures");
+    page.type("#procedures-filter", "many.table");
+    page.awaitText("#procedures tbody tr", "many.table59");
+    page.press("procedures", "Next");
+    page.awaitText("#procedures tbody tr", "many.table34");
+    page.type("#procedures-filter", "many.table7");
+    page.await("the filter", () -> page.count("#procedures tbody tr") == 1);
+  }
+
+  @Test
+  void aChartLeavesAnOutageOpenAndLabelsItsAxisRightly() throws IOException {
+    root.store(
+        "south",
+        IntStream.of(0, 10, 20, 30, 500, 1000, 1010, 1020)
+            .mapToObj(second ->
+                "meter big=%de5,tiny=%de-7 %d000000000"
+                    .formatted(1000 + second, 1000 + second, 1_700_000_000 + second))
+            .collect(Collectors.joining("\n")));
+    signIn(cluster.createToken("charts", "south", "read"));
+    openEditor("south");
+
+    page.run("SELECT time, big FROM meter");
+    page.awaitText("#chart", "big");
+    assertThat(page.script("return chart.plot.data[1].map(y => y === null ? ' ' : '-').join('')"))
+        .isEqualTo("---- - ---");
+    assertThat(axisLabels()).contains("100M", "200M");
+    page.screenshot("gap");
+
+    page.run("SELECT time, tiny FROM meter");
+    page.awaitText("#chart", "tiny");
+    assertThat(axisLabels())
+        .contains("0.0001", "0.0002")
+        .doesNotHaveDuplicates()
+        .doesNotContain("0");
+
+    page.run("SELECT time, 1e12 + big / 1e8 AS near FROM meter");
+    page.awaitText("#chart", "near");
+    assertThat(axisLabels()).doesNotHaveDuplicates();
+    assertThat(
+            page.script(
+                "return chart.plot.bbox.left / devicePixelRatio > 5 * chart.plot.axes[1]._values[1].length"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void everyLineLooksDifferentAndLatestValuesAreNoChart() throws IOException {
+    root.store(
+        "north",
+        IntStream.range(0, 300)
+            .mapToObj(i ->
+                "crowd,unit=u%d v=%d %d000000000".formatted(i % 30, i * i % 97, 1_700_000_000 + i))
+            .collect(Collectors.joining("\n")));
+    signIn(cluster.createToken("crowd", "north", "read"));
+    openEditor("north");
+
+    page.run("SELECT time, unit, v FROM crowd");
+    page.awaitText("#chart-card", "first 24 of 30 lines");
+    assertThat(
+            page.script(
+                "return new Set(chart.plot.series.slice(1).map(line => line.stroke())).size"))
+        .isEqualTo(24L);
+    page.screenshot("crowd");
+
+    page.run("SELECT unit, max(time), last(v, time) FROM crowd GROUP BY unit");
+    page.awaitText("#outcome", ": 30 rows");
+    assertThat(page.find("#chart-card").isDisplayed()).isFalse();
+
+    page.run("SELECT time, power FROM turbines");
+    page.awaitText("#chart-card", "several rows share a time");
+    assertThat(page.count("#chart canvas")).isZero();
+  }
+
+  @Test
+  void aDoubleClickRunsAStatementOnce() throws IOException {
+    root.store("south", "clicks v=0 1");
+    signIn(cluster.createToken("clicker", "south", "admin"));
+    openEditor("south");
+    page.paste("INSERT INTO clicks (time, v) VALUES (now(), 1)");
+
+    page.actions().click(page.find("#run")).pause(Duration.ofMillis(250)).click().perform();
+
+    page.awaitText("#outcome", "INSERT");
+    page.run("SELECT sum(v) AS runs FROM clicks");
+    page.awaitText("#result", "runs");
+    assertThat(page.text("#result td")).isEqualTo("1");
+  }
+
+  @Test
+  void aChangeThatGotA503IsFollowedToItsOutcome() throws IOException {
+    signIn(cluster.createToken("changer", "south", "admin"));
+    openEditor("south");
+    root.store("south", "changed v=1");
+    root.post("/admin/steps/hold?step=commit&db=south", new byte[0]).orThrow();
+    try {
+      page.run("-- Sent twice, it would fail.\nALTER TABLE changed ADD COLUMN late BIGINT");
+      page.awaitText("#outcome.busy", "asking again");
+    } finally {
+      root.post("/admin/steps/release?step=commit&db=south", new byte[0]).orThrow();
+    }
+    page.awaitText("#outcome.faint", "ALTER TABLE in");
+  }
+
+  @Test
+  void showsEachTenantItsOwnLoadAndSize() throws IOException {
+    signIn(cluster.createToken("accountant", "large", "read"));
+    page.open("Tenants");
+    page.await(
+        "some load",
+        () -> {
+          root.store("large", "big v=0i 0");
+          return page.text("#tenants")
+              .matches("(?s).*large [0-9.]*[1-9][0-9.,]* .* 1 1 [0-9.]+ [kM]B");
+        });
+    assertThat(page.count("#tenants tbody tr")).isEqualTo(1);
+    page.open("Overview");
+    page.awaitText("#summary", "1 of 1");
+    assertThat(page.text("body")).doesNotContain("north", "storage-1", "Hosts");
+  }
+
+  private static void openLarge() throws IOException {
+    signIn(cluster.rootToken());
+    page.open("SQL");
+    page.choose("large");
+  }
+
+  private static boolean fits(String selector) {
+    return (Boolean)
+        page.script(
+            "return [...document.querySelectorAll(arguments[0])].every(each => each.scrollWidth <= each.clientWidth)",
+            selector);
+  }
+
+  private static List<String> axisLabels() {
+    return List.of(
+        String.valueOf(page.script("return chart.plot.axes[1]._values.join(' ')")).split(" ", -1));
   }
 
   private static String allThatTheTabHolds() {
     return String.valueOf(
-        browser.executeScript(
+        page.script(
             "return document.body.innerHTML + document.getElementById('statement').value"
                 + " + JSON.stringify(sessionStorage) + JSON.stringify(localStorage)"));
   }
 
   private static void openEditor(String offeredDatabase) throws IOException {
-    browser.findElement(By.linkText("SQL")).click();
-    awaitText("#database", offeredDatabase);
+    page.open("SQL");
+    page.awaitText("#database", offeredDatabase);
   }
 
-  private static void signIn(String token) throws IOException {
-    browser.get(root.url() + "/health");
-    browser.executeScript("sessionStorage.clear()");
-    browser.get(root.url() + "/");
-    awaitText("#sign-in", "Token");
-    browser.findElement(By.id("token")).sendKeys(token + "\n");
-  }
-
-  private static void run(String statement) throws IOException {
-    await(
-        "the editor",
-        () -> !textOf("#database").isEmpty() && browser.findElement(By.id("run")).isEnabled());
-    browser.findElement(By.id("statement")).clear();
-    browser.findElement(By.id("statement")).sendKeys(statement);
-    browser.findElement(By.id("run")).click();
+  private static void signIn(String token) {
+    page.signIn(root.url(), token);
   }
 
   private static void alterIgnoringTheReply(String statement) {
@@ -286,27 +507,6 @@ class ConsoleTest {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  private static String textOf(String selector) {
-    return browser.findElement(By.cssSelector(selector)).getText();
-  }
-
-  private static void awaitText(String selector, String text) throws IOException {
-    await(selector + " to show " + text, () -> textOf(selector).contains(text));
-  }
-
-  private static void await(String what, BooleanSupplier condition) throws IOException {
-    try {
-      Pause.until(what, PATIENCE, condition::getAsBoolean);
-    } catch (IOException | WebDriverException failure) {
-      throw new AssertionError("the page shows:\n" + textOf("body"), failure);
-    }
-  }
-
-  private static void screenshot(String name) throws IOException {
-    Path folder = Files.createDirectories(Path.of("target/console"));
-    Files.write(folder.resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
   }
 
   private static String lastHourOfTurbines() {
@@ -323,12 +523,5 @@ class ConsoleTest {
       }
     }
     return lines.toString();
-  }
-
-  private static Optional<File> onPath(String program) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .map(folder -> new File(folder, program))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

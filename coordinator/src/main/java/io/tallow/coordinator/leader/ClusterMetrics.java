@@ -2,10 +2,12 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.wire.Metric;
 import io.tallow.wire.Reports;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -13,6 +15,8 @@ import java.util.TreeMap;
 final class ClusterMetrics {
   private static final List<String> REGION_STATES =
       List.of("open", "opening", "releasing", "failing_over", "unavailable");
+
+  private static final Duration RECENT = Duration.ofMinutes(5);
 
   private ClusterMetrics() {}
 
@@ -68,6 +72,27 @@ final class ClusterMetrics {
             "tallow_procedure_oldest_seconds",
             "Age of the oldest unfinished procedure",
             (now - oldest) / 1000.0));
+    metrics.addAll(failovers(reporter.failovers()));
     return metrics;
+  }
+
+  /** Gauges over the replicated history, since a counter would start again with each leader. */
+  private static List<Metric> failovers(Reports.Failovers history) {
+    long now = history.nowMillis();
+    LongSummaryStatistics millis =
+        history.failovers().stream()
+            .filter(failover ->
+                failover.regions() > 0 && now - failover.startedAtMillis() < RECENT.toMillis())
+            .mapToLong(failover -> failover.silentMillis() + failover.recoveryMillis(now))
+            .summaryStatistics();
+    return List.of(
+        Metric.of(
+            "tallow_recent_failovers",
+            "Failovers of the last five minutes",
+            (double) millis.getCount()),
+        Metric.of(
+            "tallow_recent_failover_seconds",
+            "The longest of them, from the node's silence until its regions served",
+            Math.max(0, millis.getMax()) / 1000.0));
   }
 }

@@ -180,14 +180,7 @@ final class SystemTables {
         new Field<>("started_at", TIMESTAMP, f -> timeOf(f.startedAtMillis())),
         new Field<>("finished_at", TIMESTAMP, f -> timeOf(f.finishedAtMillis())),
         new Field<>("silent_ms", BIGINT, Failover::silentMillis),
-        new Field<>(
-            "recovery_ms",
-            BIGINT,
-            f ->
-                Math.max(
-                    0,
-                    (f.finishedAtMillis() == 0 ? nowMillis : f.finishedAtMillis())
-                        - f.startedAtMillis())));
+        new Field<>("recovery_ms", BIGINT, f -> f.recoveryMillis(nowMillis)));
   }
 
   private List<Tenant> tenants(ClusterTraffic traffic) {

@@ -6,8 +6,8 @@ import { axisLabels } from "./format.js";
 import { onSessionEnd } from "./session.js";
 
 const FONT = "12px system-ui, sans-serif";
-const AXIS = { stroke: "#88837a", font: FONT, grid: { stroke: "#88837a28", width: 1 }, ticks: { show: false }, gap: 0 };
-const AXIS_MARGIN = 16;
+const AXIS = { stroke: "#88837a", font: FONT, grid: { stroke: "#88837a28", width: 1 }, ticks: { show: false }, gap: 4 };
+const AXIS_MARGIN = 12;
 const DAY = "{YYYY}-{MM}-{DD}";
 /** In uPlot's layout: the least step, its label, and labels for a new year, month and day. */
 const TIME_LABELS = [
@@ -52,6 +52,7 @@ export function drawChart(container, lines, { height, format = String, fromZero 
   container.plot = new uPlot({
     width: container.clientWidth,
     height,
+    padding: [8, 30, 0, 0],
     series: [{ label: "UTC", value: `${DAY} {HH}:{mm}:{ss}` }, ...series],
     scales: {
       x: { range: (plot, min, max) => (min === max && min !== null ? [min - 30, max] : [min, max]) },

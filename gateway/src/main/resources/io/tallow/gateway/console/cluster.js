@@ -1,7 +1,7 @@
 // What serves and what does not: regions, hosts in doubt, and the map of hosts.
 
 import { records } from "./api.js";
-import { byId, card, column, element, figure, note, render, span, stateLabel, table, textColumn, toneOf }
+import { byId, card, column, element, figure, note, numberColumn, render, span, stateLabel, table, textColumn, toneOf }
   from "./dom.js";
 import { byName, count, whole } from "./format.js";
 import { listing } from "./listing.js";
@@ -75,12 +75,14 @@ function doubtCard(doubted) {
 }
 
 function unservedCard(unserved) {
-  return card("Regions not serving", firstRows([
-    column("Region", (region) => String(region.region_id)),
-    textColumn("Table", (region) => `${region.database}.${region.table_name}`),
-    column("State", (region) => stateLabel(region.state)),
-    textColumn("Node", (region) => region.node),
-  ], unserved, (region) => region.region_id));
+  const keyOf = (region) => JSON.stringify([region.database, region.table_name, region.state]);
+  const owners = (regions) => [...new Set(regions.flatMap((region) => region.node ?? []))].sort(byName).join(", ");
+  return card("Not serving", firstRows([
+    textColumn("Table", ([region]) => `${region.database}.${region.table_name}`),
+    numberColumn("Regions", (regions) => whole(regions.length)),
+    column("State", ([region]) => stateLabel(region.state)),
+    textColumn("Nodes", owners),
+  ], [...Map.groupBy(unserved, keyOf).values()], ([region]) => keyOf(region)));
 }
 
 function hostsOf(nodes, regionsByNode) {

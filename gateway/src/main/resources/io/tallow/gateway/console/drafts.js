@@ -28,10 +28,12 @@ function close() {
   turnTo(Math.max(drafts.current - 1, 0));
 }
 
+const labelOf = (text) => (text.length > LABEL_LENGTH ? `${text.slice(0, LABEL_LENGTH)}…` : text || "Empty");
+
 function showTabs() {
   const tabs = drafts.texts.map((text, index) => element("button",
     { type: "button", className: "tab", ariaPressed: String(index === drafts.current), onclick: () => turnTo(index) },
-    `${index + 1}. ${text.trim().slice(0, LABEL_LENGTH) || "Empty"}`));
+    `${index + 1}. ${labelOf(text.trim())}`));
   render(byId("drafts"), tabs, button("New tab", () => openDraft("")), tabs.length > 1 && button("Close tab", close));
   try {
     sessionStorage.setItem(KEY, JSON.stringify(drafts));

@@ -1,5 +1,7 @@
 // Finds the lines in a result: one for each numeric column and each combination of its texts.
 
+import { byName } from "./format.js";
+
 export const NUMERIC = /^(double|real|numeric|bigint|integer|smallint)(?!.*\[\])/;
 
 const MOST_LINES = 24;
@@ -15,7 +17,8 @@ export function linesOf({ columns, rows }) {
   const [time] = where(/^(timestamp|date)/);
   const [texts, numbers] = [where(/^(text|character)/), where(NUMERIC)];
   const timed = time === undefined ? [] : rows.filter((row) => Number.isFinite(secondsOf(row[time])));
-  const groups = [...Map.groupBy(timed, (row) => JSON.stringify(texts.map((i) => row[i]))).values()];
+  const groups = [...Map.groupBy(timed, (row) => JSON.stringify(texts.map((i) => row[i])))]
+    .sort(([a], [b]) => byName(a, b)).map(([, own]) => own);
   // One row for each name is a list of latest values, not a history.
   if (numbers.length === 0 || groups.every((own) => own.length === 1)) return { lines: [], remark: "" };
   if (groups.some((own) => new Set(own.map((row) => row[time])).size < own.length)) {

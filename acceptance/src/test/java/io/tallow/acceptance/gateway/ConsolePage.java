@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -106,8 +108,12 @@ final class ConsolePage implements AutoCloseable {
   /** Presses the first button with this label, inside the element with an id. */
   void press(String id, String label) {
     By button = By.xpath("//*[@id='%s']//button[.='%s']".formatted(id, label));
-    await(label, () -> !browser.findElements(button).isEmpty());
-    browser.findElement(button).click();
+    await(
+        label,
+        () -> {
+          browser.findElement(button).click();
+          return true;
+        });
   }
 
   Actions actions() {
@@ -157,10 +163,19 @@ final class ConsolePage implements AutoCloseable {
 
   void await(String what, Pause.Condition condition) {
     try {
-      Pause.until(what, PATIENCE, condition);
+      Pause.until(what, PATIENCE, () -> holdsNow(condition));
     } catch (IOException | WebDriverException failure) {
       throw new AssertionError(
           "waited for " + what + ", and the page shows:\n" + text("body"), failure);
+    }
+  }
+
+  /** A refresh may remove an element between finding and reading it. */
+  private static boolean holdsNow(Pause.Condition condition) throws IOException {
+    try {
+      return condition.holds();
+    } catch (StaleElementReferenceException | NoSuchElementException changed) {
+      return false;
     }
   }
 

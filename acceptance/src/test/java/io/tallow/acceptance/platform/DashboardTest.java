@@ -55,7 +55,7 @@ class DashboardTest {
       try {
         cluster.kill("storage-2");
         var prometheus = new TallowClient(URI.create("http://" + address));
-        TallowClient.retrying(() -> prometheus.get("/-/ready")).orThrow();
+        Pause.until("Prometheus", PATIENCE, () -> isReady(prometheus));
         for (String query : queries) {
           Pause.until(
               "data for " + query,
@@ -105,6 +105,14 @@ class DashboardTest {
         .redirectErrorStream(true)
         .redirectOutput(folder.resolve("prometheus.log").toFile())
         .start();
+  }
+
+  private static boolean isReady(TallowClient prometheus) {
+    try {
+      return prometheus.get("/-/ready").succeeded();
+    } catch (IOException notListeningYet) {
+      return false;
+    }
   }
 
   private static JsonNode evaluate(TallowClient prometheus, String query) throws IOException {

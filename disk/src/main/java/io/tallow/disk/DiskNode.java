@@ -18,7 +18,6 @@ import io.tallow.wire.DiskRequest.CopyObjects;
 import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.GetObject;
 import io.tallow.wire.DiskRequest.LinkObjects;
-import io.tallow.wire.DiskRequest.MeasureLog;
 import io.tallow.wire.DiskRequest.PutObject;
 import io.tallow.wire.DiskRequest.ReadEntries;
 import io.tallow.wire.DiskRequest.ReadRecords;
@@ -178,8 +177,6 @@ public final class DiskNode {
         case AppendEntries append -> gate.append(append);
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
         case FenceLog fence -> gate.fence(fence);
-        case MeasureLog log ->
-            CompletableFuture.completedFuture(gate.tail(log.lease(), log.firstEntry()));
         case ReadRecords read -> logs.read(read);
         case ReadEntries read -> logs.read(read);
         case CopyLog copy -> upkeep.logRepair().copy(copy);

@@ -124,6 +124,11 @@ public final class ColumnarEngine implements Engine {
   }
 
   @Override
+  public int[] fieldsOf(ScanPlan plan) {
+    return Scanner.fieldsOf(plan);
+  }
+
+  @Override
   public long oldestTime(ObjectName manifest, byte[] contents) {
     return Manifest.decode(manifest, contents, RegionObjects.NONE, resources.cache()).minTime();
   }

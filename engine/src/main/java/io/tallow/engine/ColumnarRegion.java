@@ -13,9 +13,11 @@ import io.tallow.engine.scan.RegionView;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnarRegion implements RegionStore {
   private static final int KEY_SAMPLE = 256;
   private static final int MOST_EARLY_INDEXES = 16;
+  private static final int MOST_HOT_OBJECTS = 64;
 
   private final ColumnarEngine.Resources resources;
   private long number;
@@ -197,6 +200,26 @@ final class ColumnarRegion implements RegionStore {
       }
     }
     return previous;
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectPart>> hotParts(long nowNanos, BitSet fields) {
+    long minTime = nowNanos - CompactionPolicy.HOT_NANOS;
+    CompletableFuture<Stream<ObjectPart>> all =
+        completedFuture(Stream.ofNullable(manifest).map(ObjectPart::whole));
+    List<StoredObject> hot =
+        versions.current().manifest.objects().reversed().stream()
+            .filter(object -> object.extent().maxTime() >= minTime)
+            .limit(MOST_HOT_OBJECTS)
+            .toList();
+    for (StoredObject object : hot) {
+      all =
+          all.thenCombine(
+              object.index(),
+              (newer, index) ->
+                  Stream.concat(newer, object.partsFor(index, minTime, fields).stream()));
+    }
+    return all.thenApply(Stream::toList);
   }
 
   @Override

@@ -24,6 +24,9 @@ public interface Engine {
   /** Returns the memory that all running scans share. */
   MemoryBudget scanMemory();
 
+  /** Returns the codes of the fields that a plan reads. */
+  int[] fieldsOf(ScanPlan plan);
+
   /** Gives the earliest time in the objects that a manifest lists, or {@code Long.MAX_VALUE}. */
   long oldestTime(ObjectName manifest, byte[] contents);
 

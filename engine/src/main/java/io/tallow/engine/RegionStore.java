@@ -1,7 +1,9 @@
 package io.tallow.engine;
 
 import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
 import io.tallow.model.TableSchema;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,14 @@ public interface RegionStore {
 
   /** Loads the last hour into the cache, in the background. */
   CompletableFuture<?> warm(long nowNanos);
+
+  /**
+   * Lists what another node would read to open the region and scan some fields of its last hour,
+   * the newest first.
+   *
+   * @param fields from {@link Engine#fieldsOf}
+   */
+  CompletableFuture<List<ObjectPart>> hotParts(long nowNanos, BitSet fields);
 
   /** Frees the region's memory. Open snapshots stay usable. */
   void close();

@@ -6,7 +6,6 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,16 +28,8 @@ final class Opening {
     this.started = services.loop().nanoTime();
   }
 
-  void start(@Nullable Standby standby) {
-    if (standby == null) {
-      attempt();
-    } else {
-      finish(region.spec(), standby.catchUp(services, region.spec()));
-    }
-  }
-
   /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
-  private void attempt() {
+  void attempt() {
     if (region.state() == RegionState.OPENING) {
       finish(region.spec(), Replay.whole(services, region.spec(), region.folder()));
     }

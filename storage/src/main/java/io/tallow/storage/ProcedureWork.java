@@ -20,8 +20,10 @@ final class ProcedureWork {
   private final Services services;
   private final Regions regions;
   private final Housekeeper housekeeper;
+  private final Briefer briefer;
 
-  ProcedureWork(Services services, Regions regions, Housekeeper housekeeper) {
+  ProcedureWork(Services services, Regions regions, Housekeeper housekeeper, Briefer briefer) {
+    this.briefer = briefer;
     this.services = services;
     this.regions = regions;
     this.housekeeper = housekeeper;
@@ -35,6 +37,8 @@ final class ProcedureWork {
         yield CompletableFuture.completedFuture(
             new RegionRequest.Keys(Arrays.stream(keys).boxed().toList()));
       }
+      case RegionRequest.WarmUp warmUp ->
+          briefer.warmUp(require(warmUp.region(), RegionState.SERVING), warmUp.node());
       case RegionRequest.HandDown handDown -> handDown(handDown);
       case RegionRequest.Export export -> export(export);
       case RegionRequest.FindOldest find -> findOldest(find);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One epoch of one region on this node: opening, serving, releasing, released, closed. */
 final class Region {
   private final RegionFolder folder;
+  private final HotFields hotFields;
   private final LogTail tail = new LogTail();
   private RegionSpec spec;
   private TableSchema schema;
@@ -23,7 +24,8 @@ final class Region {
   private long writtenBytes;
   private long scans;
 
-  Region(RegionSpec spec, RegionFolder folder) {
+  Region(RegionSpec spec, RegionFolder folder, HotFields hotFields) {
+    this.hotFields = hotFields;
     this.spec = spec;
     this.schema = spec.schema();
     this.folder = folder;
@@ -46,6 +48,10 @@ final class Region {
     return folder;
   }
 
+  HotFields hotFields() {
+    return hotFields;
+  }
+
   LogTail tail() {
     return tail;
   }
@@ -63,7 +69,8 @@ final class Region {
         spec.regionId(), spec.epoch(), writtenBytes, scans, store().storedBytes());
   }
 
-  void scanned() {
+  void scanned(int[] fields) {
+    hotFields.add(fields);
     scans++;
   }
 

@@ -2,6 +2,7 @@ package io.tallow.storage;
 
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import java.util.List;
@@ -77,7 +78,13 @@ final class RegionFolder implements RegionObjects {
 
   @Override
   public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
-    return onLoop(() -> services.objects().get(placement, regionId, name, offset, length));
+    return onLoop(() -> {
+      byte[] inherited =
+          services.inheritances().take(regionId, new ObjectPart(name, offset, length));
+      return inherited != null
+          ? CompletableFuture.completedFuture(inherited)
+          : services.objects().get(placement, regionId, name, offset, length);
+    });
   }
 
   @Override

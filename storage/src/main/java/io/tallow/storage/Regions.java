@@ -27,20 +27,18 @@ final class Regions {
   private static final Duration OPENING_WAIT = Duration.ofSeconds(1);
 
   private final Services services;
-  private final Standbys standbys;
   private final Map<Long, Region> held = new LinkedHashMap<>();
   private final Map<Long, Long> closedAtIndex = new HashMap<>();
   private Consumer<Region> listener = _ -> {};
   private LogPosition logEnd = LogPosition.START;
 
-  Regions(Services services, Standbys standbys) {
-    this.standbys = standbys;
+  Regions(Services services) {
     this.services = services;
   }
 
-  /** Names who is told when a region has opened, has closed or has new orders. */
+  /** Adds one who is told when a region has opened, has closed or has new orders. */
   void tell(Consumer<Region> ofChanges) {
-    listener = ofChanges;
+    listener = listener.andThen(ofChanges);
   }
 
   Collection<Region> all() {
@@ -139,9 +137,9 @@ final class Regions {
       listener.accept(earlier);
       return;
     }
-    Standby standby = standbys.take(spec);
-    Region region =
-        new Region(spec, standby == null ? new RegionFolder(services, spec) : standby.folder());
+    HotFields hot =
+        new HotFields(services.inheritances().inherit(spec.regionId()), services.loop().nanoTime());
+    Region region = new Region(spec, new RegionFolder(services, spec), hot);
     held.put(spec.regionId(), region);
     closedAtIndex.remove(spec.regionId());
     if (earlier != null) {
@@ -149,7 +147,7 @@ final class Regions {
     }
     region.adopt(spec);
     region.settled().thenRun(() -> listener.accept(region));
-    new Opening(services, region).start(standby);
+    new Opening(services, region).attempt();
   }
 
   private Stream<RegionStatus> status(long regionId) {

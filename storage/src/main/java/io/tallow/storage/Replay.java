@@ -28,21 +28,15 @@ final class Replay {
     memory = services.replays().open();
   }
 
-  /** Opens the spec's manifest, and replays its logs. */
+  /** Opens the spec's manifest and replays its logs, reading the first page meanwhile. */
   static CompletableFuture<RegionStore> whole(
       Services services, RegionSpec spec, RegionFolder folder) {
     CompletableFuture<RegionStore> flushed =
         services.loop().adopt(services.engine().open(spec.range(), spec.manifest(), folder));
-    return onto(services, flushed, spec.regionId(), spec.replay());
-  }
-
-  /** Reads the first page while the store is still opening. If that fails, it closes the store. */
-  static CompletableFuture<RegionStore> onto(
-      Services services, CompletableFuture<RegionStore> store, long regionId, List<LogSpan> spans) {
-    if (spans.isEmpty()) {
-      return store;
+    if (spec.replay().isEmpty()) {
+      return flushed;
     }
-    Replay replay = new Replay(services, store, regionId, spans);
+    Replay replay = new Replay(services, flushed, spec.regionId(), spec.replay());
     replay.takePage();
     return replay.replayed;
   }

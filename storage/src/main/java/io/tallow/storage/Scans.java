@@ -106,13 +106,14 @@ final class Scans {
 
     CompletableFuture<Scanned> pinAndRead() {
       job.check();
+      int[] fields = services.engine().fieldsOf(request.plan());
       List<Region> targets = new ArrayList<>(request.targets().size());
       for (Target target : request.targets()) {
         Region region = regions.serving(target);
         if (region == null) {
           return refusal(Outcome.NOT_SERVING);
         }
-        region.scanned();
+        region.scanned(fields);
         targets.add(region);
       }
       // Pinned before the version check, so that no row of a later version is seen (S5).

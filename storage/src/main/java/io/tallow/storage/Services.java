@@ -3,14 +3,17 @@ package io.tallow.storage;
 import io.tallow.disk.ObjectStore;
 import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
+import io.tallow.storage.heir.Inheritances;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
 
 /** What a storage node is given. */
 record Services(
     Loop loop,
+    Network network,
     StorageConfig config,
     CoordinatorClient coordinator,
     SharedLog log,
@@ -18,4 +21,5 @@ record Services(
     Engine engine,
     SharedWorkers workers,
     ReplayMemory replays,
+    Inheritances inheritances,
     WitnessedClock clock) {}

@@ -6,6 +6,7 @@ import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
+import io.tallow.storage.heir.Inheritances;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.AcquireLease;
 import io.tallow.wire.CoordinatorRequest.Lease;
@@ -52,6 +53,7 @@ public final class StorageNode {
     this.services =
         new Services(
             environment.loop(),
+            network,
             config,
             coordinator,
             log,
@@ -59,6 +61,10 @@ public final class StorageNode {
             engine,
             workers,
             new ReplayMemory(environment.loop(), engine::unflushedBytes, config.unflushedLimit()),
+            new Inheritances(
+                environment.loop(),
+                objects,
+                () -> config.unflushedLimit() * 3 / 4 - engine.unflushedBytes()),
             new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
   }
@@ -66,6 +72,7 @@ public final class StorageNode {
   /** Call it on the loop. */
   public void start() {
     network.serve(this::handle);
+    services.inheritances().start();
     acquireLease();
   }
 
@@ -77,6 +84,7 @@ public final class StorageNode {
   /** Call it on the loop. */
   public List<Metric> metrics() {
     List<Metric> metrics = new ArrayList<>(tenure == null ? List.of() : tenure.metrics());
+    metrics.addAll(services.inheritances().metrics());
     metrics.add(
         Metric.of("tallow_storage_leases_total", "Leases taken since the start", (double) attempt));
     return metrics;

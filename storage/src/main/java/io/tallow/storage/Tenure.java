@@ -3,6 +3,7 @@ package io.tallow.storage;
 import io.tallow.disk.LogWriter;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.storage.heir.Inheritances;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 final class Tenure {
   private final Lease lease;
   private final LogWriter log;
-  private final Standbys standbys;
+  private final Inheritances inheritances;
   private final Regions regions;
   private final Writes writes;
   private final Scans scans;
@@ -26,10 +27,11 @@ final class Tenure {
   Tenure(Services services, Lease lease) {
     this.lease = lease;
     log = services.log().openWriter(lease.id());
-    standbys = new Standbys(services);
-    regions = new Regions(services, standbys);
+    inheritances = services.inheritances();
+    regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions);
-    procedureWork = new ProcedureWork(services, regions, housekeeper);
+    Briefer briefer = new Briefer(services, regions);
+    procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     writes = new Writes(services, log, regions, versions, housekeeper);
     scans = new Scans(services, log, regions, versions);
@@ -37,6 +39,7 @@ final class Tenure {
     log.ended()
         .thenRun(() -> {
           housekeeper.stop();
+          briefer.stop();
           regions.closeAll();
         });
   }
@@ -71,15 +74,15 @@ final class Tenure {
 
   CompletableFuture<?> handle(StorageRequest<?> request) {
     return switch (request) {
-      case StorageRequest.Write write -> writes.write(write);
+      case StorageRequest.Write write -> {
+        inheritances.giveWay();
+        yield writes.write(write);
+      }
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Measure measure -> census.measure(measure);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
       case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
-      case StorageRequest.StandBy hint -> {
-        standbys.begin(hint.specs());
-        yield CompletableFuture.completedFuture(Done.DONE);
-      }
+      case StorageRequest.Brief brief -> inheritances.brief(brief);
       case RegionRequest<?> work -> procedureWork.handle(work);
       case StorageRequest.ApplyRegions command -> {
         if (command.lease() != lease.id()) {

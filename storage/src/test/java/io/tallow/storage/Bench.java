@@ -143,7 +143,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
             mark,
             PLACEMENT,
             null,
-            replay);
+            replay,
+            null);
     return send(new StorageRequest.ApplyRegions(lease, List.of(spec), List.of()))
         .thenApply(applied -> applied.regions().getFirst());
   }

@@ -10,8 +10,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
   default boolean bulk() {
     return !(this instanceof AppendEntries
         || this instanceof ConfirmOpen
-        || this instanceof FenceLog
-        || this instanceof MeasureLog);
+        || this instanceof FenceLog);
   }
 
   /**
@@ -47,9 +46,6 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   /** Stops a lease's appends until this node restarts, and measures its log from an entry (S12). */
   record FenceLog(long lease, long firstEntry) implements DiskRequest<Tail> {}
-
-  /** Measures a log from an entry, and leaves it open. The answer is only a hint. */
-  record MeasureLog(long lease, long firstEntry) implements DiskRequest<Tail> {}
 
   /**
    * What a replica has synced.

@@ -18,6 +18,9 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   /** Keys that show where in its range a region's series lie. */
   record Keys(List<Long> keys) {}
 
+  /** Has a node that is about to get the region fetch its hot parts, and answers when it has. */
+  record WarmUp(StorageRequest.Target region, Address node) implements RegionRequest<Done> {}
+
   /** Flushes a released region, and links all its objects into its children's folders. */
   record HandDown(StorageRequest.Target parent, List<Long> children)
       implements RegionRequest<HandedDown> {}

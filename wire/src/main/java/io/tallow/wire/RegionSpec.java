@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param manifest the committed manifest, or null before the first flush
  * @param replay what earlier owners logged after that manifest, oldest first. It and the manifest
  *     are read only while the region opens.
+ * @param heir the node that the owner keeps ready to take the region over
  */
 public record RegionSpec(
     long regionId,
@@ -24,7 +25,8 @@ public record RegionSpec(
     Mark mark,
     Placement placement,
     @Nullable ObjectName manifest,
-    List<LogSpan> replay) {
+    List<LogSpan> replay,
+    @Nullable Address heir) {
 
   /** What the node should do with the region. */
   public enum Goal {

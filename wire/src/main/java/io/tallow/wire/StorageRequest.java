@@ -17,8 +17,20 @@ public sealed interface StorageRequest<R> extends Request<R> {
   record ApplyRegions(long lease, List<RegionSpec> specs, List<Closure> closures)
       implements StorageRequest<Applied> {}
 
-  /** A hint that these regions may soon be assigned here, so that they can be read in advance. */
-  record StandBy(List<RegionSpec> specs) implements StorageRequest<Done> {}
+  /**
+   * Tells an heir what to keep ready. It forgets a region that it has not heard of for a while.
+   *
+   * @param urgent true before a planned move: fetch at once, and answer only then
+   */
+  record Brief(List<Briefing> briefings, boolean urgent) implements StorageRequest<Briefed> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** The regions whose hot parts the heir does not know. */
+  record Briefed(List<Long> unknown) {}
 
   /** As of {@code index}, the region is not this lease's: it was dropped, split or moved away. */
   record Closure(long regionId, long index) {}

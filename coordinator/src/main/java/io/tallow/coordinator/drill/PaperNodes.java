@@ -58,7 +58,7 @@ final class PaperNodes implements Network {
       case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
               new byte[0], silent.contains(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
-      case DiskRequest.FenceLog _, DiskRequest.MeasureLog _ -> new DiskRequest.Tail(BOOT_ID, 1, 1);
+      case DiskRequest.FenceLog _ -> new DiskRequest.Tail(BOOT_ID, 1, 1);
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(
               orders.specs().stream()

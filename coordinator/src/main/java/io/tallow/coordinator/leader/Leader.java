@@ -89,7 +89,7 @@ public final class Leader {
     new Evacuation(
             term, workspace.state(), workspace.liveness(), workspace.ledger(), workspace.executor())
         .start();
-    new StandbyCaller(workspace).start();
+    new HeirNamer(workspace).start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
     if (workspace.config().autoBalance()) {

@@ -4,19 +4,19 @@ import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Picks the next owners of a failing node's regions, and keeps to those that already stand by. */
+/** Picks the next owners of regions: their standing heirs, or else the emptiest nodes. */
 public final class Heirs {
   private static final double LEAST_WARM_SHARE = 0.8;
 
   private final ClusterState state;
   private final Liveness liveness;
-  private Map<Long, Long> standingBy = Map.of();
 
   public Heirs(ClusterState state, Liveness liveness) {
     this.state = state;
@@ -30,22 +30,27 @@ public final class Heirs {
       return null;
     }
     Map<Long, Long> heirs = new LinkedHashMap<>();
+    List<Region> others = new ArrayList<>();
     for (Region region : regions) {
-      long told = standingBy.getOrDefault(region.id(), 0L);
-      Lease ready = state.leases().findLive(told);
-      boolean usable =
-          ready != null
-              && wanted.test(ready)
-              && liveness.canServe(ready)
-              && liveness.isTrusted(ready.node().name());
-      heirs.put(region.id(), usable ? told : chooser.choose(region.group()));
+      Lease heir = state.leases().findLive(region.heir());
+      if (heir != null
+          && wanted.test(heir)
+          && canInherit(heir)
+          && chooser.claim(heir.id(), region.group())) {
+        heirs.put(region.id(), heir.id());
+      } else {
+        others.add(region);
+      }
     }
+    others.forEach(region -> heirs.put(region.id(), chooser.choose(region.group())));
     return heirs;
   }
 
-  /** Notes which leases have been told to stand by, in place of any noted before. */
-  public void standingBy(Map<Long, Long> leasesByRegion) {
-    standingBy = leasesByRegion;
+  /** Whether a lease should be given regions now. */
+  public boolean canInherit(Lease lease) {
+    return liveness.canServe(lease)
+        && liveness.isTrusted(lease.node().name())
+        && !state.isDraining(lease);
   }
 
   /**

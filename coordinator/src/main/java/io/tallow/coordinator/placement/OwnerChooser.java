@@ -49,6 +49,7 @@ public final class OwnerChooser {
   private final Iterator<Long> unseen;
   private final Map<Long, Candidate> seen = new LinkedHashMap<>();
   private final NavigableSet<Candidate> emptiestFirst = new TreeSet<>(BY_EMPTINESS);
+  private final Map<Long, Integer> unwantedClaims = new HashMap<>();
   private final TenantSpread spread;
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
   private final double ceiling;
@@ -96,6 +97,24 @@ public final class OwnerChooser {
     if (chosen == null) {
       chosen = emptiest();
     }
+    return give(chosen, group);
+  }
+
+  /** Counts one of the regions as the lease's, if that has room. It need not be a wanted one. */
+  boolean claim(long lease, Region.Group group) {
+    Candidate candidate = see(lease);
+    if (candidate == null) {
+      return unwantedClaims.merge(lease, 1, Integer::sum)
+          <= state.roomOf(state.leases().get(lease));
+    }
+    boolean hasRoom = candidate.room > 0;
+    if (hasRoom) {
+      give(candidate, group);
+    }
+    return hasRoom;
+  }
+
+  private long give(Candidate chosen, Region.Group group) {
     emptiestFirst.remove(chosen);
     chosen.regions++;
     chosen.taken++;

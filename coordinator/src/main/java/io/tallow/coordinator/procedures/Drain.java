@@ -1,9 +1,12 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.disks.DrainDisk;
+import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -12,6 +15,7 @@ import io.tallow.procedure.Submission;
 import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Empties a node, or all nodes of a host, and keeps it empty until it is undrained. A draining
@@ -50,16 +54,14 @@ public sealed interface Drain extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       ClusterState state = context.state();
-      List<Submission<Task>> moves = new ArrayList<>();
+      List<Region> leaving = new ArrayList<>();
       List<Node> draining = stillDraining(context, nodes);
       for (Node node : draining) {
         if (node.role() == Role.STORAGE && node.lease() != Tenure.NO_OWNER) {
-          state.regions().ownedBy(node.lease()).stream()
-              .limit(MOVES_AT_ONCE)
-              .forEach(region -> moves.add(MoveRegion.of(region.id(), null)));
+          state.regions().ownedBy(node.lease()).stream().limit(MOVES_AT_ONCE).forEach(leaving::add);
         }
       }
-      if (moves.isEmpty()) {
+      if (leaving.isEmpty()) {
         List<Submission<Task>> disks =
             draining.stream()
                 .filter(node -> node.role() == Role.DISK)
@@ -67,10 +69,22 @@ public sealed interface Drain extends Task {
                 .toList();
         return context.after(disks, new Finish(nodes));
       }
-      boolean room = context.owners(lease -> !state.isDraining(lease), 1) != null;
-      return room
-          ? context.after(moves, this)
-          : context.waitForNodes("a storage node that is not draining");
+      // Not to their heirs: a rolling restart would then never fill the nodes that it has emptied.
+      Predicate<Lease> staying = lease -> !state.isDraining(lease);
+      OwnerChooser owners = context.owners(staying, leaving.size());
+      if (owners == null) {
+        leaving = leaving.subList(0, 1);
+        owners = context.owners(staying, 1);
+      }
+      if (owners == null) {
+        return context.waitForNodes("a storage node that is not draining");
+      }
+      List<Submission<Task>> moves = new ArrayList<>();
+      for (Region region : leaving) {
+        Lease next = state.leases().get(owners.choose(region.group()));
+        moves.add(MoveRegion.of(region.id(), next.node().name()));
+      }
+      return context.after(moves, this);
     }
 
     @Override

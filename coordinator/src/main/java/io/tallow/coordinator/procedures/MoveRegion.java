@@ -1,6 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -9,8 +8,11 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.Address;
+import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,9 @@ public sealed interface MoveRegion extends Task {
     /** The lease that the region could go to now, if there is one. */
     @Nullable Long destination(Context context, Region region) {
       if (target == null) {
-        OwnerChooser others = context.owners(lease -> lease.id() != region.lease(), 1);
-        return others == null ? null : others.choose(region.group());
+        Map<Long, Long> next =
+            context.heirs().choose(List.of(region), lease -> lease.id() != region.lease());
+        return next == null ? null : next.get(region.id());
       }
       Node node = context.state().findNode(target);
       Lease lease = node == null ? null : context.state().leases().findLive(node.lease());
@@ -84,7 +87,27 @@ public sealed interface MoveRegion extends Task {
         return context.done();
       }
       move.requireTarget(context, region);
-      return RegionSteps.flush(context, region, new Release(move, region.epoch()));
+      return RegionSteps.flush(context, region, new WarmUp(move, region.epoch()));
+    }
+  }
+
+  /** The next owner fetches what queries will want, while the present one still serves them. */
+  record WarmUp(Move move, long epoch) implements MoveRegion, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Region region = move.region(context);
+      Long next = move.destination(context, region);
+      Task release = new Release(move, epoch);
+      if (next == null || region.epoch() != epoch) {
+        return context.next(release);
+      }
+      Address node = context.state().leases().get(next).node().address();
+      return RegionSteps.ask(
+          context,
+          region,
+          "warm-up",
+          target -> new RegionRequest.WarmUp(target, node),
+          _ -> context.next(release));
     }
   }
 

@@ -92,6 +92,8 @@ public sealed interface Change {
   /** Gives a region to a lease, under the next epoch. Its last owner has let go of it (S8). */
   record RegionAssigned(long id, long lease) implements Change {}
 
+  record HeirNamed(long regionId, long lease) implements Change {}
+
   record RegionPlaced(long id, List<String> disks) implements Change {}
 
   /** A flush, or a compaction if {@code flushedBefore} is null (S14). */

@@ -196,6 +196,7 @@ public final class ClusterState {
   /** The region's whole desired state (S2), with the current version and mark (S7). */
   public RegionSpec spec(Region region) {
     Table table = catalog.table(region.tableId());
+    Lease heir = leases.findLive(region.heir());
     return new RegionSpec(
         region.id(),
         region.epoch(),
@@ -206,12 +207,8 @@ public final class ClusterState {
         table.mark(),
         placement(region),
         region.contents().manifest(),
-        region.contents().replay().stream().map(this::locate).toList());
-  }
-
-  /** The spec that the region's next owner would get, if this one's log ended here. */
-  public RegionSpec specAfterHandOver(Region region, long logEnd) {
-    return spec(region.handedOver(leases.get(region.lease()), logEnd, Tenure.NO_OWNER, index));
+        region.contents().replay().stream().map(this::locate).toList(),
+        heir == null ? null : heir.node().address());
   }
 
   public Route route(Region region) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Ids filed under keys. Each key's ids are in order, so that all replicas iterate alike. */
@@ -29,5 +30,10 @@ final class IdIndex<K> {
 
   int count(K key) {
     return ids.getOrDefault(key, Collections.emptyNavigableSet()).size();
+  }
+
+  /** In no order. */
+  Set<K> keys() {
+    return ids.keySet();
   }
 }

@@ -23,6 +23,10 @@ public record Region(
     return tenure.lease();
   }
 
+  public long heir() {
+    return tenure.heir();
+  }
+
   public long epoch() {
     return tenure.epoch();
   }

@@ -19,6 +19,7 @@ public final class Regions {
   private final Map<Long, Region> byId = new LinkedHashMap<>();
   private final IdIndex<Long> byTable = new IdIndex<>();
   private final IdIndex<Long> byOwner = new IdIndex<>();
+  private final IdIndex<Long> byHeir = new IdIndex<>();
   private final IdIndex<Long> byReplayedLease = new IdIndex<>();
   private final IdIndex<String> byDisk = new IdIndex<>();
   private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
@@ -56,6 +57,19 @@ public final class Regions {
 
   public int countOwnedBy(long lease) {
     return byOwner.count(lease);
+  }
+
+  /** The leases that are named as heirs, in order. 0 stands for none. */
+  public List<Long> heirs() {
+    return byHeir.keys().stream().sorted().toList();
+  }
+
+  public List<Region> leftTo(long heir) {
+    return resolve(byHeir.get(heir));
+  }
+
+  public int countLeftTo(long heir) {
+    return byHeir.count(heir);
   }
 
   /** The live leases, those with the fewest regions first. */
@@ -109,6 +123,7 @@ public final class Regions {
     boolean refile =
         old == null
             || old.lease() != region.lease()
+            || old.heir() != region.heir()
             || !old.contents().replay().equals(region.contents().replay())
             || !old.contents().disks().equals(region.contents().disks());
     if (refile) {
@@ -133,6 +148,7 @@ public final class Regions {
   private void file(Region region) {
     long id = region.id();
     byTable.add(region.tableId(), id);
+    byHeir.add(region.heir(), id);
     recount(region.lease(), () -> byOwner.add(region.lease(), id));
     region.contents().replay().forEach(span -> byReplayedLease.add(span.lease(), id));
     region.contents().disks().forEach(disk -> byDisk.add(disk, id));
@@ -143,6 +159,7 @@ public final class Regions {
   private void unfile(Region region) {
     long id = region.id();
     byTable.remove(region.tableId(), id);
+    byHeir.remove(region.heir(), id);
     recount(region.lease(), () -> byOwner.remove(region.lease(), id));
     region.contents().replay().forEach(span -> byReplayedLease.remove(span.lease(), id));
     region.contents().disks().forEach(disk -> byDisk.remove(disk, id));

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedAt the index at which the owner's orders last changed
  * @param confirmedAt the highest index that this owner has confirmed (S7), or 0
  * @param releasedAt one past the region's last log entry, once its release is confirmed (S8)
+ * @param heir the lease that the owner keeps ready to succeed it, or 0. It may have ended since.
  */
 public record Tenure(
     long lease,
@@ -17,12 +18,13 @@ public record Tenure(
     RegionSpec.Goal goal,
     long changedAt,
     long confirmedAt,
-    @Nullable Long releasedAt) {
+    @Nullable Long releasedAt,
+    long heir) {
   /** The lease of a hidden region while a split or a restore fills its folder. */
   public static final long NO_OWNER = 0;
 
   static Tenure begin(long lease, long epoch, long index) {
-    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null);
+    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0);
   }
 
   /** Whether the owner is known to follow its current orders. */
@@ -31,12 +33,16 @@ public record Tenure(
   }
 
   Tenure order(RegionSpec.Goal newGoal, long index) {
-    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt);
+    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt, heir);
+  }
+
+  Tenure naming(long newHeir) {
+    return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, newHeir);
   }
 
   Tenure confirm(StorageRequest.RegionStatus status) {
     boolean released = status.state() == StorageRequest.RegionState.RELEASED;
     return new Tenure(
-        lease, epoch, goal, changedAt, status.index(), released ? status.endEntry() : null);
+        lease, epoch, goal, changedAt, status.index(), released ? status.endEntry() : null, heir);
   }
 }

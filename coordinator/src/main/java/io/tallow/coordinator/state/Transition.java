@@ -98,6 +98,10 @@ final class Transition {
       case Change.RegionRemoved c -> remove(regions.get(c.id()));
       case Change.RegionReleasing c -> order(regions.get(c.id()), RegionSpec.Goal.RELEASE);
       case Change.RegionAssigned c -> assign(regions.get(c.id()), c.lease());
+      case Change.HeirNamed c -> {
+        Region region = regions.get(c.regionId());
+        reorder(region.with(region.tenure().naming(c.lease())));
+      }
       case Change.RegionPlaced c -> {
         Region region = regions.get(c.id());
         reorder(region.with(region.contents().placedOn(c.disks())));

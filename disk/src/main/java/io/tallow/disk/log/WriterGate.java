@@ -82,7 +82,7 @@ public final class WriterGate {
     return writer.lastWrite.handle((_, _) -> tail(lease, request.firstEntry()));
   }
 
-  public Tail tail(long lease, long firstEntry) {
+  private Tail tail(long lease, long firstEntry) {
     return new Tail(bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease));
   }
 

@@ -6,6 +6,8 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -165,5 +167,23 @@ public final class StoredObject {
     for (long key = indexKey; key < pageKey(mostPages()); key++) {
       cache.remove(key);
     }
+  }
+
+  /** Lists what a scan of some fields from a time on reads: its pages, and then the index. */
+  public List<ObjectPart> partsFor(ObjectIndex index, long minTime, BitSet fields) {
+    BitSet pages = new BitSet();
+    for (Stripe stripe : index.stripes()) {
+      if (stripe.extent().maxTime() >= minTime) {
+        pages.set(stripe.page(0));
+        fields.stream()
+            .forEach(field -> pages.set(stripe.page(Math.max(0, stripe.blockOf(field)))));
+      }
+    }
+    List<ObjectPart> parts = new ArrayList<>();
+    pages.stream()
+        .forEach(page ->
+            parts.add(new ObjectPart(name, index.pageOffsets()[page], index.pageBytes(page))));
+    parts.add(new ObjectPart(name, summary.indexOffset(), summary.bytes() - summary.indexOffset()));
+    return parts;
   }
 }

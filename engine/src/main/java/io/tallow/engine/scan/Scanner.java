@@ -21,6 +21,10 @@ public final class Scanner {
     this.parallelism = parallelism;
   }
 
+  public static int[] fieldsOf(ScanPlan plan) {
+    return new ScanColumns(plan).fields;
+  }
+
   public CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionView> views, Allotment allotment) {
     return completedFuture(plan)

@@ -43,7 +43,6 @@ final class StandInDisk extends StandIn {
   Object answer(Request<?> request) {
     return switch (request) {
       case DiskRequest.FenceLog log -> emptyFrom(log.firstEntry());
-      case DiskRequest.MeasureLog log -> emptyFrom(log.firstEntry());
       default -> Done.DONE;
     };
   }

@@ -76,7 +76,7 @@ final class StandInStorage extends StandIn {
   Object answer(Request<?> request) {
     return switch (request) {
       case StorageRequest.ApplyRegions orders -> apply(orders);
-      case StorageRequest.StandBy _ -> Done.DONE;
+      case RegionRequest.WarmUp _ -> Done.DONE;
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.ReportLoad _ ->
           new RegionRequest.Load(

@@ -1,0 +1,119 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.placement.HeirChooser;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.RegionSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Sees to it that every region has a standing heir, and that no node is heir to too many. */
+final class HeirNamer {
+  private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final int MOST_A_ROUND = 1500;
+
+  /**
+   * Choices that are no longer good, such as those made while few nodes were up, are made again.
+   */
+  private static final int ROUNDS_BETWEEN_REVIEWS = 20;
+
+  private static final int SLACK = 16;
+
+  private final Workspace workspace;
+  private final ClusterState state;
+  private Set<Long> known = Set.of();
+  private boolean hasYielded;
+  private int rounds;
+
+  HeirNamer(Workspace workspace) {
+    this.workspace = workspace;
+    state = workspace.state();
+  }
+
+  void start() {
+    workspace.term().every(PERIOD, this::round);
+  }
+
+  private void round() {
+    List<Long> unfit = state.regions().heirs().stream().filter(heir -> !stays(heir)).toList();
+    boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0;
+    if (yieldsToFailover(unfit) || (unfit.isEmpty() && !review)) {
+      return;
+    }
+    var chooser =
+        new HeirChooser(state, workspace.context().heirs()::canInherit, workspace.term().random());
+    if (chooser.hasChoice()) {
+      Stream<Region> heirless =
+          unfit.stream().flatMap(heir -> state.regions().leftTo(heir).stream());
+      name(chooser, review ? Stream.concat(heirless, misplaced(chooser)) : heirless);
+    }
+  }
+
+  /** Sits one round out after a loss, since new heirs' reads would slow the new owners down. */
+  private boolean yieldsToFailover(List<Long> unfit) {
+    boolean isNews = !known.containsAll(unfit.stream().filter(heir -> heir != 0).toList());
+    known = Set.copyOf(unfit);
+    hasYielded = isNews && !hasYielded;
+    return hasYielded;
+  }
+
+  private boolean stays(long heir) {
+    Lease lease = state.leases().findLive(heir);
+    return lease != null
+        && !state.isDraining(lease)
+        && !workspace.liveness().shouldStandAside(lease.node().name());
+  }
+
+  /** Regions whose heir shares their host, and the excess of each heir that has too many. */
+  private Stream<Region> misplaced(HeirChooser chooser) {
+    return state.regions().heirs().stream()
+        .filter(this::stays)
+        .flatMap(heir -> {
+          List<Region> left = state.regions().leftTo(heir);
+          Lease lease = state.leases().get(heir);
+          return Stream.concat(
+              left.stream()
+                  .filter(each -> !chooser.areApart(state.leases().get(each.lease()), lease)),
+              left.stream().skip(mostRegions()));
+        })
+        .distinct();
+  }
+
+  private int mostRegions() {
+    return 2 * state.regions().all().size() / Math.max(1, state.regions().countOwners()) + SLACK;
+  }
+
+  private void name(HeirChooser chooser, Stream<Region> regions) {
+    Map<Long, List<Region>> byOwner = new TreeMap<>();
+    regions
+        .filter(this::isSettled)
+        .limit(MOST_A_ROUND)
+        .forEach(
+            region -> byOwner.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region));
+    byOwner.forEach((owner, due) -> {
+      HeirChooser.Circle circle = chooser.circleOf(state.leases().get(owner), this::stays);
+      for (Region region : due) {
+        Long heir = circle.choose(region.group());
+        if (heir != null && heir != region.heir()) {
+          workspace.change(new Change.HeirNamed(region.id(), heir));
+        }
+      }
+    });
+  }
+
+  private boolean isSettled(Region region) {
+    Lease owner = state.leases().findLive(region.lease());
+    return !region.hidden()
+        && region.tenure().goal() == RegionSpec.Goal.SERVE
+        && region.tenure().isConfirmed()
+        && owner != null
+        && workspace.liveness().canServe(owner);
+  }
+}

@@ -1,0 +1,103 @@
+package io.tallow.storage;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.Briefing;
+import io.tallow.wire.Done;
+import io.tallow.wire.StorageRequest.Brief;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps the heirs of a lease's regions ready, with one call to each every few seconds. */
+final class Briefer {
+  private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration PERIOD = Duration.ofSeconds(4);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Services services;
+  private final Map<Region, Bequest> bequests = new HashMap<>();
+  private final Map<Address, Heir> heirs = new LinkedHashMap<>();
+  private Loop.Timer nextTick;
+
+  private static final class Heir {
+    final Set<Bequest> bequests = new LinkedHashSet<>();
+    long dueAt = Long.MIN_VALUE;
+    boolean isBusy;
+    boolean hasFailed;
+
+    /** A flush is told at once, but not to an heir that does not answer. */
+    boolean isDue(long now) {
+      return !isBusy
+          && (now >= dueAt || (!hasFailed && bequests.stream().anyMatch(Bequest::isOutdated)));
+    }
+  }
+
+  Briefer(Services services, Regions regions) {
+    this.services = services;
+    regions.tell(this::changed);
+    nextTick = services.loop().schedule(TICK, this::tick);
+  }
+
+  void stop() {
+    nextTick.cancel();
+  }
+
+  /** Readies a node that a planned move is about to give the region to, as far as that works. */
+  CompletableFuture<Done> warmUp(Region region, Address node) {
+    return send(node, List.of(new Bequest(services, region, node)), true).thenApply(_ -> Done.DONE);
+  }
+
+  private void changed(Region region) {
+    Address wanted = region.state() == RegionState.SERVING ? region.spec().heir() : null;
+    Bequest old = bequests.get(region);
+    if (old != null && !old.heir.equals(wanted)) {
+      bequests.remove(region);
+      Objects.requireNonNull(heirs.get(old.heir)).bequests.remove(old);
+    }
+    if (wanted != null && !bequests.containsKey(region)) {
+      Bequest bequest = new Bequest(services, region, wanted);
+      bequests.put(region, bequest);
+      heirs.computeIfAbsent(wanted, _ -> new Heir()).bequests.add(bequest);
+    }
+  }
+
+  private void tick() {
+    nextTick = services.loop().schedule(TICK, this::tick);
+    long now = services.loop().nanoTime();
+    heirs.values().removeIf(heir -> heir.bequests.isEmpty());
+    heirs.forEach((address, heir) -> {
+      if (heir.isDue(now)) {
+        heir.isBusy = true;
+        heir.dueAt = now + (long) (PERIOD.toNanos() * Housekeeper.jitter(services.loop()));
+        send(address, List.copyOf(heir.bequests), false)
+            .thenAccept(answered -> {
+              heir.isBusy = false;
+              heir.hasFailed = !answered;
+            });
+      }
+    });
+  }
+
+  private CompletableFuture<Boolean> send(Address heir, List<Bequest> due, boolean urgent) {
+    List<CompletableFuture<Briefing>> briefings = due.stream().map(Bequest::next).toList();
+    return CompletableFuture.allOf(briefings.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> briefings.stream().map(CompletableFuture::join).toList())
+        .thenCompose(all -> services.network().call(heir, new Brief(all, urgent), CALL_TIMEOUT))
+        .handle((reply, failure) -> {
+          Set<Long> unknown = failure == null ? new HashSet<>(reply.unknown()) : null;
+          due.stream()
+              .filter(bequest -> unknown == null || unknown.contains(bequest.regionId()))
+              .forEach(Bequest::forget);
+          return failure == null;
+        });
+  }
+}

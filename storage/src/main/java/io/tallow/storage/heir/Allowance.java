@@ -1,0 +1,30 @@
+package io.tallow.storage.heir;
+
+import java.util.function.LongSupplier;
+
+/** The memory of all inheritances: whatever the node's own unflushed rows leave free. */
+final class Allowance {
+  private final LongSupplier free;
+  private long held;
+
+  Allowance(LongSupplier free) {
+    this.free = free;
+  }
+
+  long held() {
+    return held;
+  }
+
+  void charge(long bytes) {
+    held += bytes;
+  }
+
+  /** Keeps a margin, or each write would drop what the last fetch brought. */
+  boolean hasRoomFor(long bytes) {
+    return held + bytes <= free.getAsLong() / 8 * 7;
+  }
+
+  boolean isExceeded() {
+    return held > Math.max(0, free.getAsLong());
+  }
+}

@@ -1,0 +1,86 @@
+package io.tallow.storage.heir;
+
+import io.tallow.model.ObjectPart;
+import io.tallow.wire.Briefing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Copies of the parts of one region's objects that a new owner would read first. */
+final class Inheritance {
+  private static final int MOST_BYTES_A_READ = 256 << 10;
+
+  final long regionId;
+  private final Allowance memory;
+  private final Map<ObjectPart, byte[]> held = new HashMap<>();
+  private final Set<ObjectPart> missing = new LinkedHashSet<>();
+  private Briefing.@Nullable Hot hot;
+  long briefedAt;
+
+  Inheritance(long regionId, Allowance memory) {
+    this.regionId = regionId;
+    this.memory = memory;
+  }
+
+  Briefing.@Nullable Hot hot() {
+    return hot;
+  }
+
+  void want(Briefing.Hot newer) {
+    hot = newer;
+    missing.clear();
+    missing.addAll(newer.parts());
+    for (ObjectPart part : List.copyOf(held.keySet())) {
+      if (!missing.remove(part)) {
+        take(part);
+      }
+    }
+  }
+
+  boolean lacksParts() {
+    return !missing.isEmpty();
+  }
+
+  /** Returns the first missing part, and those behind it that the same read can bring. */
+  List<ObjectPart> nextRead() {
+    List<ObjectPart> parts = new ArrayList<>();
+    long bytes = 0;
+    for (ObjectPart part : missing) {
+      if (!parts.isEmpty() && (!part.follows(parts.getLast()) || bytes >= MOST_BYTES_A_READ)) {
+        break;
+      }
+      parts.add(part);
+      bytes += part.length();
+    }
+    return parts;
+  }
+
+  void fetched(ObjectPart part, byte[] bytes) {
+    if (missing.remove(part)) {
+      held.put(part, bytes);
+      memory.charge(bytes.length);
+    }
+  }
+
+  /** Hands a part over, since whoever reads it caches it. */
+  byte @Nullable [] take(ObjectPart part) {
+    byte[] bytes = held.remove(part);
+    if (bytes != null) {
+      memory.charge(-bytes.length);
+    }
+    return bytes;
+  }
+
+  void stopFetching() {
+    missing.clear();
+  }
+
+  void clear() {
+    stopFetching();
+    List.copyOf(held.keySet()).forEach(this::take);
+  }
+}

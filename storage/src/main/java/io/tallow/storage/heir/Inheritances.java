@@ -1,0 +1,118 @@
+package io.tallow.storage.heir;
+
+import io.tallow.disk.ObjectStore;
+import io.tallow.model.ObjectPart;
+import io.tallow.wire.Briefing;
+import io.tallow.wire.Metric;
+import io.tallow.wire.StorageRequest.Brief;
+import io.tallow.wire.StorageRequest.Briefed;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node keeps as an heir. It is a cache of immutable data, which an opening region asks
+ * before it asks the disks. Any of it may be dropped at any time.
+ */
+public final class Inheritances {
+  /** Several briefings long, and long enough for the new owner to have taken what it needs. */
+  private static final Duration LIFETIME = Duration.ofSeconds(16);
+
+  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final Allowance memory;
+  private final Fetcher fetcher;
+  private final SequencedMap<Long, Inheritance> byRegion = new LinkedHashMap<>();
+
+  /** Takes how many bytes the node can spare at any moment. */
+  public Inheritances(Loop loop, ObjectStore objects, LongSupplier spareBytes) {
+    this.loop = loop;
+    memory = new Allowance(spareBytes);
+    fetcher = new Fetcher(loop, objects, memory);
+  }
+
+  public void start() {
+    loop.schedule(SWEEP_PERIOD, this::start);
+    long now = loop.nanoTime();
+    dropOldestWhile(oldest -> now - oldest.briefedAt > LIFETIME.toNanos());
+    giveWay();
+  }
+
+  public CompletableFuture<Briefed> brief(Brief request) {
+    List<Long> unknown = new ArrayList<>();
+    List<CompletableFuture<?>> fetches = new ArrayList<>();
+    for (Briefing briefing : request.briefings()) {
+      Inheritance inheritance = renew(briefing.regionId());
+      if (briefing.hot() != null) {
+        inheritance.want(briefing.hot());
+      } else if (inheritance.hot() == null) {
+        unknown.add(briefing.regionId());
+      }
+      if (request.urgent()) {
+        fetches.add(fetcher.fetchNow(inheritance));
+      } else {
+        fetcher.fetchInTurn(inheritance);
+      }
+    }
+    return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new Briefed(unknown));
+  }
+
+  private Inheritance renew(long regionId) {
+    Inheritance known = byRegion.get(regionId);
+    Inheritance inheritance = known == null ? new Inheritance(regionId, memory) : known;
+    inheritance.briefedAt = loop.nanoTime();
+    byRegion.putLast(regionId, inheritance);
+    return inheritance;
+  }
+
+  /** The region is now this node's. Returns the fields that its last owner's scans read. */
+  public int[] inherit(long regionId) {
+    if (!byRegion.containsKey(regionId)) {
+      return new int[0];
+    }
+    Inheritance inheritance = renew(regionId);
+    inheritance.stopFetching();
+    Briefing.Hot hot = inheritance.hot();
+    return hot == null ? new int[0] : hot.fields();
+  }
+
+  public byte @Nullable [] take(long regionId, ObjectPart part) {
+    Inheritance inheritance = byRegion.get(regionId);
+    return inheritance == null ? null : inheritance.take(part);
+  }
+
+  /** Frees the memory that the node's own rows have come to need. */
+  public void giveWay() {
+    dropOldestWhile(_ -> memory.isExceeded());
+  }
+
+  private void dropOldestWhile(Predicate<Inheritance> unwanted) {
+    while (!byRegion.isEmpty() && unwanted.test(byRegion.firstEntry().getValue())) {
+      byRegion.pollFirstEntry().getValue().clear();
+    }
+  }
+
+  public List<Metric> metrics() {
+    long unready =
+        byRegion.values().stream().filter(each -> each.hot() == null || each.lacksParts()).count();
+    return List.of(
+        Metric.of(
+            "tallow_storage_heir_regions",
+            "Other nodes' regions that this one is heir to",
+            byRegion.size()),
+        Metric.of(
+            "tallow_storage_heir_regions_cold",
+            "Those whose hot pages it does not all hold",
+            (double) unready),
+        Metric.of("tallow_storage_heir_bytes", "Memory held as an heir", (double) memory.held()));
+  }
+}

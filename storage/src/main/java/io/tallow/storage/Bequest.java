@@ -6,7 +6,10 @@ import io.tallow.model.ObjectName;
 import io.tallow.wire.Address;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.Placement;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,13 @@ final class Bequest {
 
   /** What the list of hot parts depends on. Null while the heir is not known to have one. */
   private @Nullable Basis told;
+
+  /** All the batches that the region has logged from {@code firstUntold} on. */
+  private List<byte[]> batches = new ArrayList<>();
+
+  private final LongArrayList entries = new LongArrayList();
+  private long firstUntold = Long.MAX_VALUE;
+  private long bytes;
 
   private record Basis(@Nullable ObjectName manifest, Placement placement, BitSet fields) {}
 
@@ -41,11 +51,52 @@ final class Bequest {
     told = null;
   }
 
-  CompletableFuture<Briefing> next() {
+  long untoldBytes() {
+    return bytes;
+  }
+
+  void logged(long entry, byte[] batch) {
+    if (entry >= firstUntold) {
+      entries.add(entry);
+      batches.add(batch);
+      bytes += batch.length;
+    }
+  }
+
+  /** Leaves a gap up to the next briefing, which the heir would read from the disks. */
+  void skipRows() {
+    beginRowsAt(Long.MAX_VALUE);
+  }
+
+  private void beginRowsAt(long entry) {
+    firstUntold = entry;
+    entries.clear();
+    batches = new ArrayList<>();
+    bytes = 0;
+  }
+
+  private Briefing.Rows takeRows(long logEnd) {
+    LogPosition needed = region.tail().firstNeeded();
+    long first = Math.min(firstUntold, logEnd);
+    var rows =
+        new Briefing.Rows(
+            region.spec().epoch(),
+            needed == null ? logEnd : needed.entry(),
+            first,
+            logEnd,
+            entries.toLongArray(),
+            batches);
+    beginRowsAt(batches.isEmpty() ? first : logEnd);
+    return rows;
+  }
+
+  /** Must not be called inside an append's completion, when an entry may be half applied. */
+  CompletableFuture<Briefing> next(long logEnd) {
+    Briefing.Rows rows = takeRows(logEnd);
     BitSet fields = (BitSet) region.hotFields().at(services.loop().nanoTime()).clone();
     Basis basis = new Basis(region.folder().manifest(), region.spec().placement(), fields);
     if (basis.equals(told)) {
-      return completedFuture(new Briefing(regionId(), null));
+      return completedFuture(new Briefing(regionId(), null, rows));
     }
     told = basis;
     return services
@@ -54,10 +105,10 @@ final class Bequest {
         .handle((parts, failure) -> {
           if (failure != null) {
             forget();
-            return new Briefing(regionId(), null);
+            return new Briefing(regionId(), null, rows);
           }
           var hot = new Briefing.Hot(basis.placement, fields.stream().toArray(), parts);
-          return new Briefing(regionId(), hot);
+          return new Briefing(regionId(), hot, rows);
         });
   }
 }

@@ -7,6 +7,7 @@ import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,11 +23,14 @@ final class Briefer {
   private static final Duration TICK = Duration.ofMillis(500);
   private static final Duration PERIOD = Duration.ofSeconds(4);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MOST_UNTOLD_BYTES = 8 << 20;
 
   private final Services services;
+  private final Regions regions;
   private final Map<Region, Bequest> bequests = new HashMap<>();
   private final Map<Address, Heir> heirs = new LinkedHashMap<>();
   private Loop.Timer nextTick;
+  private long untoldBytes;
 
   private static final class Heir {
     final Set<Bequest> bequests = new LinkedHashSet<>();
@@ -43,12 +47,31 @@ final class Briefer {
 
   Briefer(Services services, Regions regions) {
     this.services = services;
+    this.regions = regions;
     regions.tell(this::changed);
     nextTick = services.loop().schedule(TICK, this::tick);
   }
 
   void stop() {
     nextTick.cancel();
+  }
+
+  /** Under a heavy load it passes only some rows on, so that heirs cost a bounded amount. */
+  void logged(Region region, long entry, byte[] batch) {
+    Bequest bequest = bequests.get(region);
+    if (bequest != null) {
+      untoldBytes -= bequest.untoldBytes();
+      if (untoldBytes + bequest.untoldBytes() + batch.length > mostUntoldBytes()) {
+        bequest.skipRows();
+      } else {
+        bequest.logged(entry, batch);
+      }
+      untoldBytes += bequest.untoldBytes();
+    }
+  }
+
+  private long mostUntoldBytes() {
+    return Math.min(MOST_UNTOLD_BYTES, services.config().unflushedLimit() / 16);
   }
 
   /** Readies a node that a planned move is about to give the region to, as far as that works. */
@@ -61,6 +84,7 @@ final class Briefer {
     Bequest old = bequests.get(region);
     if (old != null && !old.heir.equals(wanted)) {
       bequests.remove(region);
+      untoldBytes -= old.untoldBytes();
       Objects.requireNonNull(heirs.get(old.heir)).bequests.remove(old);
     }
     if (wanted != null && !bequests.containsKey(region)) {
@@ -88,7 +112,11 @@ final class Briefer {
   }
 
   private CompletableFuture<Boolean> send(Address heir, List<Bequest> due, boolean urgent) {
-    List<CompletableFuture<Briefing>> briefings = due.stream().map(Bequest::next).toList();
+    List<CompletableFuture<Briefing>> briefings = new ArrayList<>(due.size());
+    for (Bequest bequest : due) {
+      untoldBytes -= bequest.untoldBytes();
+      briefings.add(bequest.next(regions.logEnd().entry()));
+    }
     return CompletableFuture.allOf(briefings.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> briefings.stream().map(CompletableFuture::join).toList())
         .thenCompose(all -> services.network().call(heir, new Brief(all, urgent), CALL_TIMEOUT))

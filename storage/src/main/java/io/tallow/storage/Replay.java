@@ -45,7 +45,7 @@ final class Replay {
     LogSpan span = spans.remove();
     memory
         .nextPage()
-        .thenCompose(bytes -> services.log().read(regionId, span, bytes))
+        .thenCompose(bytes -> services.inheritances().read(services.log(), regionId, span, bytes))
         .thenCompose(page -> {
           if (page.rest() != null) {
             spans.push(page.rest());

@@ -33,7 +33,7 @@ final class Tenure {
     Briefer briefer = new Briefer(services, regions);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
-    writes = new Writes(services, log, regions, versions, housekeeper);
+    writes = new Writes(services, log, regions, versions, housekeeper, briefer);
     scans = new Scans(services, log, regions, versions);
     census = new Census(services, regions);
     log.ended()

@@ -35,6 +35,7 @@ final class Writes {
   private final Regions regions;
   private final VersionCheck versions;
   private final Housekeeper housekeeper;
+  private final Briefer briefer;
   private final Loop loop;
   private final SharedWindow window;
   private final MemoryBudget memory;
@@ -46,7 +47,9 @@ final class Writes {
       LogWriter log,
       Regions regions,
       VersionCheck versions,
-      Housekeeper housekeeper) {
+      Housekeeper housekeeper,
+      Briefer briefer) {
+    this.briefer = briefer;
     this.loop = services.loop();
     this.window = new SharedWindow(loop, PLACES);
     this.memory =
@@ -168,6 +171,7 @@ final class Writes {
         regions.applied(entry, admitted.stream().mapToLong(write -> write.rows().length).sum());
     for (Admitted write : admitted) {
       write.region().writeLogged(position, write.rows());
+      briefer.logged(write.region(), entry, write.rows());
       housekeeper.grew(write.region(), write.rows().length);
     }
   }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Logs on disk nodes, each entry on at least two. */
 public final class QuorumLog implements SharedLog {
@@ -53,7 +52,7 @@ public final class QuorumLog implements SharedLog {
         var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
         return reads
             .read(sourcesOf(segment, regionId), request, READ_TIMEOUT)
-            .thenApply(page -> new Page(page.items(), from(page.endEntry(), span)));
+            .thenApply(page -> new Page(page.items(), span.from(page.endEntry())));
       }
     }
     return CompletableFuture.failedFuture(
@@ -67,11 +66,5 @@ public final class QuorumLog implements SharedLog {
       Collections.swap(sources, 0, 1);
     }
     return sources;
-  }
-
-  private static @Nullable LogSpan from(long entry, LogSpan span) {
-    return entry == span.endEntry()
-        ? null
-        : new LogSpan(span.epoch(), entry, span.endEntry(), span.segments());
   }
 }

@@ -10,11 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Copies of the parts of one region's objects that a new owner would read first. */
+/** Copies of what a region's next owner would read first: parts of its objects, and of its log. */
 final class Inheritance {
   private static final int MOST_BYTES_A_READ = 256 << 10;
 
   final long regionId;
+  final LogExcerpts log;
   private final Allowance memory;
   private final Map<ObjectPart, byte[]> held = new HashMap<>();
   private final Set<ObjectPart> missing = new LinkedHashSet<>();
@@ -24,6 +25,7 @@ final class Inheritance {
   Inheritance(long regionId, Allowance memory) {
     this.regionId = regionId;
     this.memory = memory;
+    log = new LogExcerpts(regionId, memory);
   }
 
   Briefing.@Nullable Hot hot() {
@@ -80,6 +82,7 @@ final class Inheritance {
   }
 
   void clear() {
+    log.clear();
     stopFetching();
     List.copyOf(held.keySet()).forEach(this::take);
   }

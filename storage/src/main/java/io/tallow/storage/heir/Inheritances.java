@@ -1,8 +1,10 @@
 package io.tallow.storage.heir;
 
 import io.tallow.disk.ObjectStore;
+import io.tallow.disk.SharedLog;
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.Metric;
 import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.StorageRequest.Briefed;
@@ -51,6 +53,7 @@ public final class Inheritances {
     List<CompletableFuture<?>> fetches = new ArrayList<>();
     for (Briefing briefing : request.briefings()) {
       Inheritance inheritance = renew(briefing.regionId());
+      inheritance.log.add(briefing.rows());
       if (briefing.hot() != null) {
         inheritance.want(briefing.hot());
       } else if (inheritance.hot() == null) {
@@ -88,6 +91,15 @@ public final class Inheritances {
   public byte @Nullable [] take(long regionId, ObjectPart part) {
     Inheritance inheritance = byRegion.get(regionId);
     return inheritance == null ? null : inheritance.take(part);
+  }
+
+  /** Reads as {@link SharedLog#read} does, but from the disks only what is not here. */
+  public CompletableFuture<SharedLog.Page> read(
+      SharedLog disks, long regionId, LogSpan span, int bytes) {
+    Inheritance inheritance = byRegion.get(regionId);
+    return inheritance == null
+        ? disks.read(regionId, span, bytes)
+        : inheritance.log.read(disks, span, bytes);
   }
 
   /** Frees the memory that the node's own rows have come to need. */

@@ -2,6 +2,9 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.placement.HeirChooser;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
@@ -9,6 +12,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,30 @@ final class LargeClusterTest {
                   .distinct())
           .hasSizeBetween(3, 24);
     }
+  }
+
+  @Test
+  void anOwnerHasFewHeirsAndAHostsRegionsHaveMany() {
+    growTo(60);
+    for (int i = 1; i <= 3; i++) {
+      stage.cluster.addNode("neighbour-" + i, Role.STORAGE, "host-1");
+    }
+    stage.world.runFor(Duration.ofSeconds(2));
+    stage.await(stage.change(Stage.createTable("wide", 3000)));
+    stage.world.runFor(Duration.ofSeconds(3));
+
+    ClusterState state = stage.state();
+    List<Long> heirsOfHost = new ArrayList<>();
+    for (Lease owner : state.leases().all()) {
+      List<Long> heirs = state.regions().ownedBy(owner.id()).stream().map(Region::heir).toList();
+      assertThat(heirs.stream().distinct())
+          .hasSizeBetween(4, HeirChooser.MOST_HEIRS_OF_AN_OWNER)
+          .noneMatch(heir -> state.leases().get(heir).node().host().equals(owner.node().host()));
+      assertThat(state.regions().leftTo(owner.id()).stream().map(Region::lease).distinct())
+          .hasSizeLessThanOrEqualTo(2 * HeirChooser.MOST_HEIRS_OF_AN_OWNER);
+      heirsOfHost.addAll(owner.node().host().equals("host-1") ? heirs : List.of());
+    }
+    assertThat(heirsOfHost.stream().distinct()).hasSizeGreaterThan(24);
   }
 
   @Test

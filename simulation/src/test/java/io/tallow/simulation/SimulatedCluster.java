@@ -58,7 +58,7 @@ final class SimulatedCluster {
   private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
   private final List<Address> coordinators;
   private final CoordinatorNode witness;
-  private final Duration flushAge;
+  private Duration flushAge;
   private UnaryOperator<RegionStatus> distortion = UnaryOperator.identity();
 
   SimulatedCluster(World world, IdealConsensus consensus) {
@@ -88,6 +88,11 @@ final class SimulatedCluster {
       String name = role.name().toLowerCase(Locale.ROOT) + "-" + i;
       nodes.put(world.machine(name), new Node(name, role, "host-" + i));
     }
+  }
+
+  /** For storage nodes that start from now on. */
+  void setFlushAge(Duration age) {
+    flushAge = age;
   }
 
   Machine addDisk(String name, String host) {

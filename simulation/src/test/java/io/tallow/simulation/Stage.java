@@ -65,11 +65,19 @@ final class Stage {
   private int requests;
 
   Stage(long seed) {
+    this(seed, null);
+  }
+
+  /** With a null flush age, the seed picks one. */
+  Stage(long seed, Duration flushAge) {
     world = new World(seed);
     violations = new Invariant.Violations(world);
     catalog = new CommittedCatalog(world, violations);
     consensus = new IdealConsensus(world, violations);
     cluster = new SimulatedCluster(world, consensus);
+    if (flushAge != null) {
+      cluster.setFlushAge(flushAge);
+    }
     client = new RowClient(world, violations, new RowHistory(world, violations, catalog));
     consensus.afterEachCommit(() -> {
       catalog.apply(cluster.committedSince(catalog.index()));

@@ -1,0 +1,150 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Regions open on their heirs without reading from the disks. The stage checks every answer. */
+final class HeirTest {
+  /** Longer than the pause between two briefings. */
+  private static final Duration BRIEFED = Duration.ofSeconds(6);
+
+  private final Stage stage = new Stage(3, Duration.ofHours(1));
+  private final Region region = stage.region();
+  private final List<DiskRequest<?>> reads = new ArrayList<>();
+
+  @Test
+  void anHeirOpensAndAnswersFromWhatItHolds() {
+    storeObjectsAndLog();
+    long heir = stage.now(region).heir();
+    var cells = stage.cells(Stage.DATABASE, "fleet");
+
+    noteReads();
+    failOver();
+
+    assertThat(stage.now(region).lease()).isEqualTo(heir);
+    assertThat(stage.now(region).contents().replay()).isNotEmpty();
+    assertThat(stage.cells(Stage.DATABASE, "fleet")).isEqualTo(cells);
+    assertThat(reads).isEmpty();
+  }
+
+  @Test
+  void anHeirReadsFromTheDisksWhatItHasNotHeardOf() {
+    storeObjectsAndLog();
+    stage.world.links().allowRelays(false);
+    stage.world.links().cutBothWays(stage.owner(region).address(), heir().address());
+    writeAWhile();
+    var cells = stage.cells(Stage.DATABASE, "fleet");
+
+    noteReads();
+    failOver();
+
+    assertThat(stage.cells(Stage.DATABASE, "fleet")).isEqualTo(cells);
+    assertThat(reads).isNotEmpty();
+  }
+
+  @Test
+  void aLostHeirIsReplacedAndTheNextFetchesThePages() {
+    storeObjectsAndLog();
+    long lost = stage.now(region).heir();
+    heir().kill();
+    stage.world.runFor(BRIEFED);
+    long next = stage.now(region).heir();
+    assertThat(next).isNotIn(lost, 0L, region.lease());
+
+    noteReads();
+    failOver();
+    stage.cells(Stage.DATABASE, "fleet");
+
+    assertThat(stage.now(region).lease()).isEqualTo(next);
+    assertThat(reads).noneMatch(DiskRequest.GetObject.class::isInstance);
+  }
+
+  @Test
+  void losingOwnerAndHeirTogetherCostsOnlyTime() {
+    stage.world.runFor(BRIEFED);
+    heir().kill();
+    failOver();
+    stage.settle();
+  }
+
+  @Test
+  void theTargetOfAMoveHasThePagesBeforeTheOwnerLetsGo() {
+    storeObjectsAndLog();
+    String target =
+        stage.cluster.machines(Role.STORAGE).stream()
+            .filter(machine -> machine != stage.owner(region) && machine != heir())
+            .findFirst()
+            .orElseThrow()
+            .address()
+            .host();
+    stage.atCommit(() -> stage.isAt("move_region", "reassign"), this::noteReads);
+
+    stage.run(new Operation.MoveRegion(region.id(), target));
+    stage.cells(Stage.DATABASE, "fleet");
+
+    assertThat(stage.ownerName(stage.now(region))).isEqualTo(target);
+    assertThat(reads).isEmpty();
+  }
+
+  @Test
+  void regionsFromASplitGetHeirs() {
+    stage.run(new Operation.SplitRegion(region.id()));
+    stage.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(stage.state().regions().all())
+        .allMatch(each ->
+            each.heir() != each.lease() && stage.state().leases().findLive(each.heir()) != null);
+  }
+
+  /** Leaves the region with a manifest and with rows after it, and its heir told of both. */
+  private void storeObjectsAndLog() {
+    stage.until("a flush", () -> stage.now(region).contents().manifest() != null);
+    stage.stopLoad();
+    writeAWhile();
+    stage.world.runFor(BRIEFED);
+  }
+
+  private void writeAWhile() {
+    for (int i = 0; i < 4; i++) {
+      stage.awaitService();
+    }
+  }
+
+  private void failOver() {
+    stage.owner(stage.now(region)).kill();
+    stage.until(
+        "the region opens elsewhere",
+        () ->
+            stage.now(region).epoch() > region.epoch() && stage.now(region).tenure().isConfirmed());
+  }
+
+  private Machine heir() {
+    return stage.world.machine(stage.state().leases().get(stage.now(region).heir()).node().name());
+  }
+
+  /** From now on, notes each read of the region that brings anything. */
+  private void noteReads() {
+    stage
+        .world
+        .links()
+        .observeWith((_, request, reply, _) -> {
+          if (request instanceof DiskRequest.GetObject get && get.regionId() == region.id()) {
+            reads.add(get);
+          } else if (request instanceof DiskRequest.ReadRecords read
+              && read.regionId() == region.id()
+              && reply instanceof DiskRequest.Page page
+              && !page.items().isEmpty()) {
+            reads.add(read);
+          }
+        });
+  }
+}

@@ -1,0 +1,113 @@
+package io.tallow.storage.heir;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.disk.ObjectStore;
+import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
+import io.tallow.wire.Briefing;
+import io.tallow.wire.Done;
+import io.tallow.wire.Placement;
+import io.tallow.wire.StorageRequest.Brief;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class InheritancesTest implements ObjectStore {
+  private static final ObjectName OBJECT = new ObjectName(1, 0);
+  private static final ObjectPart PAGE = new ObjectPart(OBJECT, 100, 1000);
+  private static final ObjectPart INDEX = new ObjectPart(OBJECT, 1100, 10);
+  private static final Briefing.Rows NO_ROWS =
+      new Briefing.Rows(1, 0, 0, 0, new long[0], List.of());
+
+  private final World world = new World(1);
+  private long spareBytes = 1 << 20;
+  private int reads;
+  private final Inheritances inheritances =
+      new Inheritances(world.machine("heir").boot().loop(), this, () -> spareBytes);
+
+  @Test
+  void neighbouringPartsComeInOneReadAndOnlyOnce() {
+    brief(7, PAGE, INDEX);
+    brief(7, PAGE, INDEX);
+
+    assertThat(reads).isEqualTo(1);
+    assertThat(inheritances.take(7, PAGE)).isEqualTo(bytes(100, 1000));
+    assertThat(inheritances.take(7, INDEX)).isEqualTo(bytes(1100, 10));
+    assertThat(inheritances.take(8, PAGE)).isNull();
+  }
+
+  @Test
+  void itHoldsOnlyWhatTheNodeCanSpareAndGivesThatUpWhenRowsNeedIt() {
+    spareBytes = 2500;
+    brief(7, PAGE);
+    brief(8, PAGE);
+    brief(9, PAGE);
+    assertThat(heldBytes()).isEqualTo(2000);
+
+    spareBytes = 1500;
+    inheritances.giveWay();
+
+    assertThat(heldBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void itForgetsPartsAndRegionsThatAreNoLongerNamed() {
+    inheritances.start();
+    brief(7, PAGE, INDEX);
+    brief(7, INDEX);
+    assertThat(heldBytes()).isEqualTo(10);
+
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(heldBytes()).isZero();
+    var reply = inheritances.brief(new Brief(List.of(new Briefing(7, null, NO_ROWS)), false));
+    assertThat(reply.join().unknown()).containsExactly(7L);
+  }
+
+  private void brief(long regionId, ObjectPart... parts) {
+    var hot = new Briefing.Hot(new Placement(1, List.of()), new int[0], List.of(parts));
+    inheritances.brief(new Brief(List.of(new Briefing(regionId, hot, NO_ROWS)), false));
+    world.runFor(Duration.ofMillis(100));
+  }
+
+  private double heldBytes() {
+    return inheritances.metrics().getLast().value();
+  }
+
+  private static byte[] bytes(int offset, int length) {
+    byte[] bytes = new byte[length];
+    for (int i = 0; i < length; i++) {
+      bytes[i] = (byte) (offset + i);
+    }
+    return bytes;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> get(
+      Placement placement, long regionId, ObjectName name, int offset, int length) {
+    reads++;
+    return completedFuture(bytes(offset, length));
+  }
+
+  @Override
+  public CompletableFuture<Done> put(
+      Placement placement, long regionId, ObjectName name, byte[] bytes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Done> retain(
+      Placement placement, long regionId, List<ObjectName> live, ObjectName bound) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Done> link(
+      Placement placement, long parentId, long childId, List<ObjectName> names) {
+    throw new UnsupportedOperationException();
+  }
+}

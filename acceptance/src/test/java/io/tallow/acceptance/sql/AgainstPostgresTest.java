@@ -26,7 +26,8 @@ class AgainstPostgresTest {
 
   private final Readings readings = new Readings(SEED);
   private final RandomQueries queries = new RandomQueries(SEED);
-  private SqlCluster cluster;
+  private final RandomRelations relations = new RandomRelations(SEED);
+private SqlCluster cluster;
   private String database;
   private Connection tallow;
   private Connection postgres;
@@ -53,6 +54,9 @@ class AgainstPostgresTest {
     Jdbc.execute(postgres, "DROP TABLE IF EXISTS readings;" + Readings.TABLE);
     insert(400);
     insert(200);
+    String events = readings.events();
+    Jdbc.execute(tallow, Readings.TABLE.replace("readings", "events") + "; " + events);
+    Jdbc.execute(postgres, Readings.EVENTS_IN_POSTGRES + "; " + events + "; ANALYZE");
   }
 
   @AfterEach
@@ -95,7 +99,7 @@ class AgainstPostgresTest {
       useZone(zone);
       int count = QUERIES_IN_STAGE / ZONES.size();
       for (int i = 0; i < count; i++) {
-        comparison.check(queries.next());
+        comparison.check(i % 3 == 0 ? relations.next() : queries.next());
       }
       assertThat(comparison.differences()).as("%s, in %s, seed %d", stage, zone, SEED).isEmpty();
     }

@@ -25,12 +25,18 @@ final class Readings {
         PRIMARY KEY (farm, turbine, time))\
       """;
 
+  /** Without a primary key, which would refuse a null tag. */
+  static final String EVENTS_IN_POSTGRES =
+      "DROP TABLE IF EXISTS events; CREATE TABLE events AS SELECT * FROM readings WHERE false";
+
   /** What INSERT means in Tallow, for PostgreSQL. */
   static final String MERGE_FIELDS =
       Stream.of("power", "wind", "status", "running", "note")
           .map(field -> "%1$s = coalesce(excluded.%1$s, readings.%1$s)".formatted(field))
           .collect(
               Collectors.joining(", ", " ON CONFLICT (farm, turbine, time) DO UPDATE SET ", ""));
+
+  private static final int EVENTS = 40;
 
   private final Random random;
   private final List<String> keys = new ArrayList<>();
@@ -46,9 +52,23 @@ final class Readings {
       batch.add(!keys.isEmpty() && random.nextInt(5) == 0 ? pick(keys) : newKey());
     }
     keys.addAll(batch);
+    return insert("readings", batch);
+  }
+
+  /** A few rows for a second table, some without a tag, and some at the key of a reading. */
+  String events() {
+    Set<String> batch = new LinkedHashSet<>();
+    while (batch.size() < EVENTS) {
+      String key = random.nextInt(3) == 0 ? pick(keys) : newKey();
+      batch.add(random.nextInt(8) == 0 ? key.replaceFirst("'t[0_].'$", "NULL") : key);
+    }
+    return insert("events", batch);
+  }
+
+  private String insert(String table, Set<String> batch) {
     return batch.stream()
         .map(key -> "(" + key + ", " + fields() + ")")
-        .collect(Collectors.joining(",\n", "INSERT INTO readings VALUES ", ""));
+        .collect(Collectors.joining(",\n", "INSERT INTO " + table + " VALUES ", ""));
   }
 
   static String quoted(String text) {

@@ -63,6 +63,9 @@ record Frames(Binder binder, List<RowOrder> order) {
         .equals(Constant.TRUE)) {
       throw Errors.invalid("a frame's offset must not be negative");
     }
+    if (keyType.isNumber() && !binder.bind(Syntax.Operator.of("=", Syntax.Operator.of("-", offset, offset), new Syntax.Bound(zero))).equals(Constant.TRUE)) {
+      throw Errors.unsupported("a frame's offset that is not finite");
+    }
     String symbol = (edge == Window.Edge.PRECEDING) == first.descending() ? "+" : "-";
     Syntax own = new Syntax.Bound(key);
     return binder.unify(List.of(own, Syntax.Operator.of(symbol, own, offset)), "RANGE");

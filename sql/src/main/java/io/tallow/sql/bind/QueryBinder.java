@@ -34,7 +34,9 @@ public final class QueryBinder {
     if (query.body() instanceof Body.Select select) {
       Relation input =
           select.from() == null ? Relation.oneRow() : FromBinder.bind(scope, select.from());
-      return new SelectBinder(scope.inner(input), select).bind(query);
+      // A grouping set turns one key to null, even if another column has the same value.
+      Relation rows = select.groupingSets().size() > 1 ? input.apart(scope.ids()) : input;
+      return new SelectBinder(scope.inner(rows), select).bind(query);
     }
     Relation rows =
         switch (query.body()) {

@@ -1,5 +1,9 @@
 package io.tallow.sql.bind;
 
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.HashSet;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
@@ -108,22 +112,32 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
 
   /** The same, but with every value a column of the step, so that a join can turn it to null. */
   Relation materialized(ColumnIds ids) {
-    Map<Expression, Column> made = new LinkedHashMap<>();
-    UnaryOperator<List<Named>> change =
-        all ->
-            all.stream()
-                .map(each ->
-                    each.value instanceof Column column && Nodes.provides(node, column)
-                        ? each
-                        : new Named(
-                            each.name,
-                            made.computeIfAbsent(each.value, value -> ids.next(value.type()))))
-                .toList();
+    return computed(ids, value -> value instanceof Column column && Nodes.provides(node, column));
+  }
+
+  /** Like {@link #materialized}, and no two names share a column. */
+  Relation apart(ColumnIds ids) {
+    Set<Expression> taken = new HashSet<>();
+    return computed(ids, value -> value instanceof Column column && Nodes.provides(node, column) && taken.add(column));
+  }
+
+  /** Makes a new column for each name whose value may not stay. */
+  private Relation computed(ColumnIds ids, Predicate<Expression> stays) {
+    Map<Column, Expression> values = new LinkedHashMap<>();
+    Map<Named, Named> known = new HashMap<>();
+    UnaryOperator<Named> compute =
+        each -> {
+          if (stays.test(each.value)) {
+            return each;
+          }
+          Column column = ids.next(each.value.type());
+          values.put(column, each.value);
+          return new Named(each.name, column);
+        };
+    UnaryOperator<List<Named>> change = all -> all.stream().map(each -> known.computeIfAbsent(each, compute)).toList();
     List<Named> newColumns = change.apply(columns);
     List<Range> newRanges =
         ranges.stream().map(range -> new Range(range.name, change.apply(range.columns))).toList();
-    Map<Column, Expression> values = new LinkedHashMap<>();
-    made.forEach((value, column) -> values.put(column, value));
     return new Relation(Nodes.compute(node, values), newColumns, newRanges);
   }
 

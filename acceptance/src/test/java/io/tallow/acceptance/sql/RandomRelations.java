@@ -1,0 +1,252 @@
+package io.tallow.acceptance.sql;
+
+import java.util.Random;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+/**
+ * Seeded joins, subqueries, set operations and windows. Every step gives the columns of {@link
+ * Readings} again, so that steps nest freely. None depends on the order of equal rows.
+ */
+final class RandomRelations {
+  private static final List<String> COLUMNS =
+      List.of("time", "farm", "turbine", "power", "wind", "status", "running", "note");
+  private static final Pattern COLUMN =
+      Pattern.compile("(?<![:\\w.'])(" + String.join("|", COLUMNS) + ")\\b(?!\\()");
+  private static final String ALL = String.join(", ", COLUMNS);
+  private static final List<String> ANY_VALUE =
+      List.of(
+          "{time}", "{text}", "{text}", "floor({real})", "wind", "({integer})::bigint", "{condition}", "{text}");
+
+  private final Random random;
+  private final RandomExpressions expressions;
+
+  RandomRelations(long seed) {
+    random = new Random(seed);
+    expressions = new RandomExpressions(random);
+  }
+
+  String next() {
+    int depth = random.nextInt(3);
+    return switch (random.nextInt(8)) {
+      case 0 -> "SELECT " + expand("{key}, {aggregate}, {exact}") + " FROM " + source(depth + 1, false) + " a GROUP BY 1";
+      case 1 -> "SELECT " + pick("a.farm", "b.note", "b.farm, a.turbine", "date_bin('1 day', a.time)")
+              .transform(keys -> keys + ", " + of("a", "{exact}, avg(power)") + ", " + of(pick("a", "b"), "{exact}")
+                  + " FROM " + join(depth, false) + " GROUP BY " + keys);
+      case 2 -> windows(depth);
+      default -> step(depth, false);
+    };
+  }
+
+  /** Something to read from. A small one may be paired with each row of another. */
+  private String source(int depth, boolean small) {
+    if (depth > 0) {
+      return "(" + step(random.nextInt(depth), small) + ")";
+    }
+    return small || random.nextInt(4) == 0 ? "events" : "readings";
+  }
+
+  private String step(int depth, boolean small) {
+    String from = " FROM " + source(depth, small) + " a";
+    return switch (random.nextInt(16)) {
+      case 0 -> "SELECT " + values(i -> random.nextInt(3) == 0 ? expand(ANY_VALUE.get(i)) : null) + from + where("a");
+      case 1 -> groups(" FROM " + source(depth, false) + " a" + where("a"));
+      case 2 -> firstRows(from + where("a"));
+      case 3 -> "SELECT *" + from + where("a") + " ORDER BY " + expand("time {direction}, ") + ALL + " LIMIT " + random.nextInt(30);
+      case 4, 5 -> windowed(depth, small);
+      case 6 -> "(SELECT *" + from + where("a") + ") "
+          + pick("UNION", "UNION ALL", "EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL")
+          + " SELECT * FROM " + source(depth, small) + " b" + where("b");
+      case 7, 8, 9 -> "SELECT " + ofEitherSide() + " FROM " + join(depth, small) + where(pick("a", "b"));
+      case 10 -> "SELECT " + ofEitherSide() + from + lateral(depth, small) + where(pick("a", "b"));
+      case 11, 12 -> "SELECT *" + from + " WHERE " + test(depth, small) + pick("", "", " AND " + of("a", "{condition}"), " OR running");
+      case 13 -> "SELECT " + values(Map.of(3, scalar(depth, small), 6, test(0, small))::get) + from + where("a");
+      case 14 -> "WITH w AS (" + step(0, small) + ") SELECT " + ofEitherSide()
+          + " FROM w a " + kind() + " w b ON a.time = b.time AND a.farm = b.farm AND a.status <= b.status";
+      default -> "SELECT " + values(Map.of(5, "status + n")::get) + from
+          + pick(", generate_series(1, status % 3) n", ", (VALUES (1), (NULL)) v (n)", " LEFT JOIN generate_series(0, 3) n ON n = status");
+    };
+  }
+
+  private String groups(String from) {
+    String bucket = expand("date_bin({width}, time)");
+    List<String> keys =
+        pick(List.of(List.of("farm", "turbine"), List.of("farm"), List.of("turbine"), List.of("farm", "turbine", bucket), List.of("farm", bucket)));
+    List<String> reduced =
+        List.of(
+            keys.contains(bucket) ? bucket : "max(time)",
+            keys.contains("farm") ? "farm" : "min(farm)",
+            keys.contains("turbine") ? "turbine" : "max(turbine)",
+            pick("sum(power)", "max(power)", "last(power, time)"),
+            pick("min(wind)", "first(wind, time)"),
+            pick("count(*)", "count(note)", "max(status)"),
+            "bool_or(running)",
+            "min(note)");
+    String sets = pick("%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS (%s)");
+    return "SELECT " + values(reduced::get) + from + " GROUP BY " + sets.formatted(String.join(", ", keys))
+        + pick("", "", expand(" HAVING {exact} {compare} {digit}"));
+  }
+
+  private String firstRows(String from) {
+    String partition = pick("farm, turbine", "turbine, farm", "farm", "turbine", "status");
+    String order = expand("time {direction}, ") + ALL;
+    return random.nextBoolean()
+        ? "SELECT DISTINCT ON (%s) *%s ORDER BY %1$s, %s".formatted(partition, from, order)
+        : "SELECT %s FROM (SELECT *, %s() OVER (PARTITION BY %s ORDER BY %s) AS n%s) a WHERE n %s"
+            .formatted(ALL, pick("row_number", "row_number", "rank"), partition, order, from, pick("= 1", "= 1", "<= 1", "< 3", "= 2"));
+  }
+
+  private String join(int depth, boolean small) {
+    String loose =
+        pick(
+            "a.farm = b.farm AND a.turbine = b.turbine",
+            "a.turbine = b.turbine AND a.status = b.status",
+            "a.farm = b.farm AND b.time BETWEEN a.time - INTERVAL '1 day' AND a.time",
+            "a.farm = b.farm AND a.note = b.note AND a.power < b.power",
+            "date_bin('2 hours', a.time) = date_bin('2 hours', b.time)",
+            "a.farm = b.farm AND a.turbine = b.turbine AND " + of(pick("a", "b"), "{condition}"));
+    boolean exact = random.nextInt(3) == 0;
+    boolean smallOnLeft = random.nextBoolean();
+    return "%s a %s %s b ON %s"
+        .formatted(
+            source(depth, small || (!exact && smallOnLeft)),
+            kind(),
+            source(random.nextInt(depth + 1), small || (!exact && !smallOnLeft)),
+            exact ? "a.time = b.time AND a.farm = b.farm" : loose);
+  }
+
+  private String kind() {
+    return pick("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
+  }
+
+  private String lateral(int depth, boolean small) {
+    String from = correlated(depth, small);
+    String order = " ORDER BY time " + pick("DESC", "DESC", "ASC") + ", " + ALL;
+    String series = " FROM " + source(0, false) + " b WHERE b.farm = a.farm AND b.turbine = a.turbine";
+    String inner =
+        switch (random.nextInt(5)) {
+          case 0 -> groups(from);
+          case 1 -> "SELECT *" + from + order + pick(" LIMIT 1", " LIMIT 2", " LIMIT 1 OFFSET 1");
+          case 2 -> "SELECT *" + series + pick(" AND b.time > a.time", " AND b.time >= a.time") + " ORDER BY time LIMIT 1";
+          default -> "SELECT *" + series + pick("", " AND b.time <= a.time", " AND b.time < a.time", " AND b.running AND b.time < a.time") + " ORDER BY time DESC LIMIT 1";
+        };
+    return pick(" CROSS JOIN LATERAL (%s) b", " LEFT JOIN LATERAL (%s) b ON true", " LEFT JOIN LATERAL (%s) b ON b.running").formatted(inner);
+  }
+
+  /** FROM and WHERE of a subquery. PostgreSQL runs it for each outer row, so one side is small. */
+  private String correlated(int depth, boolean outerIsSmall) {
+    String link =
+        pick(
+            "true",
+            "b.farm = a.farm",
+            "b.farm = a.farm AND b.turbine = a.turbine",
+            "a.turbine = b.turbine AND b.time < a.time",
+            "b.status = a.status AND a.running",
+            "b.time > a.time + INTERVAL '9 days'",
+            "(b.note = a.note OR b.status = a.status + 5)",
+            "b.farm = a.farm AND EXISTS (SELECT FROM events c WHERE c.status = b.status AND c.turbine = a.turbine)");
+    String rows = outerIsSmall ? source(Math.min(depth, 1), random.nextBoolean()) : "events";
+    return " FROM " + rows + " b WHERE " + link + pick("", " AND " + of("b", "{condition}"));
+  }
+
+  private String test(int depth, boolean small) {
+    String from = correlated(depth, small);
+    String column = pick("farm", "turbine", "status", "note", "time");
+    return pick(
+        pick("", "NOT ") + "EXISTS (SELECT 1" + from + ")",
+        column + pick(" IN", " NOT IN") + " (SELECT " + column + from + ")",
+        "(farm, status)" + pick(" IN", " NOT IN") + " (SELECT farm, status" + from + ")",
+        expand("power {compare} ") + pick("ANY", "ALL") + " (SELECT power" + from + ")",
+        expand("time {compare} (SELECT max(time)") + from + ")",
+        expand("power {compare} ") + scalar(depth, small));
+  }
+
+  private String scalar(int depth, boolean small) {
+    String from = correlated(depth, small);
+    return pick(
+        "(SELECT " + pick("max(power)", "count(*)::float8", "sum(power) - a.power", "coalesce(min(power), 1)") + from + ")",
+        "(SELECT " + pick("power", "b.power + a.power", "1::float8") + from + " ORDER BY time DESC, b.power LIMIT 1)");
+  }
+
+  /** Exact results of windows take the place of columns. */
+  private String windowed(int depth, boolean small) {
+    String from = " FROM " + source(depth, small) + " a" + where("a");
+    String window = window(depth, true);
+    Map<Integer, String> calls =
+        Map.of(
+            3, pick("power - lag(power)", "sum(power)", "lead(power, 2, 0::float8)", "first_value(power)", "max(power)") + window,
+            5, pick("count(*)", "row_number()", "count(note)", "nth_value(status, 2)") + pick(window, window(depth, true)));
+    return "SELECT " + values(calls::get) + from;
+  }
+
+  private String windows(int depth) {
+    String call =
+        expand(pick("avg(wind)", "sum(status)", "min({text})", "max(time)", "count(*) {filter}", "stddev(wind)", "rank()", "dense_rank()", "percent_rank()", "cume_dist()", "bool_and(running)", "avg({decimal})"));
+    String ofRows = expand(pick("ntile(7)", "last_value({column})", "lag({value}, ({integer})::int)", "avg(power)"));
+    return "SELECT %s, %s%s, %s%s FROM %s a%s"
+        .formatted(ALL, call, window(depth, false), ofRows, window(depth, true), source(depth, false), where("a"));
+  }
+
+  /** With {@code total}, only rows that are alike in every column are peers. */
+  private String window(int depth, boolean total) {
+    String partition = pick("", "PARTITION BY farm", "PARTITION BY farm, turbine", "PARTITION BY farm, turbine", expand("PARTITION BY {key}"));
+    String exclusion = pick("", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES");
+    boolean ofSeries = depth == 0 && partition.endsWith("farm, turbine");
+    if (total && !(ofSeries && random.nextBoolean())) {
+      String order = expand(pick("time {direction}", "{column} {direction}")) + (ofSeries ? ", time" : ", " + ALL);
+      return " OVER (%s ORDER BY %s%s)".formatted(partition, order, pick("", frame("ROWS", "{digit}") + exclusion));
+    }
+    String ordered =
+        total
+            ? "time {direction}" + pick("", frame("RANGE", "INTERVAL {width}") + exclusion)
+            : pick(
+                "{column} {direction}",
+                "time {direction}" + frame("RANGE", "INTERVAL {width}") + exclusion,
+                "status {direction}" + frame("RANGE", "{digit}") + exclusion,
+                "power {direction}" + frame("RANGE", "{digit}0.25") + exclusion,
+                "{column} {direction}" + frame("GROUPS", "{digit}") + exclusion);
+    return " OVER (" + partition + (total || random.nextInt(5) > 0 ? " ORDER BY " + expand(ordered) : "") + ")";
+  }
+
+  private String frame(String unit, String offset) {
+    List<String> edges =
+        List.of("UNBOUNDED PRECEDING", offset + " PRECEDING", "CURRENT ROW", offset + " FOLLOWING", "UNBOUNDED FOLLOWING");
+    int start = random.nextInt(4);
+    return expand(" %s BETWEEN %s AND %s".formatted(unit, edges.get(start), edges.get(random.nextInt(Math.max(1, start), 5))));
+  }
+
+  private String ofEitherSide() {
+    return values(i -> pick("a.%s", "a.%s", "b.%s", "b.%s", "coalesce(b.%s, a.%1$s)").formatted(COLUMNS.get(i)));
+  }
+
+  /** Each column's value by its position, or the column itself where that is null. */
+  private static String values(IntFunction<String> value) {
+    return IntStream.range(0, COLUMNS.size())
+        .mapToObj(i -> Objects.requireNonNullElse(value.apply(i), COLUMNS.get(i)) + " AS " + COLUMNS.get(i))
+        .collect(Collectors.joining(", "));
+  }
+
+  private String where(String alias) {
+    return random.nextBoolean() ? "" : " WHERE " + of(alias, "{condition}");
+  }
+
+  private String of(String alias, String template) {
+    return COLUMN.matcher(expand(template)).replaceAll(alias + ".$1");
+  }
+
+  private String expand(String template) {
+    return expressions.expand(template);
+  }
+
+  private String pick(String... choices) {
+    return pick(List.of(choices));
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

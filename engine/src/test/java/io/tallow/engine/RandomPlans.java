@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Draws plans that between them take every path of a scan. */
 final class RandomPlans {
@@ -53,8 +54,9 @@ final class RandomPlans {
             ? greater(STATUS, Expression.Constant.of(ValueType.BIGINT, 1))
             : null;
     ScanPlan.Output output =
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
           case 0 -> rawRows(columns);
+          case 2 -> wholeSeries(now, tick);
           case 1 -> lastValues(columns);
           default -> groups(columns, now, tick);
         };
@@ -119,8 +121,56 @@ final class RandomPlans {
     List<Aggregate> aggregates = new ArrayList<>(List.of(Turbines.aggregate(Function.MAX, TIME)));
     some(columns).stream()
         .filter(column -> !Turbines.TAGS.contains(column))
-        .forEach(column -> aggregates.add(Turbines.aggregate(Function.LAST, column)));
+        .forEach(column -> {
+          Expression isNull = Expression.Call.of(Operation.IS_NULL, ValueType.BOOLEAN, column);
+          for (Expression input : some(List.of(column, isNull))) {
+            aggregates.add(Turbines.aggregate(Function.LAST, input));
+          }
+        });
     return new ScanPlan.Groups(some(List.of(FARM, TURBINE, BLADE)), aggregates, 1 << 20);
+  }
+
+  /** The first output has a time, the tags and a power, and a neighbour's power follows those. */
+  private ScanPlan.WholeSeries wholeSeries(long now, long tick) {
+    long width =
+        random.nextBoolean()
+            ? TimeUnit.MINUTES.toNanos(1)
+            : random.nextLong(1, 20 * tick + now / 50);
+    List<Expression> keys = List.of(new Expression.Bucket(TIME, width, 0), FARM, TURBINE, BLADE);
+    ScanPlan.Output first =
+        random.nextBoolean()
+            ? ScanPlan.RawRows.inOnePage(List.of(TIME, FARM, TURBINE, BLADE, Turbines.POWER))
+            : new ScanPlan.Groups(
+                keys,
+                List.of(
+                    Turbines.aggregate(one(List.of(Function.MAX, Function.LAST)), Turbines.POWER)),
+                1 << 20);
+    var time = new Expression.Column(0, ValueType.TIMESTAMP);
+    List<Expression> tags =
+        IntStream.rangeClosed(1, 3)
+            .<Expression>mapToObj(i -> new Expression.Column(i, ValueType.TEXT))
+            .toList();
+    var power = new Expression.Column(4, ValueType.DOUBLE);
+    var other = new Expression.Column(5, ValueType.DOUBLE);
+    var neighbour =
+        new ScanPlan.Neighbour(
+            power, one(List.of(-3, -1, 1, 2)), random.nextBoolean(), Expression.Constant.of(0.5));
+    ScanPlan.Output then =
+        random.nextBoolean()
+            ? ScanPlan.RawRows.inOnePage(List.of(time, other))
+            : new ScanPlan.Groups(
+                some(List.of(time, tags.getFirst())),
+                List.of(
+                    new Aggregate(Function.COUNT, other, null),
+                    new Aggregate(Function.SUM, other, null)),
+                1 << 20);
+    return new ScanPlan.WholeSeries(
+        first,
+        tags,
+        time,
+        List.of(neighbour),
+        random.nextBoolean() ? null : greater(other, power),
+        then);
   }
 
   private ScanPlan.Groups groups(List<Expression.Column> columns, long now, long tick) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +37,45 @@ final class ReferenceTable {
   /** Answers a plan, ignoring its order and limit. */
   List<List<Object>> query(ScanPlan plan) {
     List<Object[]> matching = rows.values().stream().filter(row -> matches(plan, row)).toList();
-    return switch (plan.output()) {
+    return answer(plan.output(), matching);
+  }
+
+  private static List<List<Object>> answer(ScanPlan.Output output, List<Object[]> matching) {
+    return switch (output) {
+      case ScanPlan.WholeSeries steps ->
+          answer(steps.then(), withNeighbours(steps, answer(steps.first(), matching)));
       case ScanPlan.RawRows raw ->
           matching.stream().map(row -> values(raw.columns(), row)).toList();
       case ScanPlan.Groups groups -> group(groups, matching);
     };
+  }
+
+  private static List<Object[]> withNeighbours(
+      ScanPlan.WholeSeries steps, List<List<Object>> first) {
+    ScanPlan.Neighbour neighbour = steps.neighbours().getFirst();
+    long direction = Integer.signum(neighbour.distance());
+    Map<List<Object>, List<Object>> passed = new HashMap<>();
+    List<Object[]> rows = new ArrayList<>();
+    first.stream()
+        .map(row -> Arrays.copyOf(row.toArray(), row.size() + 1))
+        .sorted(Comparator.comparingLong(row -> -direction * (Long) value(steps.time(), row)))
+        .forEach(row -> {
+          List<Object> before =
+              passed.computeIfAbsent(values(steps.series(), row), _ -> new ArrayList<>());
+          int place = before.size() - Math.abs(neighbour.distance());
+          row[row.length - 1] =
+              place < 0
+                  ? (Object) ((Expression.Constant) neighbour.fallback()).asDouble()
+                  : before.get(place);
+          Object own = value(neighbour.value(), row);
+          if (own != null || !neighbour.ignoreNulls()) {
+            before.add(own);
+          }
+          if (steps.filter() == null || Objects.equals(value(steps.filter(), row), 1L)) {
+            rows.add(row);
+          }
+        });
+    return rows;
   }
 
   private static boolean matches(ScanPlan plan, Object[] row) {
@@ -126,6 +161,9 @@ final class ReferenceTable {
   }
 
   private static Object call(Operation operation, List<Object> arguments) {
+    if (operation == Operation.IS_NULL) {
+      return arguments.getFirst() == null ? 1L : 0L;
+    }
     if (arguments.contains(null)) {
       return null;
     }

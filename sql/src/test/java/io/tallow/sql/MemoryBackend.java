@@ -21,6 +21,7 @@ import io.tallow.model.scan.Resume;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.WholeSeriesSteps;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Page;
@@ -101,6 +102,11 @@ final class MemoryBackend implements Backend {
 
   private ScanResult answer(ScanPlan plan, Page all) {
     ScanStatistics statistics = new ScanStatistics(1, 2, 3, all.size());
+    if (plan.output() instanceof ScanPlan.WholeSeries whole) {
+      WholeSeriesSteps steps = new WholeSeriesSteps(plan);
+      steps.add(answer(plan.giving(whole.first()), all));
+      return steps.finish(statistics);
+    }
     if (plan.output() instanceof ScanPlan.Groups groups) {
       Aggregator aggregator = new Aggregator(groups, 0);
       aggregator.add(all);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,67 @@ class PushdownTest {
             "SELECT sum(kw) FROM (SELECT farm AS f, power / 1000 AS kw FROM fleet) s WHERE f = 'a'");
     assertThat(scan.tagFilters()).hasSize(1);
     assertThat(scan.output()).isInstanceOf(ScanPlan.Groups.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT m, sum(p) FROM (SELECT farm, turbine, date_bin('1 minute', time) m, avg(power) p FROM fleet GROUP BY 1, 2, 3) t GROUP BY 1",
+        "SELECT max(d) FROM (SELECT power - lag(power) OVER (PARTITION BY farm, turbine ORDER BY time) d FROM fleet) t",
+        "SELECT * FROM (SELECT time, lead(power) OVER (PARTITION BY turbine ORDER BY time) n FROM fleet WHERE farm = 'a') t WHERE n > 5",
+        "SELECT min(d) FROM (SELECT avg(power) - lag(avg(power)) OVER (PARTITION BY farm, turbine ORDER BY date_trunc('minute', time)) d FROM fleet GROUP BY farm, turbine, date_trunc('minute', time)) t"
+      })
+  void workOnWholeSeriesRunsWhereTheyAre(String query) {
+    assertThat(scanOf(query).output()).isInstanceOf(ScanPlan.WholeSeries.class);
+  }
+
+  @Test
+  void aTurbinesNameAloneMayStandForSeveralSeries() {
+    assertThat(
+            scanOf("SELECT sum(p) FROM (SELECT avg(power) p FROM fleet GROUP BY turbine) t")
+                .output())
+        .isInstanceOf(ScanPlan.Groups.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ON (turbine) turbine, power FROM fleet ORDER BY turbine, time DESC",
+        "SELECT t, power FROM (VALUES ('t01'), ('t02')) v (t), LATERAL (SELECT power FROM fleet WHERE turbine = t ORDER BY time DESC LIMIT 1) l",
+        "SELECT turbine, power FROM (SELECT *, row_number() OVER (PARTITION BY turbine ORDER BY time DESC) n FROM fleet) t WHERE n = 1"
+      })
+  void everySpellingOfTheLatestRowAsksOnlyForLastValues(String query) {
+    client.backend.add(3, "a", "t01", 1.0);
+    client.backend.add(2, "a", "t01", null);
+    client.backend.add(2, "a", "t02", 2.0);
+    client.backend.add(1, "b", "t02", 3.0);
+    assertThat(client.run(query)).containsExactlyInAnyOrder("t01|null", "t02|3");
+    var groups = (ScanPlan.Groups) client.backend.scans.getLast().output();
+    assertThat(groups.aggregates())
+        .extracting(Aggregate::function)
+        .containsOnly(Aggregate.Function.LAST);
+  }
+
+  @Test
+  void theNewestBucketsLetTheScanStopEarly() {
+    var groups =
+        (ScanPlan.Groups)
+            scanOf(
+                    "SELECT date_trunc('minute', time), max(power) FROM fleet GROUP BY 1 ORDER BY 1 DESC LIMIT 5")
+                .output();
+    assertThat(groups.firstBuckets()).extracting("newest", "groups").containsExactly(true, 5L);
+  }
+
+  @Test
+  void aJoinTellsTheScanItsKeysAndTimes() {
+    ScanPlan scan =
+        scanOf(
+            """
+            SELECT power FROM fleet JOIN (VALUES ('a', now()), ('b', now() - INTERVAL '1 hour')) v (f, t)
+            ON farm = f AND time >= t\
+            """);
+    assertThat(scan.tagFilters()).containsExactly(new ScanPlan.TagFilter(1, List.of("a", "b")));
+    assertThat(scan.minTime()).isEqualTo(MemoryBackend.NOW - Timestamps.HOUR);
   }
 
   @Test

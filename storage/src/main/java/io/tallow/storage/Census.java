@@ -103,7 +103,7 @@ final class Census {
               snapshot.close();
               job.close();
               if (found instanceof ScanResult.Partial groups) {
-                counts.put(region, new Count(groups.groupCount(), contents, loop.nanoTime()));
+                counts.put(region, new Count(groups.size(), contents, loop.nanoTime()));
               }
             },
             loop);

@@ -27,7 +27,7 @@ class AgainstPostgresTest {
   private final Readings readings = new Readings(SEED);
   private final RandomQueries queries = new RandomQueries(SEED);
   private final RandomRelations relations = new RandomRelations(SEED);
-private SqlCluster cluster;
+  private SqlCluster cluster;
   private String database;
   private Connection tallow;
   private Connection postgres;

@@ -50,10 +50,10 @@ final class ReferencePostgres implements AutoCloseable {
   static String translate(String sql) {
     return sql.replaceAll(
             "\\bfirst\\((\\w+), time\\)",
-            "(array_agg($1 ORDER BY time, $1) FILTER (WHERE $1 IS NOT NULL))[1]")
+            "(array_agg($1 ORDER BY time, $1) FILTER (WHERE ($1, time) IS NOT NULL))[1]")
         .replaceAll(
             "\\blast\\((\\w+), time\\)",
-            "(array_agg($1 ORDER BY time DESC, $1 DESC) FILTER (WHERE $1 IS NOT NULL))[1]");
+            "(array_agg($1 ORDER BY time DESC, $1 DESC) FILTER (WHERE ($1, time) IS NOT NULL))[1]");
   }
 
   /** It acts when its input ends, and so also when this JVM is interrupted or killed. */

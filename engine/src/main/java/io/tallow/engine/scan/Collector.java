@@ -10,7 +10,7 @@ import java.util.List;
 /** Builds one part of a scan's answer from consecutive slices. */
 abstract sealed class Collector permits SeriesCollector, LatestCollector {
   /** An answer is copied as it grows, as it is merged and as it is sent. */
-  private static final int COPIES = 3;
+  static final int COPIES = 3;
 
   /** The budget is locked once for this much. */
   private static final long STEP_BYTES = 32 << 10;

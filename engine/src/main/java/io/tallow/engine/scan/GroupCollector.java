@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Aggregates each series by the cheapest means that the plan allows. */
 final class GroupCollector extends SeriesCollector {
-  private final Aggregator aggregator;
+  private final ScanPlan.Groups plan;
   private final SeriesGroups groups = new SeriesGroups();
   private final Samples buffer = new Samples(Samples.Holds.NUMBERS);
   private final SeriesFeeder feeder;
@@ -30,12 +30,14 @@ final class GroupCollector extends SeriesCollector {
   private final boolean bySeries;
 
   private final @Nullable String summaryName;
+  private Aggregator aggregator;
   private @Nullable RegionView view;
   private MinuteSummaries.@Nullable Span summarized;
 
   GroupCollector(
       ScanColumns columns, Reservation memory, ScanPlan.Groups plan, MinuteSummaries summaries) {
     super(columns, memory);
+    this.plan = plan;
     this.summaries = summaries;
     aggregates = plan.aggregates();
     aggregator = new Aggregator(plan, columns.timeId());
@@ -130,6 +132,11 @@ final class GroupCollector extends SeriesCollector {
     public void addInputs(int aggregate, Samples inputs) {
       aggregator.addSeries(aggregate, inputs);
     }
+  }
+
+  @Override
+  void clear() {
+    aggregator = new Aggregator(plan, columns.timeId());
   }
 
   @Override

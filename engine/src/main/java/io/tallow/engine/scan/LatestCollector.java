@@ -1,9 +1,12 @@
 package io.tallow.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -46,14 +49,35 @@ final class LatestCollector extends Collector {
     List<Aggregate> aggregates = new ArrayList<>();
     for (Aggregate aggregate : plan.aggregates()) {
       int field = columns.bareField(aggregate.input());
-      Expression time = new Expression.Column(LatestRows.timeIdOf(field), ValueType.TIMESTAMP);
+
       timeIds[aggregates.size()] = field < 0 ? columns.timeId() : LatestRows.timeIdOf(field);
       aggregates.add(
-          field < 0 ? aggregate : new Aggregate(aggregate.function(), aggregate.input(), time));
+          field < 0
+              ? ofRow(aggregate)
+              : new Aggregate(aggregate.function(), aggregate.input(), timeOf(field)));
     }
     aggregator =
         new Aggregator(
             new ScanPlan.Groups(plan.keys(), aggregates, plan.maxGroups()), columns.timeId());
+  }
+
+  /** A field is null in the last row if it has no value, or if its last value is older. */
+  private Aggregate ofRow(Aggregate aggregate) {
+    int field = columns.testedField(aggregate.input());
+    if (field < 0) {
+      return aggregate;
+    }
+    Expression older =
+        Expression.Call.of(
+            Operation.LESS, ValueType.BOOLEAN, timeOf(field), requireNonNull(aggregate.order()));
+    Expression isNull =
+        Expression.Call.of(
+            Operation.OR, ValueType.BOOLEAN, requireNonNull(aggregate.input()), older);
+    return new Aggregate(aggregate.function(), isNull, aggregate.order());
+  }
+
+  private static Expression timeOf(int field) {
+    return new Expression.Column(LatestRows.timeIdOf(field), ValueType.TIMESTAMP);
   }
 
   @Override

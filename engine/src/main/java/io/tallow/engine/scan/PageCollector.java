@@ -4,6 +4,7 @@ import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.KeyRange;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Resume;
@@ -18,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class PageCollector extends SeriesCollector {
   private static final byte[] BEFORE_ALL_TAGS = {};
 
-  private final RowBuffer page;
+  private final List<Expression.Column> wanted;
   private final long limit;
   private final long pageRows;
   private final long pageBytes;
+  private RowBuffer page;
   private @Nullable Resume stop;
 
   PageCollector(
@@ -31,7 +33,8 @@ final class PageCollector extends SeriesCollector {
       int pageRows,
       long pageBytes) {
     super(columns, memory);
-    page = new RowBuffer(plan.columns());
+    wanted = plan.columns();
+    page = new RowBuffer(wanted);
     limit = plan.order().isEmpty() ? plan.limit() : ScanPlan.RawRows.NO_LIMIT;
     this.pageRows = Math.min(limit, Math.max(1, pageRows));
     this.pageBytes = pageBytes;
@@ -70,6 +73,11 @@ final class PageCollector extends SeriesCollector {
     Selection slice = merger.selection();
     KeyRange keys = new KeyRange(series.key(), slice.keys().last());
     return new Resume(keys, slice.minTime(), slice.maxTime(), series.copyOfTags(), time);
+  }
+
+  @Override
+  void clear() {
+    page = new RowBuffer(wanted);
   }
 
   @Override

@@ -37,6 +37,7 @@ final class Scan {
   private final Cutter tileCutter;
   private final Cutter sliceCutter;
   private @Nullable SeriesAhead setAside;
+  private @Nullable WholeSeriesScan wholeSeries;
   private long @Nullable [] onlyKeys;
 
   Scan(
@@ -65,6 +66,12 @@ final class Scan {
 
   Scan settingAside(SeriesAhead ahead) {
     setAside = ahead;
+    return this;
+  }
+
+  /** Makes it the first step of another scan, which gets whole series as soon as they are read. */
+  Scan feeding(@Nullable WholeSeriesScan later) {
+    wholeSeries = later;
     return this;
   }
 
@@ -155,7 +162,10 @@ final class Scan {
                 slices.addAll(slicesOf(tiles.get(i), objects.get(i)));
               }
               // Calls, such as patterns, can cost anything.
-              boolean isSmall = workOf(slices) <= MOST_WORK_ON_CALLER && !columns.hasCalls();
+              boolean isSmall =
+                  workOf(slices) <= MOST_WORK_ON_CALLER
+                      && !columns.hasCalls()
+                      && wholeSeries == null;
               return walk(
                   mustKeepOrder(slices) ? List.of(slices) : divide(slices),
                   regionCount,
@@ -217,7 +227,7 @@ final class Scan {
       List<List<T>> shares, int regionCount, Executor firstTurn) {
     // Made before any starts, so that no walk is left running if one of them is refused.
     List<Part> parts = new ArrayList<>(shares.size());
-    shares.forEach(_ -> parts.add(new Part(collector(shares.size()))));
+    shares.forEach(_ -> parts.add(new Part(collector(shares.size()), ofWholeSeries())));
     parts.getFirst().statistics = new ScanStatistics(regionCount, 0, 0, 0);
     List<CompletableFuture<ScanResult>> results = new ArrayList<>(shares.size());
     for (int i = 0; i < shares.size(); i++) {
@@ -230,6 +240,15 @@ final class Scan {
     return Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
   }
 
+  /** Last values are few, and a scan for them may read a series twice, so they wait for its end. */
+  private @Nullable Collector ofWholeSeries() {
+    if (wholeSeries == null || !(collector(1) instanceof SeriesCollector collector)) {
+      return null;
+    }
+    collector.handOnTo(wholeSeries.newReducer());
+    return collector;
+  }
+
   private Collector collector(int partCount) {
     Reservation memory = allotment.memory();
     return switch (plan.output()) {
@@ -237,21 +256,25 @@ final class Scan {
           new LatestCollector(columns, memory, groups, lastValues, setAside);
       case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups, summaries);
       case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() -> {
-        long bytes = Math.min(PAGE_BYTES, memory.largest() / 12);
+        long bytes =
+            wholeSeries == null ? Math.min(PAGE_BYTES, memory.largest() / 12) : Long.MAX_VALUE;
         yield new PageCollector(
             columns, memory, rows, rows.pageRows() / partCount, bytes / partCount);
       }
       case ScanPlan.RawRows rows -> new TopRowsCollector(columns, memory, rows);
+      case ScanPlan.WholeSeries _ -> throw new IllegalArgumentException("it takes two steps");
     };
   }
 
   /** One worker's share. */
   private final class Part implements SliceWalk.Visitor {
     final Collector collector;
+    final @Nullable Collector ofWholeSeries;
     ScanStatistics statistics = ScanStatistics.NONE;
 
-    Part(Collector collector) {
+    Part(Collector collector, @Nullable Collector ofWholeSeries) {
       this.collector = collector;
+      this.ofWholeSeries = ofWholeSeries;
     }
 
     @Override
@@ -266,7 +289,9 @@ final class Scan {
 
     @Override
     public SliceWalk.Progress visit(Slice slice, SeriesMerger series, Turn turn) {
-      SliceWalk.Progress progress = collector.addAll(slice, series, turn);
+      Collector chosen =
+          ofWholeSeries != null && columns.spansAllTimes(slice) ? ofWholeSeries : collector;
+      SliceWalk.Progress progress = chosen.addAll(slice, series, turn);
       if (progress != SliceWalk.Progress.PAUSED) {
         statistics = statistics.plus(series.statistics());
       }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.MinuteStates;
@@ -48,6 +49,7 @@ final class ScanColumns {
           collectFields(aggregate.order(), types);
         }
       }
+      case ScanPlan.WholeSeries _ -> throw new IllegalArgumentException("it takes two steps");
     }
     fieldIds = new IntArrayList(types.keySet()).toIntArray();
     fieldTypes = types.values().toArray(ValueType[]::new);
@@ -69,7 +71,7 @@ final class ScanColumns {
   }
 
   private void collectFields(@Nullable Expression expression, Map<Integer, ValueType> types) {
-    hasCalls |= expression instanceof Expression.Call;
+    hasCalls |= expression instanceof Expression.Call call && call.operation() != Operation.IS_NULL;
     if (expression instanceof Expression.Column column && !isTime(column) && !isTag(column.id())) {
       types.put(column.id(), column.type());
     } else if (expression != null) {
@@ -107,6 +109,13 @@ final class ScanColumns {
   /** Returns the field that an expression merely names, or a negative number. */
   int bareField(@Nullable Expression expression) {
     return expression instanceof Expression.Column column ? fieldOf(column.id()) : -1;
+  }
+
+  /** Returns the field of an expression {@code field IS NULL}, or a negative number. */
+  int testedField(@Nullable Expression expression) {
+    return expression instanceof Expression.Call call && call.operation() == Operation.IS_NULL
+        ? bareField(call.argument(0))
+        : -1;
   }
 
   ValueType typeOf(int field) {
@@ -195,6 +204,6 @@ final class ScanColumns {
         ? ofTime
         : aggregate.function() == Aggregate.Function.LAST
             && isTime(aggregate.order())
-            && (ofTime || bareField(aggregate.input()) >= 0);
+            && (ofTime || bareField(aggregate.input()) >= 0 || testedField(aggregate.input()) >= 0);
   }
 }

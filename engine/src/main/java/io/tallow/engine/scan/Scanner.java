@@ -7,6 +7,7 @@ import io.tallow.model.scan.ScanResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs plans over snapshots, with the summaries and last values that all scans share. */
 public final class Scanner {
@@ -28,14 +29,21 @@ public final class Scanner {
   public CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionView> views, Allotment allotment) {
     return completedFuture(plan)
-        .thenCompose(_ ->
-            WideningScan.run(plan, views, allotment, each -> scanOnce(each, views, allotment)));
+        .thenCompose(_ -> {
+          if (plan.output() instanceof ScanPlan.WholeSeries steps) {
+            WholeSeriesScan later = new WholeSeriesScan(plan, allotment);
+            return scanOnce(plan.giving(steps.first()), views, allotment, later)
+                .thenCompose(later::finish);
+          }
+          return WideningScan.run(
+              plan, views, allotment, each -> scanOnce(each, views, allotment, null));
+        });
   }
 
   private CompletableFuture<ScanResult> scanOnce(
-      ScanPlan plan, List<RegionView> views, Allotment allotment) {
+      ScanPlan plan, List<RegionView> views, Allotment allotment, @Nullable WholeSeriesScan later) {
     Function<ScanPlan, Scan> scans =
-        each -> new Scan(each, allotment, parallelism, summaries, latest);
+        each -> new Scan(each, allotment, parallelism, summaries, latest).feeding(later);
     Scan scan = scans.apply(plan);
     return scan.usesLastValues() && SeriesAhead.areLikely(plan, views)
         ? new SeriesAhead(plan).run(views, allotment.memory(), scans)

@@ -7,7 +7,12 @@ import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A collector that takes one series at a time, and each in windows of time. */
 abstract sealed class SeriesCollector extends Collector
@@ -20,17 +25,38 @@ abstract sealed class SeriesCollector extends Collector
 
   private static final int WORK_PER_SERIES = 24;
 
+  /** Whole series are handed on in batches that stay in the processor's cache. */
+  private static final long BATCH_BYTES = 128 << 10;
+
   final SeriesTags tags;
   final Samples[] buffers;
   private boolean isInSlice;
   private boolean isInSeries;
   private int longestWindow;
+  private @Nullable Consumer<ScanResult> wholeSeries;
 
   SeriesCollector(ScanColumns columns, Reservation memory) {
     super(columns, memory);
     tags = new SeriesTags(columns.plan.table().tagIds());
     buffers = new Samples[columns.fields.length];
     Arrays.setAll(buffers, field -> Samples.of(columns.typeOf(field)));
+  }
+
+  /** Makes it keep nothing, and hand on its answer between series instead. */
+  final void handOnTo(Consumer<ScanResult> receiver) {
+    wholeSeries = receiver;
+  }
+
+  /** Forgets the answer so far. */
+  void clear() {
+    throw new UnsupportedOperationException("its answer depends on all series together");
+  }
+
+  private void handOn(long leastBytes) {
+    if (wholeSeries != null && answerBytes() >= leastBytes) {
+      wholeSeries.accept(finish(List.of(), ScanStatistics.NONE));
+      clear();
+    }
   }
 
   void startSlice(Slice slice) {}
@@ -59,10 +85,12 @@ abstract sealed class SeriesCollector extends Collector
           return SliceWalk.Progress.FULL;
         }
       } else if (series.nextSeries()) {
+        handOn(BATCH_BYTES);
         tags.moveTo(series.series());
         isInSeries =
             (filter == null || Evaluator.select(filter, tags).length > 0) && startSeries(series);
       } else {
+        handOn(0);
         isInSeries = false;
         isInSlice = false;
         return SliceWalk.Progress.DONE;

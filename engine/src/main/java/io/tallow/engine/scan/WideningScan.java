@@ -85,7 +85,7 @@ final class WideningScan {
     return scanner
         .apply(newest ? from(last - (long) nanos) : before(first + 2 * (long) nanos))
         .thenCompose(result -> {
-          if (sizeOf(result) >= enough) {
+          if (result.size() >= enough) {
             return completedFuture(result);
           }
           memory.release(memory.held() - held);
@@ -103,12 +103,5 @@ final class WideningScan {
 
   private long wholeBuckets(long time) {
     return bucket == null ? time : bucket.floor(time);
-  }
-
-  private static int sizeOf(ScanResult result) {
-    return switch (result) {
-      case ScanResult.Page page -> page.size();
-      case ScanResult.Partial partial -> partial.groupCount();
-    };
   }
 }

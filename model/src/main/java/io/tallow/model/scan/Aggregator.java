@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * partial result of another aggregator for the same plan.
  */
 public final class Aggregator {
+  public static final int NO_TIME = -1;
   private static final int BYTES_PER_GROUP_PART = 24;
 
   private final int bucketIndex;
@@ -29,7 +30,7 @@ public final class Aggregator {
   private int[] groupOfMinute = {};
   private int reservedGroups;
 
-  /** Takes the id of a time column that is never null, or -1 if the rows have none. */
+  /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
     bucketIndex = bucketIndex(plan, timeColumnId);
     plainKeys = new ArrayList<>(plan.keys());
@@ -165,8 +166,8 @@ public final class Aggregator {
       groups.holdKeys(keys.size());
       return ownKeys;
     }
-    groups.expect(groups.size() + other.groupCount());
-    int[] ownGroups = new int[other.groupCount()];
+    groups.expect(groups.size() + other.size());
+    int[] ownGroups = new int[other.size()];
     for (int group = 0; group < ownGroups.length; group++) {
       ownGroups[group] =
           groups.numberOf(ownKeys[other.keyOfGroup()[group]], other.bucketOfGroup()[group]);
@@ -244,7 +245,7 @@ public final class Aggregator {
 
   /** Finishes any partial result of this plan, leaving this aggregator's own groups alone. */
   ScanResult.Page finish(ScanResult.Partial partial) {
-    int size = partial.groupCount();
+    int size = partial.size();
     List<Vector> columns = new ArrayList<>();
     partial
         .keys()

@@ -8,13 +8,16 @@ import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
 public final class KeyTable {
   public static final int ABSENT = -1;
   private static final int BYTES_PER_VALUE = 32;
+  private static final int LONG_RUN = 16;
 
   private final ValueType[] types;
   private final VectorBuilder[] columns;
@@ -52,6 +55,45 @@ public final class KeyTable {
     if (unhashed > 0) {
       hashFirstKeys();
     }
+    int[] starts = longRuns(values, count);
+    if (starts == null) {
+      return numberEach(values, count);
+    }
+    Vector[] firsts = new Vector[values.length];
+    Arrays.setAll(firsts, i -> values[i].take(starts));
+    int[] ofRun = numberEach(firsts, starts.length);
+    int[] numbers = new int[count];
+    for (int run = 0; run < starts.length; run++) {
+      Arrays.fill(
+          numbers, starts[run], run + 1 < starts.length ? starts[run + 1] : count, ofRun[run]);
+    }
+    return numbers;
+  }
+
+  /** Where each run of the very same texts starts, as tags have them. Null if runs are short. */
+  @SuppressWarnings("ReferenceEquality")
+  private static int @Nullable [] longRuns(Vector[] values, int count) {
+    if (count < LONG_RUN || !Arrays.stream(values).allMatch(Vector.Texts.class::isInstance)) {
+      return null;
+    }
+    BitSet starts = new BitSet();
+    starts.set(0);
+    for (Vector column : values) {
+      int changes = 0;
+      @Nullable String[] texts = ((Vector.Texts) column).values();
+      for (int row = 1; row < count; row++) {
+        if (texts[row] != texts[row - 1]) {
+          if (++changes > LONG_RUN + row / LONG_RUN) {
+            return null;
+          }
+          starts.set(row);
+        }
+      }
+    }
+    return starts.stream().toArray();
+  }
+
+  private int[] numberEach(Vector[] values, int count) {
     int[] numbers = hashesOf(values, count);
     Batch batch = new Batch(values, count);
     for (int row = 0; row < count; row++) {

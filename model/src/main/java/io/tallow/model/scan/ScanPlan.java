@@ -61,6 +61,10 @@ public record ScanPlan(
       implements Output {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 
+    public static RawRows inOnePage(List<Expression.Column> columns) {
+      return new RawRows(columns, List.of(), NO_LIMIT, Integer.MAX_VALUE);
+    }
+
     /**
      * Returns the order if regions can cut the rows by it, and none if they must return all or any.
      */
@@ -101,6 +105,33 @@ public record ScanPlan(
    */
   public record FirstBuckets(Expression.Bucket key, boolean newest, long groups) {}
 
+  /**
+   * Work on whole series, done where they are stored. It takes the rows of the first output, whose
+   * columns it names by position, adds a column for each neighbour, and filters them.
+   *
+   * @param first all rows in one page, or groups that never span two series
+   * @param series what tells the series apart, if there are neighbours
+   * @param time what orders the rows of a series, if there are neighbours; it never repeats there
+   * @param then groups, or all rows in one page
+   */
+  public record WholeSeries(
+      Output first,
+      List<Expression> series,
+      @Nullable Expression time,
+      List<Neighbour> neighbours,
+      @Nullable Expression filter,
+      Output then)
+      implements Output {}
+
+  /**
+   * The value at another row of the series, as lag and lead give it.
+   *
+   * @param distance how many rows later, or earlier if it is negative
+   * @param fallback the value where there is no such row
+   */
+  public record Neighbour(
+      Expression value, int distance, boolean ignoreNulls, Expression fallback) {}
+
   public static ScanPlan of(
       TableSchema schema,
       long minTime,
@@ -125,6 +156,11 @@ public record ScanPlan(
   /** Returns this plan without the rows that have expired. */
   public ScanPlan notBefore(long oldestLiveTime) {
     return within(Math.max(minTime, oldestLiveTime), maxTime);
+  }
+
+  public ScanPlan giving(Output other) {
+    return new ScanPlan(
+        table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, other, resume);
   }
 
   /** Returns this plan over other times. */

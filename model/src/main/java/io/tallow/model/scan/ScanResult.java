@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ScanResult {
   ScanStatistics statistics();
 
+  /** The number of rows or groups. */
+  int size();
+
   /** Finished rows. The scan is whole once every unfinished range has been resumed in turn. */
   record Page(List<Vector> columns, int size, List<Resume> unfinished, ScanStatistics statistics)
       implements ScanResult {}
@@ -28,7 +31,8 @@ public sealed interface ScanResult {
       List<State> states,
       ScanStatistics statistics)
       implements ScanResult {
-    public int groupCount() {
+    @Override
+    public int size() {
       return Math.max(keyCount, keyOfGroup.length);
     }
   }

@@ -11,6 +11,11 @@ public final class ScanResults {
 
   /** Returns one answer that can be merged again. */
   public static ScanResult merge(ScanPlan plan, List<? extends ScanResult> results) {
+    return merge(plan.output(), plan.table().timeColumnId(), results);
+  }
+
+  private static ScanResult merge(
+      ScanPlan.Output output, int timeId, List<? extends ScanResult> results) {
     if (results.size() == 1) {
       return results.getFirst();
     }
@@ -18,10 +23,11 @@ public final class ScanResults {
     for (ScanResult result : results) {
       statistics = statistics.plus(result.statistics());
     }
-    return switch (plan.output()) {
+    return switch (output) {
       case ScanPlan.RawRows rows -> concatenate(rows, results, statistics);
+      case ScanPlan.WholeSeries whole -> merge(whole.then(), Aggregator.NO_TIME, results);
       case ScanPlan.Groups groups -> {
-        Aggregator aggregator = new Aggregator(groups, plan.table().timeColumnId());
+        Aggregator aggregator = new Aggregator(groups, timeId);
         results.forEach(result -> aggregator.merge((ScanResult.Partial) result));
         yield aggregator.toPartial(statistics);
       }
@@ -33,12 +39,14 @@ public final class ScanResults {
     return switch (merge(plan, results)) {
       case ScanResult.Page page -> page;
       case ScanResult.Partial partial ->
-          new Aggregator((ScanPlan.Groups) plan.output(), plan.table().timeColumnId())
+          (plan.output() instanceof ScanPlan.WholeSeries whole
+                  ? new Aggregator((ScanPlan.Groups) whole.then(), Aggregator.NO_TIME)
+                  : new Aggregator((ScanPlan.Groups) plan.output(), plan.table().timeColumnId()))
               .finish(partial);
     };
   }
 
-  private static ScanResult.Page concatenate(
+  static ScanResult.Page concatenate(
       ScanPlan.RawRows plan, List<? extends ScanResult> results, ScanStatistics statistics) {
     List<ScanResult.Page> pages = results.stream().map(ScanResult.Page.class::cast).toList();
     int size = pages.stream().mapToInt(ScanResult.Page::size).sum();

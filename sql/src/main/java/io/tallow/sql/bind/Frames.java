@@ -63,7 +63,12 @@ record Frames(Binder binder, List<RowOrder> order) {
         .equals(Constant.TRUE)) {
       throw Errors.invalid("a frame's offset must not be negative");
     }
-    if (keyType.isNumber() && !binder.bind(Syntax.Operator.of("=", Syntax.Operator.of("-", offset, offset), new Syntax.Bound(zero))).equals(Constant.TRUE)) {
+    if (keyType.isNumber()
+        && !binder
+            .bind(
+                Syntax.Operator.of(
+                    "=", Syntax.Operator.of("-", offset, offset), new Syntax.Bound(zero)))
+            .equals(Constant.TRUE)) {
       throw Errors.unsupported("a frame's offset that is not finite");
     }
     String symbol = (edge == Window.Edge.PRECEDING) == first.descending() ? "+" : "-";

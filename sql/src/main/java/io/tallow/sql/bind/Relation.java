@@ -1,9 +1,5 @@
 package io.tallow.sql.bind;
 
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.HashSet;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
@@ -19,9 +15,13 @@ import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +118,10 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
   /** Like {@link #materialized}, and no two names share a column. */
   Relation apart(ColumnIds ids) {
     Set<Expression> taken = new HashSet<>();
-    return computed(ids, value -> value instanceof Column column && Nodes.provides(node, column) && taken.add(column));
+    return computed(
+        ids,
+        value ->
+            value instanceof Column column && Nodes.provides(node, column) && taken.add(column));
   }
 
   /** Makes a new column for each name whose value may not stay. */
@@ -134,7 +137,8 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
           values.put(column, each.value);
           return new Named(each.name, column);
         };
-    UnaryOperator<List<Named>> change = all -> all.stream().map(each -> known.computeIfAbsent(each, compute)).toList();
+    UnaryOperator<List<Named>> change =
+        all -> all.stream().map(each -> known.computeIfAbsent(each, compute)).toList();
     List<Named> newColumns = change.apply(columns);
     List<Range> newRanges =
         ranges.stream().map(range -> new Range(range.name, change.apply(range.columns))).toList();

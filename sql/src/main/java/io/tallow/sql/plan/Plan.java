@@ -144,12 +144,7 @@ public sealed interface Plan {
 
   default List<ValueType> types() {
     return switch (this) {
-      case Scan scan ->
-          switch (scan.scan().output()) {
-            case ScanPlan.RawRows rows -> rows.columns().stream().map(Expression::type).toList();
-            case ScanPlan.Groups groups ->
-                typesOf(groups.keys(), groups.aggregates().stream().map(Aggregate::resultType));
-          };
+      case Scan scan -> typesOf(scan.scan().output());
       case Project project -> typesOf(project.outputs(), Stream.of());
       case Group group -> typesOf(group.keys(), group.reductions().stream().map(Reduction::type));
       case Values values -> values.types();
@@ -168,6 +163,15 @@ public sealed interface Plan {
       case Staged staged -> staged.types();
       case Earlier earlier -> earlier.types();
       case ForEachPage each -> each.types();
+    };
+  }
+
+  private static List<ValueType> typesOf(ScanPlan.Output output) {
+    return switch (output) {
+      case ScanPlan.RawRows rows -> rows.columns().stream().map(Expression::type).toList();
+      case ScanPlan.Groups groups ->
+          typesOf(groups.keys(), groups.aggregates().stream().map(Aggregate::resultType));
+      case ScanPlan.WholeSeries steps -> typesOf(steps.then());
     };
   }
 

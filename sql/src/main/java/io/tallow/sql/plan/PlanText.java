@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 
 /** Writes a plan for EXPLAIN: one step a line, each above the step that feeds it. */
 public final class PlanText {
+
   private final List<String> lines = new ArrayList<>();
 
   private PlanText() {}
@@ -32,7 +33,7 @@ public final class PlanText {
   }
 
   private void add(Plan plan, String indent) {
-    IntFunction<String> names = position -> "#" + (position + 1);
+    IntFunction<String> names = PlanText::position;
     switch (plan) {
       case Plan.Scan scan -> addScan(scan, indent);
       case Plan.Values values -> lines.add(indent + "Values: " + values.rows().size() + " rows");
@@ -124,7 +125,24 @@ public final class PlanText {
     if (scan.rowFilter() != null) {
       detail.accept("Row filter: " + text(scan.rowFilter(), names));
     }
-    switch (scan.output()) {
+    addOutput(scan.output(), names, detail);
+  }
+
+  private static void addOutput(
+      ScanPlan.Output output, IntFunction<String> names, Consumer<String> detail) {
+    switch (output) {
+      case ScanPlan.WholeSeries steps -> {
+        addOutput(steps.first(), names, detail);
+        detail.accept("Then, with whole series:");
+        for (ScanPlan.Neighbour each : steps.neighbours()) {
+          detail.accept(
+              "  Neighbour: " + text(each.value(), PlanText::position) + " at " + each.distance());
+        }
+        if (steps.filter() != null) {
+          detail.accept("  Filter: " + text(steps.filter(), PlanText::position));
+        }
+        addOutput(steps.then(), PlanText::position, line -> detail.accept("  " + line));
+      }
       case ScanPlan.RawRows rows -> {
         detail.accept("Columns: " + texts(rows.columns(), names));
         if (rows.limit() != ScanPlan.RawRows.NO_LIMIT) {
@@ -146,9 +164,13 @@ public final class PlanText {
     }
   }
 
+  private static String position(int column) {
+    return "#" + (column + 1);
+  }
+
   private static String order(List<Plan.SortKey> keys) {
     return keys.stream()
-        .map(key -> "#" + (key.column() + 1) + (key.descending() ? " desc" : ""))
+        .map(key -> position(key.column()) + (key.descending() ? " desc" : ""))
         .collect(Collectors.joining(", "));
   }
 

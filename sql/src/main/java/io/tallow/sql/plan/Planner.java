@@ -70,6 +70,10 @@ public final class Planner {
       case Node.Filter(Node.Table table, var conditions) ->
           new ScanPlanner(table, conditions).rows(wanted, List.of(), Node.NO_LIMIT);
       case Node.Filter filter -> {
+        WholeSeriesPlanner series = WholeSeriesPlanner.of(filter);
+        if (series != null) {
+          yield series.rows(wanted, limits);
+        }
         Layout input = input(filter, filter.input(), wanted);
         Expression all = requireNonNull(Expressions.all(input.resolve(filter.conditions())));
         yield input.from(new Plan.Filter(input.plan(), all));
@@ -136,6 +140,10 @@ public final class Planner {
             ? null
             : new ScanPlanner(table, Nodes.conditionsOf(input))
                 .groups(keys, reductions, first, limits);
+    WholeSeriesPlanner series = WholeSeriesPlanner.of(input);
+    if (series != null) {
+      onStorage = series.groups(keys, reductions, limits);
+    }
     if (onStorage != null) {
       return onStorage;
     }

@@ -35,10 +35,10 @@ final class Pushdown {
     conditions.forEach(this::add);
   }
 
-  /** How many values the first tag may have. Each is in one region, unless that was split. */
-  long firstTagValues() {
+  /** How many values a tag may have. */
+  long valuesOf(int tagId) {
     return tagFilters.stream()
-        .filter(filter -> filter.columnId() == table.firstTagId())
+        .filter(filter -> filter.columnId() == tagId)
         .mapToLong(filter -> filter.values().size())
         .findFirst()
         .orElse(Long.MAX_VALUE);

@@ -7,6 +7,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.SqlLimits;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,26 @@ final class ScanPlanner {
   Layout rows(Set<Column> columns, List<RowOrder> order, long reach) {
     List<Column> read = new ArrayList<>(columns.size());
     columns.forEach(column -> read.add((Column) table.inSchema(column)));
-    int regions = Math.clamp(pushdown.firstTagValues(), 1, Math.max(1, table.regions()));
+    // Each value of the first tag is in one region, unless that was split.
+    int regions =
+        Math.clamp(pushdown.valuesOf(table.schema().firstTagId()), 1, Math.max(1, table.regions()));
     int pageRows = Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (read.size() + 1) / regions);
     var rows =
         new ScanPlan.RawRows(
             read, Expressions.mapKeys(order, table::inSchema), Math.max(1, reach), pageRows);
     return new Layout(pushdown.scan(rows), List.copyOf(columns));
+  }
+
+  Layout allRows(Set<Column> columns) {
+    List<Column> read = columns.stream().map(column -> (Column) table.inSchema(column)).toList();
+    return new Layout(pushdown.scan(ScanPlan.RawRows.inOnePage(read)), List.copyOf(columns));
+  }
+
+  /** Whether no two of the series that it reads agree in all these values. */
+  boolean tellSeriesApart(Collection<Expression> values) {
+    return table.tags().stream()
+        .allMatch(
+            tag -> values.contains(tag) || pushdown.valuesOf(tag.id() - table.firstId()) == 1);
   }
 
   /** The keys and then the reductions, or null if storage nodes cannot compute one of those. */

@@ -3,6 +3,7 @@ package io.tallow.sql.rewrite;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -28,6 +29,9 @@ final class Filters {
   /** The step's rows at which the conditions hold. */
   static Node push(Node node, List<Expression> conditions) {
     return switch (node) {
+      // Rows that were read first must stay known, or they would be read first again.
+      case Node.Values(var columns, Page rows) when conditions.contains(Constant.FALSE) ->
+          new Node.Values(columns, rows.range(0, 0, true));
       case Node.Table _, Node.Values _, Node.Shared _ -> Nodes.where(node, conditions);
       case Node.Filter filter -> push(filter.input(), both(filter.conditions(), conditions));
       case Node.Compute(Node input, var values) ->

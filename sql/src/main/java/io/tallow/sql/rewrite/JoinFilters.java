@@ -61,6 +61,9 @@ final class JoinFilters {
       boolean onLeft = kind != Node.Kind.FULL && !Expressions.reads(condition, ofRight);
       (onLeft ? left : kept).add(condition);
     }
+    if (left.contains(Constant.FALSE)) {
+      right.add(Constant.FALSE);
+    }
     return Nodes.where(
         join.with(Filters.push(join.left(), left), Filters.push(join.right(), right), paired),
         kept);

@@ -68,7 +68,7 @@ record Steps(Execution execution) {
       return whole(group.input(), 0, page -> SortedGroups.reduce(group, page));
     }
     ScanPlan.Groups groups = Planner.groups(group.keys(), aggregates, execution.limits());
-    Aggregator aggregator = new Aggregator(groups, -1);
+    Aggregator aggregator = new Aggregator(groups, Aggregator.NO_TIME);
     Pages input =
         map(
             group.input(),

@@ -1,0 +1,74 @@
+package io.tallow.engine.scan;
+
+import io.tallow.model.memory.Scratch;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.WholeSeriesSteps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Runs a {@link ScanPlan.WholeSeries}. A slice that spans all of the plan's times holds its series
+ * whole, so its worker reduces them as it goes. Only series that were cut by time, as in a long
+ * history, are gathered until the scan ends.
+ */
+final class WholeSeriesScan {
+  private final ScanPlan plan;
+  private final Allotment allotment;
+
+  /** One for each worker, in the order of their shares. */
+  private final List<Reducer> reducers = new ArrayList<>();
+
+  WholeSeriesScan(ScanPlan plan, Allotment allotment) {
+    this.plan = plan;
+    this.allotment = allotment;
+  }
+
+  /** Returns where one more worker sends the first output for whole series. */
+  Consumer<ScanResult> newReducer() {
+    reducers.add(new Reducer());
+    return reducers.getLast();
+  }
+
+  /** Takes the first output for the series that no reducer has seen. */
+  CompletableFuture<ScanResult> finish(ScanResult rest) {
+    return CompletableFuture.supplyAsync(
+        () -> Scratch.during(allotment.memory(), () -> merged(rest)),
+        rest.size() == 0 ? Runnable::run : allotment.turns());
+  }
+
+  private ScanResult merged(ScanResult rest) {
+    Reducer last = new Reducer();
+    last.accept(rest);
+    List<ScanResult> parts = new ArrayList<>();
+    reducers.forEach(each -> parts.add(each.steps.finish(ScanStatistics.NONE)));
+    parts.add(last.steps.finish(rest.statistics()));
+    return ScanResults.merge(plan, parts);
+  }
+
+  private final class Reducer implements Consumer<ScanResult> {
+    final WholeSeriesSteps steps = new WholeSeriesSteps(plan);
+    long charged;
+
+    @Override
+    public void accept(ScanResult series) {
+      // A nested turn gives its memory back at once, which a slice of many series needs.
+      var _ =
+          Scratch.during(
+              allotment.memory(),
+              () -> {
+                steps.add(series);
+                return steps;
+              });
+      long bytes = steps.heapBytes() * Collector.COPIES;
+      if (bytes > charged) {
+        allotment.memory().charge(bytes - charged);
+        charged = bytes;
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.tallow.model.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Does the later steps of a {@link ScanPlan.WholeSeries}, for a few series at a time. */
+public final class WholeSeriesSteps {
+  private final ScanPlan first;
+  private final ScanPlan.WholeSeries steps;
+  private final @Nullable Aggregator groups;
+  private final List<ScanResult.Page> pages = new ArrayList<>();
+  private long pageBytes;
+
+  public WholeSeriesSteps(ScanPlan plan) {
+    steps = (ScanPlan.WholeSeries) plan.output();
+    first = plan.giving(steps.first());
+    groups =
+        steps.then() instanceof ScanPlan.Groups then
+            ? new Aggregator(then, Aggregator.NO_TIME)
+            : null;
+  }
+
+  /** Takes the first output for some series, none of which has rows in any other call. */
+  public void add(ScanResult series) {
+    ScanResult.Page page = ScanResults.finish(first, List.of(series));
+    if (page.size() == 0) {
+      return;
+    }
+    List<Vector> columns = new ArrayList<>(page.columns());
+    Rows rows = Rows.of(page.size(), columns);
+    if (!steps.neighbours().isEmpty()) {
+      Neighbours neighbours = new Neighbours(rows, steps.series(), requireNonNull(steps.time()));
+      steps.neighbours().forEach(each -> columns.add(neighbours.valuesOf(each)));
+    }
+    Rows kept = steps.filter() == null ? rows : rows.subset(Evaluator.select(steps.filter(), rows));
+    if (groups != null) {
+      groups.add(kept);
+      return;
+    }
+    List<Vector> wanted = new ArrayList<>();
+    for (Expression.Column column : ((ScanPlan.RawRows) steps.then()).columns()) {
+      wanted.add(kept.column(column.id()));
+      pageBytes += 2 * Long.BYTES * wanted.getLast().weight();
+    }
+    pages.add(new ScanResult.Page(wanted, kept.size(), List.of(), ScanStatistics.NONE));
+  }
+
+  /** Returns about how much memory the answer so far takes. */
+  public long heapBytes() {
+    return groups == null ? pageBytes : groups.heapBytes();
+  }
+
+  public ScanResult finish(ScanStatistics statistics) {
+    return groups == null
+        ? ScanResults.concatenate((ScanPlan.RawRows) steps.then(), pages, statistics)
+        : groups.toPartial(statistics);
+  }
+}

@@ -48,6 +48,10 @@ final class ClusterBackend implements Backend {
   @Override
   public void begin(@Nullable String database, String text, Duration timeout) {
     statement = new RunningStatement(shared, new Origin(principal, database, text), timeout);
+    Database own = database == null ? null : database(database);
+    if (own != null) {
+      statement.limitTo(Duration.ofNanos(own.options().statementTimeoutNanos()));
+    }
     shared.statements.add(statement);
     lasting = true;
   }

@@ -1,6 +1,8 @@
 package io.tallow.storage;
 
 import io.tallow.engine.Engine;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Collection;
 
 /** Weighs large blocks, which need late flushes, against memory, log space and replay time. */
 final class FlushPolicy {
@@ -16,6 +18,7 @@ final class FlushPolicy {
   private final StorageConfig config;
   private final Regions regions;
   private final Engine engine;
+  private final Long2LongOpenHashMap bytesByDatabase = new Long2LongOpenHashMap();
   private double shareOfAge = 1;
 
   FlushPolicy(Services services, Regions regions) {
@@ -29,14 +32,28 @@ final class FlushPolicy {
     shareOfAge = Math.clamp(Math.pow(SHORT_LOG_BYTES / logBytes, 2), LEAST_SHARE_OF_AGE, 1);
   }
 
+  /** Takes all regions that have unflushed rows. */
+  void weigh(Collection<Region> dirty) {
+    bytesByDatabase.clear();
+    dirty.forEach(region -> grew(region, region.unflushedBytes()));
+  }
+
+  void grew(Region region, long bytes) {
+    bytesByDatabase.addTo(region.schema().databaseId(), bytes);
+  }
+
   /**
-   * Near the limit, only regions that hold less than their share may grow: overload stays local.
+   * Near the limit only small regions may grow, and the last eighth is for small databases. An
+   * overload so stays with its table, or at worst with its tenant.
    */
   boolean hasRoomFor(Region region) {
-    long limit = config.unflushedLimit();
+    long eighth = config.unflushedLimit() / 8;
     long unflushedBytes = engine.unflushedBytes();
-    return unflushedBytes < limit * 3 / 4
-        || (unflushedBytes < limit && region.unflushedBytes() < limit / regions.all().size());
+    return unflushedBytes < 6 * eighth
+        || (unflushedBytes < 7 * eighth
+            && region.unflushedBytes() < 8 * eighth / regions.all().size())
+        || (unflushedBytes < 8 * eighth
+            && bytesByDatabase.get(region.schema().databaseId()) < eighth);
   }
 
   /** Returns true if memory is short, or the region's tail is long or pins a long log. */

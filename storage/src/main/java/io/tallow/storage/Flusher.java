@@ -108,6 +108,7 @@ final class Flusher {
     watched.values().removeIf(Unflushed::isOver);
     LogPosition needed = firstNeeded();
     policy.logIsNeededFrom(needed);
+    policy.weigh(watched.keySet());
     long now = services.loop().nanoTime();
     due.clear();
     watched.values().stream()

@@ -49,6 +49,7 @@ final class Housekeeper {
   }
 
   void grew(Region region, int bytes) {
+    policy.grew(region, bytes);
     flusher.watch(region);
   }
 

@@ -174,6 +174,20 @@ class MemoryCapTest {
     return socket;
   }
 
+  @Test
+  void aCostlyStatementThroughThePostgresPortCanBeTimedOut() throws Exception {
+    String url =
+        "jdbc:postgresql://"
+            + cluster.file().postgres().getFirst()
+            + "/greedy?user=a&preferQueryMode=simple";
+    try (Connection connection = new Driver().connect(url, new Properties());
+        var statement = connection.createStatement()) {
+      statement.execute("SET statement_timeout = '500 ms'");
+      assertThatThrownBy(() -> statement.execute("SELECT repeat('a', 4000000) ~ '(a?){500}b'"))
+          .hasMessageContaining("statement timeout");
+    }
+  }
+
   /** Each would hold the gateway's own thread for minutes. */
   @ParameterizedTest
   @ValueSource(
@@ -189,6 +203,17 @@ class MemoryCapTest {
     } finally {
       client.execute(null, "ALTER DATABASE greedy SET (statement_timeout = 0)");
     }
+  }
+
+  @Test
+  void aRowThatIsLargerThanTheHeapOnceItIsEncoded() throws IOException {
+    String select =
+        "SELECT "
+            + "s, ".repeat(999)
+            + "s FROM (SELECT repeat(farm, 300000) AS s FROM m LIMIT 1) x";
+
+    assertThat(TallowClient.retrying(() -> client.sql("greedy", select)).error())
+        .contains("more than its limit");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tallow.check.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
@@ -63,7 +65,8 @@ final class Hostile extends Scenario {
     Set<String> leases = Set.copyOf(run.admin().texts(LEASES));
     Active hostility = run.faults().declare("hostile tenant", run.testbed().nodes());
     try (var requests =
-        new PrintWriter(Files.newBufferedWriter(folder.resolveSibling("requests.txt")), true)) {
+        new PrintWriter(
+            Files.newOutputStream(folder.resolveSibling("requests.txt")), true, UTF_8)) {
       boolean unharmed = true;
       for (long next = seed; next < seed + seeds && unharmed; next++) {
         playSeed(run, next, requests);

@@ -111,12 +111,9 @@ final class JsonColumn {
   }
 
   /** The most that {@link #write} needs for any of the first rows. */
-  int widest(int rows) {
-    int longest = 0;
-    for (int row = 0; vector instanceof Vector.Texts texts && row < rows; row++) {
-      longest = Math.max(longest, texts.isNull(row) ? 0 : texts.get(row).length());
-    }
-    return LONGEST_OTHER + LONGEST_ESCAPE * longest;
+  int widest() {
+    return LONGEST_OTHER
+        + (vector instanceof Vector.Texts texts ? LONGEST_ESCAPE * texts.longest() : 0);
   }
 
   int write(int row, byte[] out, int at) {

@@ -41,7 +41,7 @@ final class JsonResult {
     widestRow = ",[]".length();
     for (int i = 0; i < values.length; i++) {
       values[i] = new JsonColumn(columns.get(i).type(), next.columns().get(i));
-      widestRow = Math.addExact(widestRow, values[i].widest(next.size()));
+      widestRow = Math.addExact(widestRow, values[i].widest());
     }
   }
 

@@ -1,7 +1,5 @@
 package io.tallow.gateway.query;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Errand;
 import io.tallow.gateway.routing.Router;
@@ -9,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -129,7 +128,8 @@ final class RunningStatement {
     renewPatience();
     setTimer();
     CompletableFuture<T> done = new CompletableFuture<>();
-    resume(completedFuture(work))
+    CompletableFuture<Done> begun = new CompletableFuture<>();
+    resume(begun)
         .thenCompose(_ -> {
           hold(0);
           return work.get();
@@ -141,6 +141,8 @@ final class RunningStatement {
           // In a turn of its own, so that what the client does next is not charged to this one.
           turns.execute(() -> complete(done, value, failure));
         });
+    // Only now: on a free loop the turn runs at once, and the work must be inside it.
+    begun.complete(Done.DONE);
     return done;
   }
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Values {
   private static final char NULL_ELEMENT = '-';
 
+  private static final long WORK_PER_PACKED_CHARACTER = 4;
+
   private Values() {}
 
   public static @Nullable Object at(ValueType type, Vector vector, int row) {
@@ -58,6 +60,7 @@ public final class Values {
   }
 
   public static Object unpack(ValueType type, String packed) {
+    TextLimits.read(type == ValueType.TEXT ? 0 : WORK_PER_PACKED_CHARACTER * packed.length());
     return switch (type) {
       case TEXT -> packed;
       case NUMERIC -> Numerics.ofPlainText(packed);

@@ -74,10 +74,24 @@ public sealed interface Vector {
       String previous = null;
       for (int row = 0; row < size; row++) {
         String text = values[row];
-        characters += text == null || text.equals(previous) ? 0 : text.length();
-        previous = text;
+        if (text != null && text.equals(previous)) {
+          // An equal copy would take memory that is not counted.
+          values[row] = previous;
+        } else {
+          characters += text == null ? 0 : text.length();
+          previous = text;
+        }
       }
       return size + characters / 16;
+    }
+
+    public int longest() {
+      int longest = 0;
+      for (int row = 0; row < size; row++) {
+        String text = values[row];
+        longest = text == null ? longest : Math.max(longest, text.length());
+      }
+      return longest;
     }
 
     /** The text of a row that is not null. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
@@ -29,6 +30,11 @@ public final class Execution {
 
   /** What even the smallest step costs, so that very many of them give way too. */
   private static final long VALUES_IN_ANY_STEP = 200;
+
+  /** A value stands for 32 bytes, and a character may be escaped as six. */
+  private static final long CHARACTERS_PER_VALUE = 4;
+
+  private static final long VALUES_IN_A_PIECE = 64 << 10;
 
   private final Session session;
   private final SqlLimits limits;
@@ -62,7 +68,19 @@ public final class Execution {
   /** The next page of the result. Time that the client takes in between is not the query's. */
   public CompletableFuture<Page> next() {
     startNanos = backend().nanoTime();
-    return output.next().thenCompose(this::confirmed);
+    return output.next().thenApply(this::holdWhileSent).thenCompose(this::confirmed);
+  }
+
+  /** A client may take its time, and a page is encoded in pieces of at least one whole row. */
+  private Page holdWhileSent(Page page) {
+    long rowCharacters = 0;
+    for (Vector column : page.columns()) {
+      rowCharacters += column instanceof Vector.Texts texts ? texts.longest() : 0;
+    }
+    long piece = Math.min(VALUES_IN_A_PIECE, page.size() * rowCharacters / CHARACTERS_PER_VALUE);
+    backend()
+        .hold(valuesHeld + HeldRows.valuesIn(page) + piece + rowCharacters / CHARACTERS_PER_VALUE);
+    return page;
   }
 
   /** Runs the plan for its statistics, and returns the number of rows. */

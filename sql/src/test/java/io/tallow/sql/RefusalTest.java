@@ -35,7 +35,6 @@ class RefusalTest {
           SELECT to_number(farm, '99') FROM fleet @ to_number
           SELECT 1::jsonb @ jsonb
           SELECT 1 <-> 2 @ operator <->
-          SELECT * FROM pg_catalog.pg_class @ pg_catalog
           SELECT date_bin('1 month', time) FROM fleet @ time_bucket
           SELECT date_bin('0 s', time) FROM fleet @ greater than zero
           SELECT locf(max(power)) FROM fleet @ time_bucket_gapfill

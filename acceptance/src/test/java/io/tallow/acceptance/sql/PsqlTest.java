@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(SqlCluster.Provider.class)
 class PsqlTest {
@@ -48,20 +49,67 @@ class PsqlTest {
 
   @Test
   void carriesOnAfterErrorsThatNameTheirCause() throws IOException {
-    assertThat(
-            run(
-                "SELECT * FROM nowhere",
-                "DELETE FROM t",
-                "-- only a comment",
-                "\\dt",
-                "SELECT 'alive'"))
+    assertThat(run("SELECT * FROM nowhere", "DELETE FROM t", "-- only a comment", "SELECT 'alive'"))
         .isEqualTo(
             """
             ERROR:  table "nowhere" does not exist
             ERROR:  DELETE is not supported
-            ERROR:  pg_catalog is not supported: use SHOW TABLES, DESCRIBE or information_schema
             alive
             """);
+  }
+
+  @Test
+  void describesAndCopiesTables(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("rows.csv");
+    run(WithSampleTables.STATEMENTS);
+    assertThat(
+            run("\\d", "\\d readings", "\\sv busy", "\\dn", "\\pset tuples_only off", "\\d assets"))
+        .isEqualTo(
+            """
+            public|assets|table|operator
+            public|busy|view|operator
+            public|readings|table|operator
+            time|timestamp with time zone||not null|
+            farm|text|||
+            turbine|text|||
+            power|double precision|||
+            status|bigint|||
+            CREATE OR REPLACE VIEW public.busy AS
+            SELECT turbine, power FROM readings WHERE power > 0
+            public|operator
+            Table "public.assets"
+            Column|Type|Collation|Nullable|Default
+            turbine|text||not null|
+            rated|double precision|||
+            Indexes:
+                "assets_pkey" PRIMARY KEY, btree (turbine)
+            """);
+    assertThat(
+            run(
+                "\\l+",
+                "\\d+",
+                "\\d+ readings",
+                "\\d+ busy",
+                "\\d assets_pkey",
+                "\\d pg_class",
+                "\\di+",
+                "\\dv",
+                "\\df",
+                "\\du",
+                "\\dx",
+                "\\dp",
+                "\\dT",
+                "\\ds",
+                "\\dconfig *zone"))
+        .contains("timezone|UTC")
+        .doesNotContain("ERROR");
+    assertThat(
+            run(
+                "\\copy readings TO " + file + " CSV HEADER",
+                "TRUNCATE readings",
+                "\\copy readings FROM " + file + " CSV HEADER",
+                "TABLE busy"))
+        .isEqualTo("COPY 1\nTRUNCATE TABLE\nCOPY 1\na1|817.6\n");
   }
 
   private String run(String... commands) throws IOException {

@@ -1,6 +1,8 @@
 package io.tallow.acceptance.sql;
 
+import io.tallow.client.Programs;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +13,9 @@ import org.opentest4j.TestAbortedException;
 /** Finds the outside programs that tests need, and skips a test whose program is missing. */
 final class Tools {
   private static final Path DEBIAN_POSTGRES = Path.of("/usr/lib/postgresql");
+
+  /** Debian installs its modules for this Python, and not for another on the path. */
+  private static final String PYTHON = "/usr/bin/python3";
 
   private Tools() {}
 
@@ -27,6 +32,20 @@ final class Tools {
         .filter(Files::isExecutable)
         .findFirst()
         .orElseThrow(() -> skipped(program + " is missing: install the package " + debianPackage));
+  }
+
+  /** Runs one of this package's scripts, which needs modules that Debian packs as python3-NAME. */
+  static String python(String script, List<String> modules, String... arguments)
+      throws IOException {
+    for (String module : modules) {
+      try {
+        Programs.run(List.of(PYTHON, "-c", "import " + module));
+      } catch (IOException missing) {
+        throw skipped(module + " is missing: install the package python3-" + module);
+      }
+    }
+    String path = Path.of(URI.create(Tools.class.getResource(script).toString())).toString();
+    return Programs.run(Stream.concat(Stream.of(PYTHON, path), Stream.of(arguments)).toList());
   }
 
   /** The exception that makes JUnit skip a test. */

@@ -1,5 +1,6 @@
 """Checks what psycopg 2 or 3 sees. Arguments: the driver's module, and a database's URL."""
 import importlib
+import io
 import sys
 from datetime import datetime, timedelta, timezone
 from typing import Any
@@ -45,6 +46,26 @@ connection.rollback()
 
 cursor.executemany(INSERT, [(time + timedelta(seconds=second), 1.5) for second in range(50)])
 expect(cursor.rowcount, 50)
+connection.commit()
+
+expect(rows("SELECT relname, relnatts FROM pg_class WHERE relkind = 'r' AND relnamespace = %s::regnamespace"
+            " ORDER BY 1", "public"), [("fine", 2), ("turbines", 4)])
+expect(rows("SELECT max(time) - min(time) FROM turbines"), [(timedelta(seconds=49),)])
+with connection.cursor("on_server") as named:
+    named.execute("SELECT generate_series(1, %s)", (5000,))
+    named.scroll(2)
+    expect(named.fetchmany(2), [(3,), (4,)])
+    expect(len(list(named)), 4996)
+cursor.execute("CREATE TABLE assets (turbine TEXT PRIMARY KEY, rated FLOAT8)")
+if sys.argv[1] == "psycopg":
+    with cursor.copy("COPY assets FROM STDIN") as copy:
+        copy.write_row(("t\t01", 2050))
+    with cursor.copy("COPY assets TO STDOUT (FORMAT BINARY)") as copy:
+        copy.set_types(["text", "float8"])
+        expect(list(copy.rows()), [("t\t01", 2050)])
+else:
+    cursor.copy_from(io.StringIO("t\\t01\t2050\n"), "assets")
+expect(rows("SELECT * FROM assets"), [("t\t01", 2050)])
 connection.commit()
 
 if sys.argv[1] == "psycopg":

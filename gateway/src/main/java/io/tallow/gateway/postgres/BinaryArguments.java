@@ -8,6 +8,7 @@ import io.tallow.model.expression.Numerics;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.Errors;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -27,15 +28,15 @@ final class BinaryArguments {
   private BinaryArguments() {}
 
   static String toText(int oid, byte[] value) {
-    WireType type = WireType.withOid(oid);
+    PgType type = PgType.withOid(oid);
     if (type == null) {
       throw Errors.unsupported("a binary parameter of the type with id " + oid);
     }
     return oid == type.arrayOid ? array(type, new Message('B', value)) : scalar(type, value);
   }
 
-  private static String scalar(WireType type, byte[] value) {
-    if (type.length >= 0 && value.length != type.length) {
+  private static String scalar(PgType type, byte[] value) {
+    if (type.length >= 0 && type != PgType.NAME && value.length != type.length) {
       throw Message.violation("incorrect binary data format in a parameter");
     }
     Message fields = new Message('B', value);
@@ -45,7 +46,8 @@ final class BinaryArguments {
       case FLOAT4 -> Float.toString(Float.intBitsToFloat(fields.integer()));
       case FLOAT8 -> Double.toString(Double.longBitsToDouble(fields.longInteger()));
       case NUMERIC -> numeric(fields);
-      case TEXT, VARCHAR -> Message.decodeText(value);
+      case OID -> Integer.toUnsignedString(fields.integer());
+      case TEXT, VARCHAR, BPCHAR, NAME -> Message.decodeText(value);
       case DATE -> date(fields.integer());
       case TIME -> clock(fields.longInteger());
       case TIMESTAMP -> time(fields.longInteger(), "");
@@ -64,7 +66,7 @@ final class BinaryArguments {
     long day =
         days == Integer.MAX_VALUE
             ? Dates.INFINITY
-            : days == Integer.MIN_VALUE ? Dates.MINUS_INFINITY : days + WireType.EPOCH_DAY;
+            : days == Integer.MIN_VALUE ? Dates.MINUS_INFINITY : days + BinaryFormat.EPOCH_DAY;
     return ValueText.format(ValueType.DATE, day, ZoneOffset.UTC);
   }
 
@@ -89,13 +91,17 @@ final class BinaryArguments {
     int weight = (short) fields.unsignedShort();
     int sign = fields.unsignedShort();
     int scale = fields.unsignedShort();
-    if (sign == WireType.NAN || sign == WireType.INFINITY || sign == WireType.MINUS_INFINITY) {
-      return sign == WireType.NAN ? "NaN" : sign == WireType.INFINITY ? "Infinity" : "-Infinity";
+    if (sign == BinaryFormat.NAN
+        || sign == BinaryFormat.INFINITY
+        || sign == BinaryFormat.MINUS_INFINITY) {
+      return sign == BinaryFormat.NAN
+          ? "NaN"
+          : sign == BinaryFormat.INFINITY ? "Infinity" : "-Infinity";
     }
     if (count > MOST_NUMERIC_DIGITS
         || Math.abs(weight) > MOST_NUMERIC_DIGITS
         || scale > Numerics.MOST_DIGITS
-        || (sign & ~WireType.NEGATIVE) != 0) {
+        || (sign & ~BinaryFormat.NEGATIVE) != 0) {
       throw new TallowException(ErrorCode.OUT_OF_RANGE, "a numeric parameter is out of range");
     }
     BigDecimal number = BigDecimal.ZERO;
@@ -103,10 +109,10 @@ final class BinaryArguments {
       number = number.add(BigDecimal.valueOf(fields.unsignedShort(), 4 * (i - weight)));
     }
     number = number.setScale(scale, RoundingMode.DOWN);
-    return (sign == WireType.NEGATIVE ? number.negate() : number).toPlainString();
+    return (sign == BinaryFormat.NEGATIVE ? number.negate() : number).toPlainString();
   }
 
-  private static String array(WireType elements, Message fields) {
+  private static String array(PgType elements, Message fields) {
     int dimensions = fields.integer();
     if (dimensions < 0 || dimensions > 1) {
       throw Errors.unsupported("an array of several dimensions");

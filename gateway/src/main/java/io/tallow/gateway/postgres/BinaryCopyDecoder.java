@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import io.tallow.sql.pgcatalog.PgType;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ final class BinaryCopyDecoder extends CopyDecoder {
   private static final byte[] HEADER =
       CopyEncoder.BINARY_HEADER.getBytes(StandardCharsets.ISO_8859_1);
 
-  private final List<WireType> types;
+  private final List<PgType> types;
   private boolean begun;
 
-  BinaryCopyDecoder(List<WireType> types) {
+  BinaryCopyDecoder(List<PgType> types) {
     this.types = types;
   }
 
@@ -79,7 +80,7 @@ final class BinaryCopyDecoder extends CopyDecoder {
   private List<@Nullable String> row(ByteBuffer input) {
     input.getShort();
     List<@Nullable String> cells = new ArrayList<>(types.size());
-    for (WireType type : types) {
+    for (PgType type : types) {
       int size = input.getInt();
       byte[] value = new byte[Math.max(0, size)];
       input.get(value);

@@ -7,6 +7,7 @@ import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.Numerics;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.pgcatalog.PgType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,23 +26,23 @@ final class BinaryResults {
     if (value instanceof List<?> elements) {
       return array(type.element(), elements);
     }
-    WireType wire = WireType.of(type);
+    PgType wire = PgType.of(type);
     ByteBuffer bytes = ByteBuffer.allocate(Math.max(0, wire.length));
     return (switch (wire) {
           case BOOL -> bytes.put(((Long) value).byteValue());
           case INT2 -> bytes.putShort(((Long) value).shortValue());
-          case INT4 -> bytes.putInt(((Long) value).intValue());
+          case INT4, OID -> bytes.putInt(((Long) value).intValue());
           case INT8 -> bytes.putLong((Long) value);
           case FLOAT4 -> bytes.putFloat(((Double) value).floatValue());
           case FLOAT8 -> bytes.putDouble((Double) value);
           case NUMERIC ->
               numeric(
                   value instanceof Long whole ? Numerics.ofInteger(type, whole) : (Number) value);
-          case TEXT, VARCHAR -> ByteBuffer.wrap(((String) value).getBytes(UTF_8));
+          case TEXT, VARCHAR, BPCHAR, NAME -> ByteBuffer.wrap(((String) value).getBytes(UTF_8));
           case DATE -> bytes.putInt(date((Long) value));
           case TIME -> bytes.putLong((Long) value / Timestamps.MICROSECOND);
           case TIMESTAMP, TIMESTAMPTZ ->
-              bytes.putLong((Long) value / Timestamps.MICROSECOND - WireType.EPOCH_MICROS);
+              bytes.putLong((Long) value / Timestamps.MICROSECOND - BinaryFormat.EPOCH_MICROS);
           case INTERVAL -> {
             Interval interval = (Interval) value;
             yield bytes
@@ -55,7 +56,7 @@ final class BinaryResults {
 
   private static int date(long day) {
     return Dates.isFinite(day)
-        ? (int) (day - WireType.EPOCH_DAY)
+        ? (int) (day - BinaryFormat.EPOCH_DAY)
         : Math.clamp(day, Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
@@ -67,8 +68,8 @@ final class BinaryResults {
       double special = value.doubleValue();
       int sign =
           Double.isNaN(special)
-              ? WireType.NAN
-              : special > 0 ? WireType.INFINITY : WireType.MINUS_INFINITY;
+              ? BinaryFormat.NAN
+              : special > 0 ? BinaryFormat.INFINITY : BinaryFormat.MINUS_INFINITY;
       return ByteBuffer.allocate(Long.BYTES).putInt(0).putShort((short) sign);
     }
     int fractionGroups = Math.ceilDiv(number.scale(), GROUP);
@@ -81,7 +82,7 @@ final class BinaryResults {
     }
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + count * Short.BYTES);
     bytes.putShort((short) count).putShort((short) weight);
-    bytes.putShort((short) (number.signum() < 0 ? WireType.NEGATIVE : 0));
+    bytes.putShort((short) (number.signum() < 0 ? BinaryFormat.NEGATIVE : 0));
     bytes.putShort((short) number.scale());
     for (int i = 0; i < count; i++) {
       bytes.putShort((short) Integer.parseInt(digits, i * GROUP, (i + 1) * GROUP, 10));
@@ -99,7 +100,7 @@ final class BinaryResults {
     }
     // The dimensions, whether it has nulls and its elements' type, then its length and first index.
     ByteBuffer bytes = ByteBuffer.allocate(size).putInt(elements.isEmpty() ? 0 : 1);
-    bytes.putInt(encoded.contains(null) ? 1 : 0).putInt(WireType.of(type).oid);
+    bytes.putInt(encoded.contains(null) ? 1 : 0).putInt(PgType.of(type).oid);
     if (!elements.isEmpty()) {
       bytes.putInt(elements.size()).putInt(1);
     }

@@ -13,6 +13,7 @@ import io.tallow.model.expression.VectorBuilder;
 import io.tallow.sql.Load;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.CopyFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ final class CopyIn {
     columns = emptyColumns();
     decoder =
         format.kind() == CopyFormat.Kind.BINARY
-            ? new BinaryCopyDecoder(types.stream().map(WireType::of).toList())
+            ? new BinaryCopyDecoder(types.stream().map(PgType::of).toList())
             : new TextCopyDecoder(format, load.columns().stream().map(Column::name).toList());
   }
 

@@ -4,6 +4,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Description;
 import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
@@ -82,7 +83,7 @@ final class Prepared {
             : binary
                 ? BinaryArguments.toText(at(agreedTypes, index), value)
                 : Message.decodeText(value);
-    WireType declared = WireType.withOid(at(declaredTypes, index));
+    PgType declared = PgType.withOid(at(declaredTypes, index));
     if (declared == null) {
       return new Argument(null, text);
     }
@@ -98,9 +99,9 @@ final class Prepared {
     }
     List<Integer> types = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      WireType implied = WireType.of(description.parameters().getOrDefault(i, ValueType.TEXT));
+      PgType implied = PgType.of(description.parameters().getOrDefault(i, ValueType.TEXT));
       int impliedOid = description.arrays().contains(i) ? implied.arrayOid : implied.oid;
-      types.add(WireType.withOid(at(declaredTypes, i)) == null ? impliedOid : at(declaredTypes, i));
+      types.add(PgType.withOid(at(declaredTypes, i)) == null ? impliedOid : at(declaredTypes, i));
     }
     agreedTypes = types;
     shown(description.columns());

@@ -13,6 +13,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
+import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.CopyFormat;
 import java.util.List;
 import java.util.Objects;
@@ -97,8 +98,9 @@ final class Replies {
         body -> {
           body.writeShort(columns.size());
           for (int i = 0; i < columns.size(); i++) {
-            WireType type = WireType.ofResult(columns.get(i).type());
-            // No table or column is named, or pgjdbc would look them up in pg_catalog.
+            PgType type = PgType.of(columns.get(i).type());
+            // No table is named: pgjdbc would look it up, which fails while the coordinators are
+            // away.
             writeText(body, columns.get(i).name()).writeInt(0).writeShort(0);
             boolean isArray = columns.get(i).type().isArray();
             body.writeInt(isArray ? type.arrayOid : type.oid);

@@ -8,6 +8,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.pgcatalog.PgType;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class RowEncoder implements RowWriter {
       // Text is the same in both formats.
       binary[i] =
           Message.isBinary(formats, i)
-              && (types[i].isArray() || WireType.ofResult(types[i]) != WireType.TEXT);
+              && (types[i].isArray() || PgType.of(types[i]) != PgType.TEXT);
     }
   }
 

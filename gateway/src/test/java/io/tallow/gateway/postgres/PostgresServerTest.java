@@ -11,6 +11,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.pgcatalog.PgType;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -167,9 +168,9 @@ class PostgresServerTest {
   @Test
   void damagedMessagesNeverCauseAnInternalError() {
     Random random = new Random(1);
-    List<WireType> types = List.of(WireType.values());
+    List<PgType> types = List.of(PgType.values());
     for (int round = 0; round < 3000; round++) {
-      WireType type = types.get(round % types.size());
+      PgType type = types.get(round % types.size());
       byte[] value = new byte[type.length > 0 && round % 4 > 0 ? type.length : random.nextInt(40)];
       random.nextBytes(value);
       byte[] batch =

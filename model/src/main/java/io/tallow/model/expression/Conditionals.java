@@ -1,6 +1,8 @@
 package io.tallow.model.expression;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -112,5 +114,19 @@ final class Conditionals {
       decide(allRows(open), Evaluator.evaluate(fallback, open));
       return values.build().take(positionOfRow);
     }
+  }
+
+  static Vector lookUp(Expression.Call call, Rows rows) {
+    Map<Expression, Expression> results = new HashMap<>();
+    for (int i = 1; i < call.arguments().size(); i += 2) {
+      results.putIfAbsent(call.argument(i), call.argument(i + 1));
+    }
+    Vector keys = Evaluator.evaluate(call.argument(0), rows);
+    VectorBuilder found = new VectorBuilder(call.type(), rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      Expression result = results.get(Expression.Constant.at(call.argument(0).type(), keys, row));
+      found.addValue(result == null ? null : Values.of((Expression.Constant) result));
+    }
+    return found.build();
   }
 }

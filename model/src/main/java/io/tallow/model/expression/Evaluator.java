@@ -58,6 +58,8 @@ public final class Evaluator {
       case NOT -> Conditionals.not(new Operands(call, rows));
       case IS_NULL -> Conditionals.isNull(evaluate(call.argument(0), rows));
       case CASE -> Conditionals.choose(call, rows);
+      case LABEL -> evaluate(call.argument(0), rows);
+      case LOOKUP -> Conditionals.lookUp(call, rows);
       case COALESCE -> Conditionals.coalesce(call, rows);
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           Comparisons.compare(call, rows);

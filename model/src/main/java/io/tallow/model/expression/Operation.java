@@ -23,6 +23,10 @@ public enum Operation {
   /** Pairs of condition and result, then the result when no condition holds. */
   CASE(CHOICE),
   COALESCE(CHOICE),
+  /** A value, and a constant that says how it is shown. It gives the value. */
+  LABEL(CHOICE),
+  /** A value, then pairs of a constant and the constant to give for it. Without a match, null. */
+  LOOKUP(CHOICE),
 
   EQUAL(COMPARISON),
   NOT_EQUAL(COMPARISON),

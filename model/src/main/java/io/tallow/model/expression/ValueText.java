@@ -32,7 +32,7 @@ public final class ValueText {
   public static String format(ValueType type, Object value, ZoneId zone) {
     return switch (type) {
       case BOOLEAN -> Boolean.toString((Long) value != 0);
-      case SMALLINT, INTEGER, BIGINT, TEXT, INTERVAL -> value.toString();
+      case SMALLINT, INTEGER, BIGINT, OID, TEXT, INTERVAL -> value.toString();
       case UNSIGNED -> Long.toUnsignedString((Long) value);
       case DOUBLE -> format((Double) value);
       case REAL -> withExponentFrom(6, Float.toString(((Double) value).floatValue()));
@@ -77,7 +77,7 @@ public final class ValueText {
   static Object read(ValueType type, String text, ZoneId zone) {
     return switch (type) {
       case BOOLEAN -> readBoolean(text);
-      case SMALLINT, INTEGER, BIGINT, UNSIGNED -> readInteger(type, text.strip());
+      case SMALLINT, INTEGER, BIGINT, OID, UNSIGNED -> readInteger(type, text.strip());
       case DOUBLE, REAL -> readDouble(type, text.strip());
       case NUMERIC -> readNumeric(text.strip());
       case TEXT -> text;

@@ -42,7 +42,11 @@ public enum ValueType {
   NUMERIC_ARRAY(NUMERIC),
   DATE_ARRAY(DATE),
   TIME_ARRAY(TIME),
-  LOCAL_TIMESTAMP_ARRAY(LOCAL_TIMESTAMP);
+  LOCAL_TIMESTAMP_ARRAY(LOCAL_TIMESTAMP),
+
+  /** The id of an object in pg_catalog. It is a bigint to all but drivers. */
+  OID("oid", Storage.LONGS),
+  OID_ARRAY(OID);
 
   /** Which kind of {@link Vector} holds the values. */
   public enum Storage {
@@ -92,7 +96,7 @@ public enum ValueType {
   }
 
   public boolean isInteger() {
-    return this == BIGINT || this == INTEGER || this == UNSIGNED || this == SMALLINT;
+    return this == BIGINT || this == INTEGER || this == UNSIGNED || this == SMALLINT || this == OID;
   }
 
   public boolean isNumber() {

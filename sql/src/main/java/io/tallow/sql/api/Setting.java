@@ -8,6 +8,7 @@ import io.tallow.sql.syntax.Errors;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
   private static final int LONGEST_VALUE = 1024;
   private static final String ON = "on|true|t|yes|y|1";
   private static final String OFF = "off|false|f|no|n|0";
-  private static final String NO_TABLES = "(\"?\\$user\"?|\"?pg_catalog\"?)";
+  private static final String SCHEMA = "\"?(\\$user|pg_catalog|public)\"?";
 
   private static final Map<String, Setting> ALL =
       Map.ofEntries(
@@ -50,11 +51,12 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
           entry("intervalstyle", fixed("postgres", "postgres")),
           entry("jit", fixed("off", OFF)),
           entry("lock_timeout", fixed("0", "0")),
-          entry(
-              "search_path",
-              fixed(
-                  "public",
-                  "(" + NO_TABLES + " *, *){0,2}\"?public\"?( *, *" + NO_TABLES + "){0,2}")),
+          entry("max_identifier_length", fixed("1024", "1024")),
+          entry("max_index_keys", fixed("32", "32")),
+          entry("role", fixed("none", "none")),
+          entry("row_security", fixed("on", ON)),
+          // Names are always found in these, and there are no others.
+          entry("search_path", fixed("public", SCHEMA + "( *, *" + SCHEMA + "){0,5}")),
           entry("server_encoding", fixed("UTF8", "utf8")),
           entry(
               "server_version",
@@ -65,6 +67,10 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
           entry(Settings.TIMEOUT, readBy("0", Settings::timeoutNanos)),
           entry("synchronous_commit", fixed("on", ON)),
           entry(Settings.ZONE, readBy("UTC", Settings::sessionZone)));
+
+  static Set<String> names() {
+    return ALL.keySet();
+  }
 
   /** A transaction's mode takes the same values as its default. */
   static Setting named(String name) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What SET changes and SHOW shows. Names are in lower case. */
 public final class Settings {
@@ -53,6 +54,10 @@ public final class Settings {
   /** Whether this belongs to one transaction. Its default is a setting too. */
   public static boolean isMode(String name) {
     return MODES.contains(name);
+  }
+
+  public static List<String> names() {
+    return Stream.concat(Setting.names().stream(), MODES.stream()).sorted().toList();
   }
 
   public String get(String name) {
@@ -115,6 +120,12 @@ public final class Settings {
   String checked(String name, String value) {
     if (name.equals(USER) && !value.equals(get(USER))) {
       throw Errors.unsupported("becoming another user without connecting with its token");
+    }
+    // postgres_fdw cannot ask for less. It gets what any session does, and SHOW says so.
+    if (name.equals(ISOLATION)
+        && value.equals("repeatable read")
+        && get("application_name").equals("postgres_fdw")) {
+      return "read committed";
     }
     return Setting.named(name).read(name, value);
   }

@@ -48,8 +48,11 @@ final class ArrayFunctions {
 
   Expression element(Syntax.Subscript subscript) {
     Expression array = array(binder.bind(subscript.array()), "a subscript");
-    return Calls.call(
-        Operation.ELEMENT, array.type().element(), array, index(subscript.index(), 0));
+    Expression index = index(subscript.index(), 0);
+    if (Label.of(array) == Label.VECTOR) {
+      index = Calls.call(Operation.ADD, BIGINT, index, Calls.integer(1));
+    }
+    return Calls.call(Operation.ELEMENT, array.type().element(), array, index);
   }
 
   Expression slice(Syntax.Slice slice) {

@@ -6,6 +6,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
@@ -35,6 +36,14 @@ final class Binder {
 
   Context context() {
     return context;
+  }
+
+  Tables tables() {
+    Tables tables = place.scope().tables();
+    if (tables == null) {
+      throw Errors.unsupported("reading the catalog in this place");
+    }
+    return tables;
   }
 
   Grouping grouping() {
@@ -74,7 +83,8 @@ final class Binder {
           case Syntax.Array array -> new ArrayFunctions(this).listed(array, null);
           case Syntax.Subscript subscript -> new ArrayFunctions(this).element(subscript);
           case Syntax.Slice slice -> new ArrayFunctions(this).slice(slice);
-          case Syntax.Row _, Syntax.Field _ -> throw Errors.unsupported("a row as a value");
+          case Syntax.Field field -> new CatalogValues(this).field(field);
+          case Syntax.Row _ -> throw Errors.unsupported("a row as a value");
           case Syntax.NamedArgument _ -> throw Errors.unsupported("a named argument");
         };
     context.charge(bound, 0);
@@ -153,7 +163,10 @@ final class Binder {
 
   /** Converts as CAST does, in the session's zone. */
   Expression convert(Expression value, ValueType type) {
-    return Calls.cast(value, type, context.zone());
+    Label label = type == ValueType.TEXT ? Label.of(value) : null;
+    return label != null
+        ? new CatalogValues(this).text(label, Label.strip(value))
+        : Calls.cast(value, type, context.zone());
   }
 
   Expression convert(Syntax syntax, Expression value, ValueType type) {

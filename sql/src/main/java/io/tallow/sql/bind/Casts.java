@@ -28,6 +28,9 @@ final class Casts {
 
   static Expression bind(Binder binder, Syntax.Cast cast) {
     TypeName target = cast.type();
+    if (target.name().startsWith("reg") && !target.array()) {
+      return new CatalogValues(binder).cast(cast.value(), target);
+    }
     ValueType type = target.type();
     Syntax syntax = cast.value();
     if (type.isArray() && (target.fields() != null || !target.modifiers().isEmpty())) {
@@ -44,7 +47,8 @@ final class Casts {
     } else if (target.fields() != null && text != null) {
       value = Values.constant(type, IntervalText.parse(text, target.fields()));
     } else {
-      value = binder.convert(binder.bindPreferring(syntax, type), type);
+      value = binder.bindPreferring(syntax, type);
+      value = binder.convert(type.isNumber() ? Label.strip(value) : value, type);
     }
     return withModifiers(withFields(value, target.fields()), target);
   }
@@ -88,6 +92,9 @@ final class Casts {
     }
     if (value.type() != TEXT) {
       return withPrecision(value, first);
+    }
+    if (target.name().equals("bpchar") && first > 1) {
+      throw Errors.unsupported("type CHAR with a length, whose values are padded,");
     }
     if (first < 1) {
       throw Errors.invalid("length for type varchar must be at least 1");

@@ -6,7 +6,6 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
-import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.From;
@@ -66,12 +65,18 @@ final class FromBinder {
       case Tables.Stored(TableSchema table, int regions) ->
           Relation.of(scope.ids().table(table, regions));
       case Tables.Viewed viewed -> ViewBinder.use(scope, viewed);
-      case Tables.Listed(SystemTable rows) -> Relation.of(rows, scope.ids());
+      case Tables.Listed rows -> Relation.of(rows, scope.ids());
     };
   }
 
   /** A function's one column is named after its alias. */
   private static Relation function(Scope lateral, From.Function function, Name alias) {
+    if (function.call().name().equals("pg_get_keywords")) {
+      return table(
+              lateral,
+              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)))
+          .as(new TableName(null, alias), List.of());
+    }
     Clause clause = new Clause(lateral.inner(Relation.oneRow()));
     Binder binder = clause.binder("functions in FROM");
     SetFunctions series = new SetFunctions(lateral.ids());

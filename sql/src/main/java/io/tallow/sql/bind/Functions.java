@@ -15,6 +15,8 @@ import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +74,16 @@ final class Functions {
       case "current_database", "current_catalog" ->
           withoutArguments(new Constant(TEXT, null, binder.context().session().database()));
       case "current_schema" -> withoutArguments(Constant.of("public"));
-      case "current_user", "session_user" -> withoutArguments(setting("session_authorization"));
-      case "current_setting" -> setting(arguments.expect(1, 1).text(0, "timezone"));
+      case "current_user", "current_role", "session_user" ->
+          withoutArguments(setting("session_authorization"));
+      case "current_setting" -> currentSetting();
       default -> {
         if (Overloads.exists(name)) {
           yield Overloads.bind(binder, name, call.arguments());
+        }
+        Expression onCatalog = new CatalogFunctions(arguments).bind();
+        if (onCatalog != null) {
+          yield onCatalog;
         }
         Expression onArrays = new ArrayFunctions(binder).bind(arguments);
         yield onArrays == null ? new TimeFunctions(arguments).bind() : onArrays;
@@ -95,6 +102,18 @@ final class Functions {
 
   private Expression setting(String name) {
     return Constant.of(binder.context().session().settings().get(name.toLowerCase(Locale.ROOT)));
+  }
+
+  /** With a second argument that is true, an unknown name gives null. */
+  private Expression currentSetting() {
+    Expression name = arguments.expect(1, 2).get(0, TEXT);
+    if (name instanceof Constant
+        && (arguments.count() == 1 || arguments.constant(1, Constant.TRUE).asLong() == 0)) {
+      return setting(arguments.text(0, "timezone"));
+    }
+    List<Expression> pairs = new ArrayList<>(List.of(Calls.call(Operation.LOWER, TEXT, name)));
+    Settings.names().forEach(each -> Collections.addAll(pairs, Constant.of(each), setting(each)));
+    return Calls.call(Operation.LOOKUP, TEXT, pairs);
   }
 
   private Expression nullIf() {

@@ -10,7 +10,6 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -46,6 +45,13 @@ final class Operators {
       case "in" -> in(operands);
       case "case" -> choice(operands);
       case "like", "ilike" -> like(operands, symbol.equals("ilike"));
+      case "~~", "~~*", "!~~", "!~~*" -> {
+        Expression like =
+            like(
+                List.of(operands.get(0), operands.get(1), new Syntax.Untyped("\\")),
+                symbol.endsWith("*"));
+        yield symbol.startsWith("!") ? not(like) : like;
+      }
       case "~", "~*", "!~", "!~*" -> matches(operands, symbol);
       case "similar to" -> similar(operands);
       case "||" -> concatenate(operands);
@@ -157,9 +163,8 @@ final class Operators {
     if (left.type() != TEXT && right.type() != TEXT) {
       throw Overloads.noSuchOperator("||", List.of(left.type().sqlName(), right.type().sqlName()));
     }
-    ZoneId zone = binder.context().zone();
     return Calls.call(
-        Operation.CONCATENATE, TEXT, Calls.cast(left, TEXT, zone), Calls.cast(right, TEXT, zone));
+        Operation.CONCATENATE, TEXT, binder.convert(left, TEXT), binder.convert(right, TEXT));
   }
 
   static Expression not(Expression condition) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.syntax.Body;
@@ -13,7 +14,18 @@ public final class QueryBinder {
   private QueryBinder() {}
 
   public static Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
-    return bind(new Scope(context, tables, ids, null, Relation.oneRow(), null), query);
+    Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
+    Relation rows = bind(scope, query);
+    if (rows.columns().stream().allMatch(column -> Label.of(column.value()) == null)) {
+      return rows;
+    }
+    Binder binder = new Clause(scope).binder("SELECT");
+    return Relation.of(
+        rows.node(),
+        rows.names(),
+        rows.values().stream()
+            .map(value -> Label.of(value) == null ? value : binder.convert(value, ValueType.TEXT))
+            .toList());
   }
 
   static Relation bind(Scope outer, Query query) {

@@ -5,7 +5,8 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.sql.api.ResultColumn;
-import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.pgcatalog.CatalogTable;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -60,10 +61,17 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
         visible.stream().map(table::column).toList());
   }
 
-  static Relation of(SystemTable table, ColumnIds ids) {
+  static Relation of(Tables.Listed table, ColumnIds ids) {
     List<Column> columns = table.columns().stream().map(each -> ids.next(each.type())).toList();
     List<String> names = table.columns().stream().map(ResultColumn::name).toList();
-    return of(new Node.Values(columns, table.toPage()), names, columns);
+    List<Expression> values = new ArrayList<>(columns);
+    CatalogTable definition = table.definition();
+    for (int i = 0; definition != null && i < values.size(); i++) {
+      if (definition.fields().get(i).vector()) {
+        values.set(i, Label.VECTOR.on(values.get(i)));
+      }
+    }
+    return of(new Node.Values(columns, table.rows()), names, values);
   }
 
   /** The source of a query without FROM. */
@@ -135,7 +143,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
           }
           Column column = ids.next(each.value.type());
           values.put(column, each.value);
-          return new Named(each.name, column);
+          return new Named(each.name, Label.carry(each.value, column));
         };
     UnaryOperator<List<Named>> change =
         all -> all.stream().map(each -> known.computeIfAbsent(each, compute)).toList();

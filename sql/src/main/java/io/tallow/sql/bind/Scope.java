@@ -2,7 +2,9 @@ package io.tallow.sql.bind;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.sql.api.Settings;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Nodes;
@@ -50,6 +52,11 @@ record Scope(
     Name name = reference.column();
     Relation.Named found =
         reference.table() == null ? find(name) : Relation.find(name, columnsOf(reference.table()));
+    if (found == null && reference.table() == null && name.equals(new Name("user", false))) {
+      // Not a reserved word here, since line protocol makes columns of this name.
+      return new Relation.Named(
+          "user", Expression.Constant.of(context.session().settings().get(Settings.USER)));
+    }
     if (found == null) {
       String hint =
           name.quoted()

@@ -64,7 +64,7 @@ final class SelectList {
   Relation over(Node rows, UnaryOperator<Expression> over) {
     List<Relation.Named> result = new ArrayList<>(columns.size());
     for (Relation.Named each : columns) {
-      Expression value = over.apply(each.value());
+      Expression value = Label.carry(each.value(), over.apply(each.value()));
       result.add(
           new Relation.Named(
               each.name(), value, value instanceof Constant ? each.untyped() : null));

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetFunctions {
   private static final Syntax ONE = new Syntax.Numeral("1");
+
+  /** It gives each element with its number, as a pair. */
+  private static final String EXPAND = "_pg_expandarray";
 
   private final ColumnIds ids;
   private final List<Expression> arrays = new ArrayList<>();
@@ -39,6 +43,7 @@ final class SetFunctions {
   static boolean givesRows(String function) {
     return function.equals("generate_series")
         || function.equals("unnest")
+        || function.equals(EXPAND)
         || function.equals("generate_subscripts");
   }
 
@@ -64,6 +69,15 @@ final class SetFunctions {
       }
       return List.of(valueColumn(asked.start().type()));
     }
+    if (call.name().equals(EXPAND)) {
+      Expression element =
+          value(binder, Syntax.Call.of("unnest", arguments.expect(1, 1).call().arguments()));
+      List<Expression> pair =
+          Stream.of(element, valueColumn(ValueType.BIGINT))
+              .map(each -> binder.require(each, ValueType.INTEGER, arguments.function()))
+              .toList();
+      return List.of(Label.PAIR.on(Calls.call(Operation.ARRAY, ValueType.INTEGER_ARRAY, pair)));
+    }
     boolean elements = call.name().equals("unnest");
     arguments.expect(elements ? 1 : 2, elements ? Syntax.DEEPEST : 2);
     if (series != null) {
@@ -76,10 +90,14 @@ final class SetFunctions {
       Syntax length = Syntax.Call.of("array_length", List.of(array, dimension));
       Expression count = binder.bind(length, ValueType.BIGINT, arguments.function());
       arrays.add(count);
-      Syntax subscript = new Syntax.Cast(index, TypeName.of("int4"));
+      Expression given = binder.bind(array);
+      boolean fromZero = !elements && Label.of(given) == Label.VECTOR;
+      Syntax subscript =
+          new Syntax.Cast(
+              fromZero ? Syntax.Operator.of("-", index, ONE) : index, TypeName.of("int4"));
       values.add(
           elements
-              ? binder.bind(new Syntax.Subscript(array, subscript))
+              ? binder.bind(new Syntax.Subscript(new Syntax.Bound(Label.strip(given)), subscript))
               : Expressions.onlyIf(
                   Expressions.test(Operation.LESS_OR_EQUAL, binder.bind(index), count),
                   binder.bind(subscript)));

@@ -25,7 +25,7 @@ final class Types {
   /** In each chain a type converts to the later ones by itself. */
   private static final List<List<ValueType>> CHAINS =
       List.of(
-          List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE),
+          List.of(SMALLINT, INTEGER, ValueType.OID, BIGINT, NUMERIC, REAL, DOUBLE),
           List.of(UNSIGNED, NUMERIC, REAL, DOUBLE),
           List.of(DATE, LOCAL_TIMESTAMP, TIMESTAMP),
           List.of(TIME, INTERVAL));

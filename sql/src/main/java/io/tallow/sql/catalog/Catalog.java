@@ -1,11 +1,14 @@
 package io.tallow.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.pgcatalog.CatalogTable;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
@@ -56,6 +59,31 @@ public final class Catalog {
     return database;
   }
 
+  Database readable(String name) {
+    backend.authorize(name, Backend.Access.READ);
+    return database(name);
+  }
+
+  /** Null for a name of users. Collectors make tables such as pg_settings, which come first. */
+  @Nullable CatalogTable catalogTable(TableName name) {
+    String text = name.name().text();
+    Name qualifier = name.qualifier();
+    if (name.isIn("pg_catalog") || name.isIn("information_schema")) {
+      CatalogTable table = CatalogTable.named(requireNonNull(qualifier).text(), text);
+      if (table == null) {
+        throw new TallowException(
+            ErrorCode.UNKNOWN_TABLE, qualifier.text() + " has no table " + name.name());
+      }
+      return table;
+    }
+    String own = session.database();
+    return qualifier == null
+            && text.startsWith("pg_")
+            && (own == null || find(own, name.name()) == null)
+        ? CatalogTable.named("pg_catalog", text)
+        : null;
+  }
+
   public @Nullable TableSchema find(String databaseName, Name table) {
     Database database = backend.database(databaseName);
     if (database == null) {
@@ -74,9 +102,7 @@ public final class Catalog {
   /** Why {@link #find} found nothing. */
   TallowException missing(String databaseName, Name table) {
     Database database = database(databaseName);
-    if (table.text().startsWith("pg_")) {
-      return Errors.noCatalog();
-    }
+
     boolean several = table.matches(backend.tables(database), TableSchema::name).size() > 1;
     return new TallowException(
         ErrorCode.UNKNOWN_TABLE,

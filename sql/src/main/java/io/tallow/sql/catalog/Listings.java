@@ -4,9 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueType;
@@ -15,10 +13,8 @@ import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.parse.Keywords;
-import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -26,9 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** The catalog as rows: SHOW, DESCRIBE and information_schema. */
+/** Runs SHOW and DESCRIBE. */
 public final class Listings {
   private final Session session;
   private final Backend backend;
@@ -46,7 +41,7 @@ public final class Listings {
           fresh(() -> sortedNames("database", backend.databases().stream().map(Database::name)));
       case Statement.ShowTables tables ->
           fresh(() -> {
-            Database database = readable(catalog.databaseName(tables.database()));
+            Database database = catalog.readable(catalog.databaseName(tables.database()));
             return sortedNames(
                 "table_name", backend.tables(database).stream().map(TableSchema::name));
           });
@@ -58,28 +53,6 @@ public final class Listings {
     };
   }
 
-  /** A table that holds no stored rows, or null if the name is not in a system schema. */
-  public @Nullable CompletableFuture<SystemTable> systemTable(TableName name) {
-    if (name.isIn("system")) {
-      return backend.systemTable(name.name().text());
-    }
-    if (name.isIn("pg_catalog")) {
-      throw Errors.noCatalog();
-    }
-    if (!name.isIn("information_schema")) {
-      return null;
-    }
-    return switch (name.name().text()) {
-      case "schemata" -> fresh(() -> InformationSchema.schemata(databasesInView()));
-      case "tables" -> fresh(() -> InformationSchema.tables(backend, databasesInView()));
-      case "columns" -> fresh(() -> InformationSchema.columns(backend, databasesInView()));
-      default ->
-          throw new TallowException(
-              ErrorCode.UNKNOWN_TABLE,
-              "information_schema has schemata, tables and columns, but not " + name.name());
-    };
-  }
-
   /** No region confirms a listing, so the coordinator must (S5). */
   private CompletableFuture<SystemTable> fresh(Supplier<SystemTable> listing) {
     return backend.refreshCatalog().thenApply(_ -> listing.get());
@@ -87,28 +60,15 @@ public final class Listings {
 
   private CompletableFuture<SystemTable> ofTable(
       TableName name, Function<TableSchema, SystemTable> listing) {
-    CompletableFuture<SystemTable> system = systemTable(name);
-    if (system != null) {
-      return system.thenApply(Listings::columnsOfSystemTable);
-    }
+
     return Replanning.run(
         session,
         tables -> {
-          SystemTable rows = listing.apply(tables.described(name));
+          Tables.Listed system = tables.listed(name);
+          SystemTable rows =
+              system != null ? columnsOfSystemTable(system) : listing.apply(tables.described(name));
           return () -> tables.confirm(rows);
         });
-  }
-
-  private List<Database> databasesInView() {
-    String own = session.database();
-    return own != null
-        ? List.of(readable(own))
-        : backend.databases().stream().sorted(Comparator.comparing(Database::name)).toList();
-  }
-
-  private Database readable(String database) {
-    backend.authorize(database, Backend.Access.READ);
-    return catalog.database(database);
   }
 
   private static SystemTable sortedNames(String column, Stream<String> names) {
@@ -128,19 +88,23 @@ public final class Listings {
                 List.of(
                     column.name(),
                     ValueType.of(column.type()).sqlName(),
-                    InformationSchema.role(column),
+                    column.role().name().toLowerCase(Locale.ROOT),
                     column.id() == table.firstTagId())));
   }
 
-  private static SystemTable columnsOfSystemTable(SystemTable table) {
+  private static SystemTable columnsOfSystemTable(Tables.Listed table) {
     return described(
         table.columns().stream()
             .map(column -> List.of(column.name(), column.type().sqlName(), "field", false)));
   }
 
   private static SystemTable described(Stream<List<?>> rows) {
-    List<ResultColumn> columns = InformationSchema.texts("column_name", "data_type", "role");
-    columns.add(new ResultColumn("is_first_tag", ValueType.BOOLEAN));
+    List<ResultColumn> columns =
+        List.of(
+            new ResultColumn("column_name", ValueType.TEXT),
+            new ResultColumn("data_type", ValueType.TEXT),
+            new ResultColumn("role", ValueType.TEXT),
+            new ResultColumn("is_first_tag", ValueType.BOOLEAN));
     return new SystemTable(columns, rows.toList());
   }
 

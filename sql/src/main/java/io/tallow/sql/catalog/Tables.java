@@ -9,9 +9,13 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.StaleSchemaException;
-import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.pgcatalog.CatalogRows;
+import io.tallow.sql.pgcatalog.CatalogTable;
+import io.tallow.sql.pgcatalog.Snapshot;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.TableName;
 import java.util.HashMap;
@@ -19,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that one attempt at a statement has named, in the gateway's copy of the catalog. */
 public final class Tables {
@@ -30,7 +35,9 @@ public final class Tables {
 
   public record Viewed(TableSchema schema, View view) implements Found {}
 
-  public record Listed(SystemTable rows) implements Found {}
+  /** Rows that are made on demand, with their definition if they describe the catalog. */
+  public record Listed(List<ResultColumn> columns, Page rows, @Nullable CatalogTable definition)
+      implements Found {}
 
   /** Binding cannot wait, so it stops, and begins again once the future has completed. */
   static final class Pending extends RuntimeException {
@@ -49,10 +56,12 @@ public final class Tables {
   private final Session session;
   private final Backend backend;
   private final Catalog catalog;
-  private final Map<TableName, SystemTable> listed = new HashMap<>();
+  private final Map<TableName, Listed> listed = new HashMap<>();
   private final Map<Long, TableSchema> named = new LinkedHashMap<>();
   private boolean refreshed;
   private int viewUses;
+  private @Nullable Snapshot snapshot;
+  private @Nullable CatalogRows catalogRows;
 
   Tables(Session session) {
     this.session = session;
@@ -62,15 +71,54 @@ public final class Tables {
 
   /** Rows to read. */
   public Found find(TableName name) {
-    SystemTable rows = listed.get(name);
-    if (rows != null) {
-      return new Listed(rows);
-    }
-    CompletableFuture<SystemTable> listing = new Listings(session).systemTable(name);
+    Listed rows = listed(name);
+    return rows != null ? rows : found(resolve(name, Backend.Access.READ));
+  }
+
+  /** Null unless the name is that of a system table. */
+  @Nullable Listed listed(TableName name) {
+    Listed known = listed.get(name);
+    CompletableFuture<Listed> listing = known == null ? list(name) : null;
     if (listing != null) {
-      throw new Pending(listing.thenAccept(table -> listed.put(name, table)));
+      throw new Pending(listing.thenAccept(rows -> listed.put(name, rows)));
     }
-    return found(resolve(name, Backend.Access.READ));
+    return known;
+  }
+
+  private @Nullable CompletableFuture<Listed> list(TableName name) {
+    if (name.isIn("system")) {
+      return backend
+          .systemTable(name.name().text())
+          .thenApply(table -> new Listed(table.columns(), table.toPage(), null));
+    }
+    CatalogTable table = catalog.catalogTable(name);
+    if (table == null) {
+      return null;
+    }
+    if (catalogRows == null) {
+      catalogRows =
+          new CatalogRows(
+              session,
+              this::snapshot,
+              () -> {
+                requireFresh();
+                return backend.databases();
+              });
+    }
+    return catalogRows.read(table).thenApply(rows -> new Listed(table.columns(), rows, table));
+  }
+
+  /**
+   * What the client may see of the catalog. No region confirms it, so the coordinator must (S5).
+   */
+  public Snapshot snapshot() {
+    if (snapshot == null) {
+      requireFresh();
+      String own = session.database();
+      snapshot =
+          Snapshot.of(backend, own == null ? backend.databases() : List.of(catalog.readable(own)));
+    }
+    return snapshot;
   }
 
   /** A table or view that a view reads. Both are in one copy of the catalog, so it exists. */

@@ -1,5 +1,6 @@
 package io.tallow.sql.parse;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -37,6 +38,10 @@ public final class Keywords {
             && Stream.of(RESERVED, NOT_ALIASES, BARE_FUNCTIONS, OTHERS)
                 .noneMatch(words -> words.contains(name));
     return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static List<String> reserved() {
+    return RESERVED.stream().sorted().toList();
   }
 
   static boolean isBareFunction(Token token) {

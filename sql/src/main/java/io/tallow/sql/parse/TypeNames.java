@@ -26,6 +26,7 @@ final class TypeNames {
   private static final Set<String> WITHOUT_MODIFIERS =
       Keywords.words("float8 float4 int8 int4 int2 uint8 bool text date");
 
+  private static final Set<String> SCHEMAS = Keywords.words("pg_catalog information_schema");
   private static final int BITS_IN_REAL = 24;
   private static final int BITS_IN_DOUBLE = 53;
 
@@ -64,8 +65,11 @@ final class TypeNames {
   }
 
   private static TypeName plain(Tokens tokens) {
-    if (tokens.peek(2).isName()) {
-      var _ = tokens.accept("pg_catalog", ".") || tokens.accept("information_schema", ".");
+    if (tokens.peek(1).is(".")
+        && tokens.peek(2).isName()
+        && SCHEMAS.contains(tokens.peek(0).text())) {
+      tokens.name();
+      tokens.expect(".");
     }
     Token first = tokens.take();
     String name = first.kind() == Token.Kind.WORD ? shortName(first.text(), tokens) : first.text();

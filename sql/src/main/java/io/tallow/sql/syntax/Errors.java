@@ -15,12 +15,6 @@ public final class Errors {
     return new TallowException(ErrorCode.NOT_SUPPORTED, feature + " is not supported");
   }
 
-  public static TallowException noCatalog() {
-    return new TallowException(
-        ErrorCode.NOT_SUPPORTED,
-        "pg_catalog is not supported: use SHOW TABLES, DESCRIBE or information_schema");
-  }
-
   public static TallowException invalid(String message) {
     return new TallowException(ErrorCode.INVALID_VALUE, message);
   }

@@ -34,7 +34,8 @@ public record TypeName(
           case "int2" -> ValueType.SMALLINT;
           case "uint8" -> ValueType.UNSIGNED;
           case "bool" -> ValueType.BOOLEAN;
-          case "text", "varchar" -> ValueType.TEXT;
+          case "oid" -> ValueType.OID;
+          case "text", "varchar", "bpchar", "char", "name", "sql_identifier" -> ValueType.TEXT;
           case "timestamptz" -> ValueType.TIMESTAMP;
           case "timestamp" -> ValueType.LOCAL_TIMESTAMP;
           case "date" -> ValueType.DATE;
@@ -47,6 +48,9 @@ public record TypeName(
 
   /** The type that a column declared so stores. */
   public ValueType stored() {
+    if (name.equals("bpchar") || name.equals("char")) {
+      throw Errors.unsupported("a column of type CHAR, whose values are padded,");
+    }
     return switch (type()) {
       case BOOLEAN, UNSIGNED, TEXT -> type();
       case SMALLINT, INTEGER, BIGINT -> ValueType.BIGINT;

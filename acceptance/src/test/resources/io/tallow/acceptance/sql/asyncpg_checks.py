@@ -1,0 +1,51 @@
+"""Checks asyncpg with a pool. Argument: the URL of a database that has the sample tables."""
+import asyncio
+import io
+import sys
+from datetime import datetime, timedelta, timezone
+from typing import Any
+
+import asyncpg
+
+START = datetime(2026, 2, 1, tzinfo=timezone.utc)
+INSERT = "INSERT INTO readings (time, farm, turbine, power) VALUES ($1, 'c', $2, $3)"
+
+
+def expect(rows: Any, expected: object) -> None:
+    actual = [tuple(row) for row in rows]
+    assert actual == expected, f"expected {expected!r}, got {actual!r}"
+
+
+async def check(pool: Any) -> None:
+    expect(await pool.fetch("SELECT tablename FROM pg_tables WHERE schemaname = $1 ORDER BY 1", "public"),
+           [("assets",), ("readings",)])
+    expect(await pool.fetch("SELECT attname FROM pg_attribute WHERE attrelid = 'assets'::regclass ORDER BY attnum"),
+           [("turbine",), ("rated",)])
+    await asyncio.gather(*(pool.execute(INSERT, START, f"c{n}", n) for n in range(10)))
+    await pool.executemany(INSERT, [(START + timedelta(seconds=n), "c0", n) for n in range(1, 4)])
+    # For these arrays the driver first asks the catalog what they hold.
+    expect(await pool.fetch("SELECT array_agg(power ORDER BY time), max(time) - min(time) FROM readings"
+                            " WHERE turbine = 'c0' AND power = ANY($1::int8[])", [1, 3]),
+           [([1.0, 3.0], timedelta(seconds=2))])
+
+    async with pool.acquire() as connection:
+        await connection.execute("SET application_name = 'borrowed'")
+        await connection.copy_records_to_table("assets", records=[("c0", 1.5), ("c1", None)])
+        copied = io.BytesIO()
+        await connection.copy_from_query("SELECT * FROM assets WHERE turbine LIKE $1 ORDER BY 1", "c%",
+                                         output=copied, format="csv", header=True)
+        assert copied.getvalue() == b"turbine,rated\nc0,1.5\nc1,\n", copied.getvalue()
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT generate_series(1, 100)")
+            await cursor.forward(97)
+            expect(await cursor.fetch(2), [(98,), (99,)])
+    expect(await pool.fetch("SHOW application_name"), [("",)])
+
+
+async def main() -> None:
+    async with asyncpg.create_pool(sys.argv[1], min_size=2, max_size=4) as pool:
+        await check(pool)
+    print("all checks passed")
+
+
+asyncio.run(main())

@@ -1,0 +1,266 @@
+package io.tallow.sql.bind;
+
+import static io.tallow.model.expression.ValueType.BIGINT;
+import static io.tallow.model.expression.ValueType.BOOLEAN;
+import static io.tallow.model.expression.ValueType.OID;
+import static io.tallow.model.expression.ValueType.TEXT;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.parse.Parser;
+import io.tallow.sql.pgcatalog.Oids;
+import io.tallow.sql.pgcatalog.PgRelation;
+import io.tallow.sql.pgcatalog.Snapshot;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that tools use to read the catalog and to look after their sessions. */
+final class CatalogFunctions {
+  private static final Parser PARSER = new Parser(SqlLimits.DEFAULT);
+
+  /** They describe what Tallow does not have: comments, defaults, triggers and so on. */
+  private static final Set<String> ABOUT_NOTHING =
+      Set.of(
+          "obj_description",
+          "col_description",
+          "shobj_description",
+          "pg_get_expr",
+          "pg_get_serial_sequence",
+          "pg_get_partkeydef",
+          "pg_get_triggerdef",
+          "pg_get_ruledef",
+          "pg_get_statisticsobjdef_columns",
+          "pg_get_function_result",
+          "pg_get_function_arguments",
+          "pg_get_function_identity_arguments",
+          "pg_get_functiondef",
+          "pg_tablespace_location");
+
+  /** Counts that the catalog does not know. */
+  private static final Set<String> UNKNOWN_COUNTS =
+      Set.of(
+          "pg_relation_size",
+          "pg_table_size",
+          "pg_indexes_size",
+          "pg_total_relation_size",
+          "pg_database_size",
+          "pg_stat_get_numscans");
+
+  /** More than any key has columns. */
+  private static final int KEY_POSITIONS = 8192;
+
+  private static final String PRETTY_SIZE =
+      """
+      CASE WHEN abs(a) < 10240 THEN a || ' bytes'
+           WHEN abs(a) < 10239.5 * 2 ^ 10 THEN round(a / 1024.0) || ' kB'
+           WHEN abs(a) < 10239.5 * 2 ^ 20 THEN round(a / 1048576.0) || ' MB'
+           WHEN abs(a) < 10239.5 * 2 ^ 30 THEN round(a / 1073741824.0) || ' GB'
+           ELSE round(a / 1099511627776.0) || ' TB' END
+      """;
+
+  private static final String JSON_TEXT =
+      """
+      '"' || replace(replace(replace(replace(replace(a::text, '\\', '\\\\'), '"', '\\"'), chr(10), '\\n'), chr(13), '\\r'), chr(9), '\\t') || '"'
+      """;
+
+  private final Arguments arguments;
+  private final Binder binder;
+  private final CatalogValues values;
+
+  CatalogFunctions(Arguments arguments) {
+    this.arguments = arguments;
+    this.binder = arguments.binder();
+    this.values = new CatalogValues(binder);
+  }
+
+  /** Returns null if the function is not one of these. */
+  @Nullable Expression bind() {
+    String name = arguments.call().name();
+    if (ABOUT_NOTHING.contains(name) || UNKNOWN_COUNTS.contains(name)) {
+      return always(Constant.nullOf(ABOUT_NOTHING.contains(name) ? TEXT : BIGINT));
+    }
+    if (name.matches("has_(table|(any_)?column|schema|database)_privilege")) {
+      return privilege();
+    }
+    return switch (name) {
+      case "format_type" -> values.text(Label.REGTYPE, arguments.expect(2, 2).get(0, OID));
+      case "pg_get_userbyid" ->
+          inSql(
+              "CASE WHEN a = " + Oids.OWNER + " THEN current_user END",
+              arguments.expect(1, 1).get(0, OID));
+      case "to_regclass" -> named(Label.REGCLASS);
+      case "to_regtype" -> named(Label.REGTYPE);
+      case "to_regnamespace" -> named(Label.REGNAMESPACE);
+      case "pg_get_viewdef" ->
+          describe(Snapshot::views, PgRelation.Table::oid, table -> requireNonNull(table.query()));
+      case "pg_get_constraintdef" ->
+          describe(
+              Snapshot::keyed, PgRelation.Table::constraintOid, PgRelation.Table::keyDefinition);
+      case "pg_get_indexdef" -> indexDefinition();
+      case "pg_table_is_visible" -> isVisible();
+      case "pg_type_is_visible",
+          "pg_function_is_visible",
+          "pg_collation_is_visible",
+          "pg_has_role" ->
+          always(Constant.TRUE);
+      case "pg_is_in_recovery", "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
+          always(Constant.FALSE);
+      case "pg_my_temp_schema" -> always(Constant.of(OID, 0));
+      // No session can take such a lock. Pools call this to release them.
+      case "pg_advisory_unlock_all" -> always(Constant.of(""));
+      case "pg_client_encoding", "getdatabaseencoding" -> always(Constant.of("UTF8"));
+      case "pg_encoding_to_char" ->
+          inSql("CASE WHEN a = 6 THEN 'UTF8' ELSE '' END", arguments.expect(1, 1).get(0, BIGINT));
+      case "current_schemas" ->
+          inSql(
+              "CASE WHEN a THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END",
+              arguments.expect(1, 1).get(0, BOOLEAN));
+      case "pg_size_pretty" -> inSql(PRETTY_SIZE, arguments.expect(1, 1).get(0, ValueType.NUMERIC));
+      case "json_build_object" -> jsonObject();
+      case "set_config" -> setConfig();
+      default -> null;
+    };
+  }
+
+  /** The arguments are bound all the same, for their errors and their parameters. */
+  private Expression always(Constant value) {
+    arguments.call().arguments().forEach(binder::bind);
+    return value;
+  }
+
+  private Expression named(Label label) {
+    return label.on(values.oid(label, arguments.expect(1, 1).get(0, TEXT)));
+  }
+
+  /** The first argument: an oid, or the name of a relation. */
+  private Expression subject() {
+    Syntax first = arguments.expect(1, 3).call().argument(0);
+    return binder.convert(Label.strip(values.cast(first, TypeName.of("regclass"))), OID);
+  }
+
+  private Expression describe(
+      Function<Snapshot, List<PgRelation.Table>> which,
+      Function<PgRelation.Table, Long> oid,
+      Function<PgRelation.Table, String> text) {
+    return CatalogValues.textByOid(
+        subject(),
+        which.apply(binder.tables().snapshot()).stream().collect(Collectors.toMap(oid, text)));
+  }
+
+  /** With a position other than 0, it gives that column alone. */
+  private Expression indexDefinition() {
+    Expression position = arguments.count() > 1 ? arguments.get(1, BIGINT) : Calls.integer(0);
+    Map<Long, String> texts = new LinkedHashMap<>();
+    for (PgRelation.Table table : binder.tables().snapshot().keyed()) {
+      long key = table.indexOid() * KEY_POSITIONS;
+      texts.put(key, table.indexDefinition());
+      for (String column : table.keyNames()) {
+        texts.put(++key, column);
+      }
+    }
+    return CatalogValues.textByOid(
+        inSql("a::int8 * " + KEY_POSITIONS + " + b", subject(), position), texts);
+  }
+
+  private Expression isVisible() {
+    String hidden =
+        new Snapshot(List.of(), List.of())
+            .relations().stream()
+                .filter(each -> !each.isVisible())
+                .map(each -> Long.toString(each.oid()))
+                .collect(joining(", "));
+    return inSql("a NOT IN (" + hidden + ")", arguments.expect(1, 1).get(0, OID));
+  }
+
+  /**
+   * A token has the same rights to all of its database. Any one of a list of privileges will do.
+   */
+  private Expression privilege() {
+    String asked =
+        arguments.expect(2, 4).text(arguments.count() - 1, "select").toLowerCase(Locale.ROOT);
+    Session session = binder.context().session();
+    for (String privilege : asked.split(" *, *", -1)) {
+      Backend.Access access =
+          switch (privilege) {
+            case "select", "usage", "connect" -> Backend.Access.READ;
+            case "insert" -> Backend.Access.WRITE;
+            case "truncate", "create" -> Backend.Access.ADMIN;
+            default -> null;
+          };
+      if (access != null && may(session, access)) {
+        return always(Constant.TRUE);
+      }
+    }
+    return always(Constant.FALSE);
+  }
+
+  private static boolean may(Session session, Backend.Access access) {
+    try {
+      session.backend().authorize(requireNonNullElse(session.database(), ""), access);
+      return true;
+    } catch (TallowException refused) {
+      return false;
+    }
+  }
+
+  /** A query may be planned twice or run for no row, so it is not the place for a change. */
+  private Expression setConfig() {
+    String name = arguments.expect(3, 3).text(0, "jit").toLowerCase(Locale.ROOT);
+    String value = binder.context().session().settings().get(name);
+    if (!arguments.text(1, value).equals(value)) {
+      throw Errors.unsupported("changing a setting by set_config() in place of SET");
+    }
+    return always(Constant.of(value));
+  }
+
+  /** It gives text, since there is no type for JSON. */
+  private Expression jsonObject() {
+    if (arguments.count() % 2 != 0) {
+      throw Errors.invalid("json_build_object() takes pairs of a name and a value");
+    }
+    List<Expression> members = new ArrayList<>();
+    for (int i = 0; i < arguments.count(); i += 2) {
+      Expression value = arguments.get(i + 1);
+      boolean bare = value.type().isNumber() || value.type() == BOOLEAN;
+      members.add(
+          inSql(
+              "a || ' : ' || coalesce(b, 'null')",
+              inSql(JSON_TEXT, arguments.get(i)),
+              inSql(bare ? "a::text" : JSON_TEXT, value)));
+    }
+    return inSql(
+        "'{' || array_to_string(a, ', ') || '}'",
+        Calls.call(Operation.ARRAY, ValueType.TEXT_ARRAY, members));
+  }
+
+  /** Binds an expression in which the operands are called a and b. */
+  private Expression inSql(String expression, Expression... operands) {
+    Query query = (Query) PARSER.parse("SELECT " + expression).getFirst();
+    Relation named =
+        Relation.of(Node.ONE_ROW, List.of("a", "b").subList(0, operands.length), List.of(operands));
+    return new Binder(binder.context(), named, arguments.function())
+        .bind(((Body.Select) query.body()).items().getFirst().value());
+  }
+}

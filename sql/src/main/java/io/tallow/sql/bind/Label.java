@@ -1,0 +1,44 @@
+package io.tallow.sql.bind;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types that only the catalog has. Each is a plain value that knows how it is shown, so that
+ * nothing after the binder needs to know of them.
+ */
+enum Label {
+  /** An oid that is shown as the name of its object. */
+  REGCLASS,
+  REGTYPE,
+  REGNAMESPACE,
+  REGROLE,
+  /** An array that is shown with spaces, and whose subscripts count from 0. */
+  VECTOR,
+  /** An array that is a row of the fields x and n. */
+  PAIR;
+
+  Expression on(Expression value) {
+    return Expression.Call.of(
+        Operation.LABEL, value.type(), strip(value), Expression.Constant.of(name()));
+  }
+
+  static @Nullable Label of(Expression value) {
+    return Calls.operand(value, Operation.LABEL, 1) instanceof Expression.Constant name
+        ? valueOf(name.asText())
+        : null;
+  }
+
+  static Expression strip(Expression value) {
+    return requireNonNullElse(Calls.operand(value, Operation.LABEL, 0), value);
+  }
+
+  /** Gives a value the label, if any, of the one that it stands for. */
+  static Expression carry(Expression original, Expression replacement) {
+    Label label = of(original);
+    return label == null ? replacement : label.on(replacement);
+  }
+}

@@ -1,0 +1,26 @@
+package io.tallow.sql.pgcatalog;
+
+import java.util.Map;
+
+/** The ids that PostgreSQL fixes, and those that Tallow derives from its own. */
+public final class Oids {
+  public static final long OWNER = 10;
+  static final long DEFAULT_COLLATION = 100;
+  static final long HEAP = 2;
+  static final long BTREE = 403;
+  static final long FIRST_OF_VIEWS = 12_000;
+  private static final long FIRST_OF_USERS = 16_384;
+
+  /** The schemas, by name. */
+  public static final Map<String, Long> NAMESPACES =
+      Map.of("pg_catalog", 11L, "public", 2200L, "information_schema", 13_000L);
+
+  private Oids() {}
+
+  /**
+   * For a database, a table or a view. The two after a table's are its key's index and constraint.
+   */
+  static long of(long id) {
+    return FIRST_OF_USERS + 3 * id;
+  }
+}

@@ -1,0 +1,196 @@
+package io.tallow.sql.pgcatalog;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.TableSchema;
+import io.tallow.model.View;
+import io.tallow.model.expression.Identifiers;
+import io.tallow.model.expression.ValueType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of pg_class: a table, a view, or the index that stands for a table's key.
+ *
+ * @param table what it describes or belongs to, or null for a table of the catalog itself
+ */
+public record PgRelation(
+    long oid,
+    String schema,
+    String name,
+    Kind kind,
+    Supplier<List<Attribute>> attributes,
+    @Nullable Table table) {
+  public enum Kind {
+    TABLE('r'),
+    VIEW('v'),
+    INDEX('i');
+
+    final char code;
+
+    Kind(char code) {
+      this.code = code;
+    }
+  }
+
+  /** A table or a view of users. */
+  public record Table(String database, TableSchema schema, int regions) {
+    public long oid() {
+      return Oids.of(schema.id());
+    }
+
+    public long indexOid() {
+      return oid() + 1;
+    }
+
+    public long constraintOid() {
+      return oid() + 2;
+    }
+
+    String name() {
+      return schema.name();
+    }
+
+    int width() {
+      View view = schema.view();
+      return view == null ? schema.visibleColumns().size() : view.outputs().size();
+    }
+
+    public @Nullable String query() {
+      View view = schema.view();
+      return view == null ? null : view.query();
+    }
+
+    /** The key's columns, as they are written in SQL. */
+    public List<String> keyNames() {
+      return schema.key().stream().map(column -> Identifiers.quote(column.name())).toList();
+    }
+
+    public String keyDefinition() {
+      return "PRIMARY KEY (" + String.join(", ", keyNames()) + ")";
+    }
+
+    public String indexDefinition() {
+      return "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)"
+          .formatted(
+              Identifiers.quote(schema.keyName()),
+              Identifiers.quote(name()),
+              String.join(", ", keyNames()));
+    }
+
+    List<Long> keyNumbers() {
+      List<Column> columns = schema.visibleColumns();
+      return schema.key().stream().map(column -> columns.indexOf(column) + 1L).toList();
+    }
+
+    List<Attribute> attributes() {
+      View view = schema.view();
+      return view == null
+          ? attributesOf(schema.visibleColumns())
+          : view.outputs().stream()
+              .map(output ->
+                  new Attribute(output.name(), typeNamed(output.type()), false, ColumnRole.FIELD))
+              .toList();
+    }
+
+    List<Attribute> keyAttributes() {
+      return attributesOf(schema.key());
+    }
+
+    private List<Attribute> attributesOf(List<Column> columns) {
+      return columns.stream()
+          .map(column ->
+              new Attribute(
+                  column.name(),
+                  ValueType.of(column.type()),
+                  schema.requires(column),
+                  column.role()))
+          .toList();
+    }
+
+    private static ValueType typeNamed(String sqlName) {
+      return Stream.of(ValueType.values())
+          .filter(type -> type.sqlName().equals(sqlName))
+          .findAny()
+          .orElseThrow();
+    }
+  }
+
+  public record Attribute(String name, ValueType type, boolean required, ColumnRole role) {}
+
+  /** An attribute of something, with its number from 1. */
+  record Numbered<T>(T owner, int number, Attribute attribute) {
+    static <T> List<Numbered<T>> all(List<T> owners, Function<T, List<Attribute>> attributesOf) {
+      List<Numbered<T>> all = new ArrayList<>();
+      for (T owner : owners) {
+        int number = 0;
+        for (Attribute attribute : attributesOf.apply(owner)) {
+          all.add(new Numbered<>(owner, ++number, attribute));
+        }
+      }
+      return all;
+    }
+
+    String name() {
+      return attribute.name;
+    }
+
+    ValueType type() {
+      return attribute.type;
+    }
+  }
+
+  static PgRelation of(CatalogTable table) {
+    return new PgRelation(
+        table.oid(),
+        table.schema(),
+        table.name(),
+        table.oid() < Oids.FIRST_OF_VIEWS ? Kind.TABLE : Kind.VIEW,
+        () ->
+            table.fields().stream()
+                .map(field -> new Attribute(field.name(), field.type(), false, ColumnRole.FIELD))
+                .toList(),
+        null);
+  }
+
+  static Stream<PgRelation> of(Table table) {
+    boolean isView = table.schema.isView();
+    var own =
+        new PgRelation(
+            table.oid(),
+            "public",
+            table.name(),
+            isView ? Kind.VIEW : Kind.TABLE,
+            table::attributes,
+            table);
+    return isView
+        ? Stream.of(own)
+        : Stream.of(
+            own,
+            new PgRelation(
+                table.indexOid(),
+                "public",
+                table.schema.keyName(),
+                Kind.INDEX,
+                table::keyAttributes,
+                table));
+  }
+
+  /** Whether its name alone finds it. */
+  public boolean isVisible() {
+    return !schema.equals("information_schema");
+  }
+
+  /** Its name as a regclass shows it. */
+  public String shownName() {
+    return (isVisible() ? "" : schema + ".") + Identifiers.quote(name);
+  }
+
+  boolean hasKey() {
+    return table != null && kind == Kind.TABLE;
+  }
+}

@@ -45,6 +45,7 @@ final class CommittedCatalog {
         .map(List::getLast)
         .filter(last -> !last.dropped())
         .map(Version::schema)
+        .filter(table -> !table.isView())
         .toList();
   }
 

@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.AlterAction;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.View;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
@@ -79,6 +80,15 @@ final class EveryStepTest {
         new SchemaChange.TruncateTable(DATABASE, "fleet"),
         "plan await_marks commit publish",
         stage -> stage.state().catalog().table(stage.schema("fleet").id()).truncations() == 1),
+    CREATE_VIEW(view("first", false), "plan", stage -> stage.schema("v") != null),
+    REPLACE_VIEW(
+        view("second", true),
+        "plan await_marks commit publish",
+        stage -> stage.schema("v").view().query().equals("second")),
+    DROP_VIEW(
+        new SchemaChange.DropView(DATABASE, "v", false, false),
+        "plan await_marks commit publish",
+        stage -> stage.schema("v") == null),
     DROP_TABLE(
         new SchemaChange.DropTable(DATABASE, "fleet", false),
         "plan await_marks commit",
@@ -96,6 +106,20 @@ final class EveryStepTest {
       this.change = change;
       this.steps = steps;
       this.applied = applied;
+    }
+
+    Stage stage(long seed) {
+      Stage stage = new Stage(seed);
+      if (this == REPLACE_VIEW || this == DROP_VIEW) {
+        stage.await(stage.change(CREATE_VIEW.change));
+      }
+      return stage;
+    }
+
+    private static SchemaChange view(String query, boolean orReplace) {
+      var view =
+          new View(query, "Z", List.of(), List.of(new View.Source("fleet", "fleet", List.of())));
+      return new SchemaChange.CreateView(DATABASE, "v", view, orReplace);
     }
   }
 
@@ -118,7 +142,7 @@ final class EveryStepTest {
     List<String> steps = List.of(ddl.steps.split(" "));
     for (String step : steps) {
       for (Fault fault : Fault.values()) {
-        Stage stage = new Stage(step.hashCode() + fault.name().hashCode());
+        Stage stage = ddl.stage(step.hashCode() + fault.name().hashCode());
         stage.hold(step, true);
         CompletableFuture<?> answer = stage.change(ddl.change);
         Procedure<Task> held = awaitStep(stage, step);
@@ -145,10 +169,17 @@ final class EveryStepTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"DROP_DATABASE", "CREATE_TABLE", "ALTER_TABLE", "TRUNCATE_TABLE", "DROP_TABLE"})
+      names = {
+        "DROP_DATABASE",
+        "CREATE_TABLE",
+        "ALTER_TABLE",
+        "TRUNCATE_TABLE",
+        "DROP_TABLE",
+        "REPLACE_VIEW"
+      })
   void aRollbackIsFinishedToo(Ddl ddl) {
     for (Fault fault : Fault.values()) {
-      Stage stage = new Stage(fault.name().hashCode());
+      Stage stage = ddl.stage(fault.name().hashCode());
       stage.hold("commit", true);
       stage.hold("rollback", true);
       stage.change(ddl.change);

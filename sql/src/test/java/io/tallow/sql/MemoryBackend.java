@@ -59,6 +59,8 @@ final class MemoryBackend implements Backend {
   final List<List<Object>> rows = new ArrayList<>();
   TableSchema current = schema("Fleet", 1, 0, COLUMNS);
   TableSchema mirrored = current;
+  TableSchema view;
+  TableSchema mirroredView;
   Access granted = Access.OWN;
   boolean coordinatorsAway;
   int refreshes;
@@ -135,6 +137,7 @@ final class MemoryBackend implements Backend {
 
   private boolean isStale(TableSchema planned) {
     mirrored = current;
+    mirroredView = view;
     return planned.version() != current.version();
   }
 
@@ -144,6 +147,7 @@ final class MemoryBackend implements Backend {
       return failedFuture(new TallowException(ErrorCode.UNAVAILABLE, "no leader"));
     }
     refreshes++;
+    mirroredView = view;
     mirrored = current;
     return completedFuture(null);
   }
@@ -173,7 +177,7 @@ final class MemoryBackend implements Backend {
 
   @Override
   public TableSchema table(Database database, String name) {
-    return name.equals(mirrored.name()) ? mirrored : null;
+    return name.equals(mirrored.name()) ? mirrored : name.equals("v") ? mirroredView : null;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.View;
 import io.tallow.sql.api.Result;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,26 @@ class ReplanningTest {
   void answersWithoutRowsAreConfirmedToo(String statement) {
     addPitch(0);
     assertThat(String.join("\n", client.run(statement))).contains("pitch");
+  }
+
+  @Test
+  void aViewThatWasReplacedIsNoticedThroughItsTableOrElseTheCoordinator() {
+    var fleet = new View.Source("\"fleet\"", "Fleet", View.inputsOf(backend.current, _ -> false));
+    backend.mirroredView =
+        view("SELECT 'old' FROM (SELECT count(*) FROM fleet WHERE false) t", List.of(fleet));
+    backend.view = view("SELECT 'new' FROM fleet LIMIT 1", List.of(fleet));
+    backend.current = backend.current.nextVersion();
+    assertThat(client.run("SELECT * FROM v")).containsExactly("new");
+    assertThat(backend.refreshes).isZero();
+
+    backend.mirroredView = view("SELECT 'old'", List.of());
+    backend.view = view("SELECT 'new'", List.of());
+    assertThat(client.run("SELECT * FROM v")).containsExactly("new");
+  }
+
+  private static TableSchema view(String query, List<View.Source> sources) {
+    return TableSchema.ofView(
+        8, 1, "v", 1, new View(query, "Z", List.of(new View.Output("age", "text")), sources));
   }
 
   @Test

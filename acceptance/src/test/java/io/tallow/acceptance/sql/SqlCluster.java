@@ -55,6 +55,11 @@ final class SqlCluster implements AutoCloseable {
     return Jdbc.connect(postgresAddress(), database, "tallow");
   }
 
+  /** Stops the database's schema changes before they commit, or lets them go on. */
+  void holdCommits(String database, boolean held) throws IOException {
+    administer(held ? "steps/hold" : "steps/release", database + "&step=commit");
+  }
+
   void flush(String database) throws IOException {
     administer("flush", database);
   }

@@ -67,6 +67,24 @@ class ViewsTest extends InDatabase {
   }
 
   @Test
+  void aTimeoutEndsTheWaitForAChangeWhichThenFinishes() throws IOException, SQLException {
+    run("CREATE VIEW v AS SELECT a FROM t");
+    cluster.holdCommits(database, true);
+    run("SET statement_timeout = '1s'");
+    refuse(
+        "CREATE OR REPLACE VIEW v AS SELECT b AS a FROM t",
+        "57014",
+        "1 failed statement may have taken effect");
+    run("RESET statement_timeout");
+    expect("SELECT min(a) FROM v", "[[1]]");
+
+    cluster.holdCommits(database, false);
+    // It waits for the lock of the change before it.
+    run("CREATE VIEW later AS SELECT 1");
+    expect("SELECT min(a) FROM v", "[[2]]");
+  }
+
+  @Test
   void aViewIsNoTable() throws SQLException {
     run("CREATE VIEW v AS SELECT time, k, a FROM t");
     for (String sql :

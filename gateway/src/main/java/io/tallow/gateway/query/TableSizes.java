@@ -85,6 +85,7 @@ final class TableSizes {
   private List<TableSize> sizesOf(DatabaseView database) {
     return database.tables().values().stream()
         .filter(table -> !table.schema().isView())
+        .filter(table -> !table.schema().isView())
         .map(table ->
             new TableSize(
                 database.database().name(),

@@ -7,6 +7,8 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
@@ -24,6 +26,8 @@ import java.util.function.Supplier;
 final class EmptyCluster implements Backend {
   /** Those of its forks that are not closed. */
   final Set<EmptyCluster> running;
+
+  final Reservation memory = new MemoryBudget("memory", 4 << 20, ErrorCode.OVERLOADED).open("");
 
   EmptyCluster() {
     this(new HashSet<>());
@@ -83,7 +87,14 @@ final class EmptyCluster implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, String idempotencyKey) {
-    throw new TallowException(ErrorCode.FORBIDDEN, "this cluster stays empty");
+    throw change.database().equals("unanswered")
+        ? new TallowException(ErrorCode.UNAVAILABLE, "no answer")
+        : new TallowException(ErrorCode.FORBIDDEN, "this cluster stays empty");
+  }
+
+  @Override
+  public Reservation reserve(String database) {
+    return memory;
   }
 
   @Override

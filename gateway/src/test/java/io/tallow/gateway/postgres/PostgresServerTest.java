@@ -38,6 +38,7 @@ class PostgresServerTest {
           true,
           null);
   private EmbeddedChannel channel = new EmbeddedChannel(server);
+  private String lastError = "";
 
   @Test
   void nothingRunsWithoutTheToken() {
@@ -133,6 +134,34 @@ class PostgresServerTest {
   }
 
   @Test
+  void onlyAChangeOfUnknownFateMayHaveTakenEffect() {
+    exchange(LOGIN, message('Q', "CREATE DATABASE refused"));
+    assertThat(lastError).contains("stays empty").doesNotContain("effect");
+
+    assertThat(exchange(message('Q', "BEGIN; CREATE DATABASE unanswered"))).isEqualTo("C E57P03 Z");
+    assertThat(lastError).contains("no answer; 1 failed statement may have taken effect");
+    assertThat(exchange(message('Q', "ROLLBACK"))).isEqualTo("E0A000 Z");
+    assertThat(lastError).contains("1 failed statement may have taken effect");
+  }
+
+  @Test
+  void aBatchIsChargedUntilItsSync() {
+    exchange(
+        LOGIN, parse("", "INSERT INTO north.t VALUES ('" + "x".repeat(1000) + "')"), message('S'));
+    long before = cluster.memory.held();
+    byte[] insert = join(bind(""), message('E', "", 0));
+    exchange(Collections.nCopies(100, insert).toArray(byte[][]::new));
+    assertThat(cluster.memory.held()).isGreaterThan(before + 100_000);
+    exchange(message('S'));
+    assertThat(cluster.memory.held()).isEqualTo(before);
+
+    assertThat(
+            exchange(join(Collections.nCopies(900, insert).toArray(byte[][]::new)), message('S')))
+        .endsWith("E53000 Z");
+    assertThat(lastError).contains("no INSERT that was waiting in this batch was stored");
+  }
+
+  @Test
   void deallocateForgetsAStatement() {
     exchange(LOGIN, parse("one", "SELECT 1"), message('S'));
     assertThat(exchange(parse("one", "SELECT 2"), message('S'))).isEqualTo("E42710 Z");
@@ -213,6 +242,7 @@ class PostgresServerTest {
     while (replies.isReadable()) {
       char type = (char) replies.readByte();
       String body = replies.readCharSequence(replies.readInt() - 4, UTF_8).toString();
+      lastError = type == 'E' ? body : lastError;
       types.add(type == 'E' ? "E" + body.split("\0", -1)[2].substring(1) : String.valueOf(type));
     }
     return types.toString();

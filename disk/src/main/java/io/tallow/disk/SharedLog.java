@@ -17,6 +17,6 @@ public interface SharedLog {
    */
   CompletableFuture<Page> read(long regionId, LogSpan span, int bytes);
 
-  /** Some payloads, and the span that follows them, or null at the end. */
-  record Page(List<byte[]> payloads, @Nullable LogSpan rest) {}
+  /** Some payloads, the entry of each, and the span that follows them, or null at the end. */
+  record Page(List<byte[]> payloads, long[] entries, @Nullable LogSpan rest) {}
 }

@@ -52,7 +52,7 @@ final class HeirTest {
   }
 
   @Test
-  void aLostHeirIsReplacedAndTheNextFetchesThePages() {
+  void aLostHeirIsReplacedAndTheNextCatchesUp() {
     storeObjectsAndLog();
     long lost = stage.now(region).heir();
     heir().kill();
@@ -65,7 +65,20 @@ final class HeirTest {
     stage.cells(Stage.DATABASE, "fleet");
 
     assertThat(stage.now(region).lease()).isEqualTo(next);
-    assertThat(reads).noneMatch(DiskRequest.GetObject.class::isInstance);
+    assertThat(reads).isEmpty();
+  }
+
+  @Test
+  void theHeirOfANewOwnerAlsoHoldsTheLogOfTheOld() {
+    storeObjectsAndLog();
+    failOver();
+    stage.world.runFor(BRIEFED);
+
+    noteReads();
+    failOver();
+
+    assertThat(stage.now(region).contents().replay()).isNotEmpty();
+    assertThat(reads).isEmpty();
   }
 
   @Test
@@ -120,11 +133,11 @@ final class HeirTest {
   }
 
   private void failOver() {
+    long epoch = stage.now(region).epoch();
     stage.owner(stage.now(region)).kill();
     stage.until(
         "the region opens elsewhere",
-        () ->
-            stage.now(region).epoch() > region.epoch() && stage.now(region).tenure().isConfirmed());
+        () -> stage.now(region).epoch() > epoch && stage.now(region).tenure().isConfirmed());
   }
 
   private Machine heir() {

@@ -5,7 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.Address;
 import io.tallow.wire.Briefing;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Segment;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one heir has been told of one region, and what it has yet to hear. */
 final class Bequest {
+  /** A longer tail is about to be flushed, so an heir would read it in vain. */
+  private static final long MOST_BYTES_TO_CATCH_UP = 16 << 20;
+
   private final Services services;
   private final Region region;
   final Address heir;
@@ -75,40 +81,42 @@ final class Bequest {
     bytes = 0;
   }
 
-  private Briefing.Rows takeRows(long logEnd) {
-    LogPosition needed = region.tail().firstNeeded();
-    long first = Math.min(firstUntold, logEnd);
-    var rows =
-        new Briefing.Rows(
-            region.spec().epoch(),
-            needed == null ? logEnd : needed.entry(),
-            first,
-            logEnd,
-            entries.toLongArray(),
-            batches);
-    beginRowsAt(batches.isEmpty() ? first : logEnd);
-    return rows;
-  }
-
   /** Must not be called inside an append's completion, when an entry may be half applied. */
-  CompletableFuture<Briefing> next(long logEnd) {
-    Briefing.Rows rows = takeRows(logEnd);
+  CompletableFuture<Briefing> next(long logEnd, List<Segment> ownLog) {
+    RegionSpec spec = region.spec();
+    LogTail tail = region.tail();
+    var flushed = new Briefing.Flushed(tail.isInherited() ? 0 : spec.epoch(), tail.flushedBefore());
+    List<Briefing.Rows> rows = new ArrayList<>(2);
+    if (!batches.isEmpty()) {
+      rows.add(
+          new Briefing.Rows(spec.epoch(), firstUntold, logEnd, entries.toLongArray(), batches));
+    }
+    beginRowsAt(batches.isEmpty() ? Math.min(firstUntold, logEnd) : logEnd);
+    Briefing plain = new Briefing(regionId(), flushed, null, rows);
+
     BitSet fields = (BitSet) region.hotFields().at(services.loop().nanoTime()).clone();
-    Basis basis = new Basis(region.folder().manifest(), region.spec().placement(), fields);
+    Basis basis = new Basis(region.folder().manifest(), spec.placement(), fields);
     if (basis.equals(told)) {
-      return completedFuture(new Briefing(regionId(), null, rows));
+      return completedFuture(plain);
     }
     told = basis;
+    // Saying where the region logged nothing saves its next owner a read.
+    LogPosition needed = tail.firstNeeded();
+    long first = needed == null ? logEnd : needed.entry();
+    rows.add(new Briefing.Rows(spec.epoch(), tail.flushedBefore(), first, new long[0], List.of()));
+    List<LogSpan> log = new ArrayList<>(tail.isInherited() ? spec.replay() : List.of());
+    if (tail.bytes() <= MOST_BYTES_TO_CATCH_UP) {
+      log.add(new LogSpan(spec.epoch(), first, logEnd, ownLog));
+    }
     return services
         .loop()
         .adopt(region.store().hotParts(services.loop().wallNanos(), fields))
-        .handle((parts, failure) -> {
-          if (failure != null) {
-            forget();
-            return new Briefing(regionId(), null, rows);
-          }
-          var hot = new Briefing.Hot(basis.placement, fields.stream().toArray(), parts);
-          return new Briefing(regionId(), hot, rows);
+        .thenApply(
+            parts -> new Briefing.Hot(basis.placement, fields.stream().toArray(), parts, log))
+        .thenApply(hot -> new Briefing(regionId(), flushed, hot, rows))
+        .exceptionally(_ -> {
+          forget();
+          return plain;
         });
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.storage;
 import io.tallow.wire.Address;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
+import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.runtime.Loop;
@@ -31,6 +32,7 @@ final class Briefer {
   private final Map<Address, Heir> heirs = new LinkedHashMap<>();
   private Loop.Timer nextTick;
   private long untoldBytes;
+  private List<Segment> ownLog = List.of();
 
   private static final class Heir {
     final Set<Bequest> bequests = new LinkedHashSet<>();
@@ -54,6 +56,11 @@ final class Briefer {
 
   void stop() {
     nextTick.cancel();
+  }
+
+  /** Orders that name an heir also say where it finds what was logged before. */
+  void logLiesIn(List<Segment> segments) {
+    ownLog = segments;
   }
 
   /** Under a heavy load it passes only some rows on, so that heirs cost a bounded amount. */
@@ -115,7 +122,7 @@ final class Briefer {
     List<CompletableFuture<Briefing>> briefings = new ArrayList<>(due.size());
     for (Bequest bequest : due) {
       untoldBytes -= bequest.untoldBytes();
-      briefings.add(bequest.next(regions.logEnd().entry()));
+      briefings.add(bequest.next(regions.logEnd().entry(), ownLog));
     }
     return CompletableFuture.allOf(briefings.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> briefings.stream().map(CompletableFuture::join).toList())

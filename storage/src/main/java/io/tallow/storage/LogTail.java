@@ -10,6 +10,8 @@ final class LogTail {
   private @Nullable LogPosition firstInFlush;
   private long bytesInFlush;
   private boolean inherited;
+  private long flushedBefore;
+  private long flushEndsAt;
 
   void add(LogPosition position, int length) {
     if (first == null) {
@@ -48,7 +50,13 @@ final class LogTail {
     return firstInFlush == null ? first : firstInFlush;
   }
 
-  void flushBegan() {
+  /** Returns the entry before which a committed manifest holds all of this epoch, or 0. */
+  long flushedBefore() {
+    return flushedBefore;
+  }
+
+  void flushBegan(long logEnd) {
+    flushEndsAt = logEnd;
     firstInFlush = first;
     bytesInFlush = bytes;
     first = null;
@@ -59,6 +67,7 @@ final class LogTail {
   void flushEnded(boolean committed) {
     if (committed) {
       inherited = false;
+      flushedBefore = flushEndsAt;
     } else {
       first = firstNeeded();
       bytes += bytesInFlush;

@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Applies earlier owners' logs to a region's store, a page at a time. */
 final class Replay {
+  /** About a millisecond's work. Another thread would cost more, most of all a new one. */
+  private static final int MOST_BYTES_ON_THE_LOOP = 512 << 10;
+
   private final Services services;
   private final CompletableFuture<RegionStore> store;
   private final long regionId;
@@ -45,7 +48,7 @@ final class Replay {
     LogSpan span = spans.remove();
     memory
         .nextPage()
-        .thenCompose(bytes -> services.inheritances().read(services.log(), regionId, span, bytes))
+        .thenCompose(bytes -> services.inheritances().read(regionId, span, bytes))
         .thenCompose(page -> {
           if (page.rest() != null) {
             spans.push(page.rest());
@@ -69,7 +72,8 @@ final class Replay {
 
   /** Not on the workers, where it could wait behind long scans and compactions. */
   private CompletableFuture<RegionStore> apply(RegionStore opened, List<byte[]> batches) {
-    if (batches.isEmpty()) {
+    if (batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_ON_THE_LOOP) {
+      batches.forEach(opened::apply);
       return completedFuture(opened);
     }
     return services

@@ -54,7 +54,7 @@ final class Rewriter {
       return CompletableFuture.completedFuture(true);
     }
     RegionStore.Rewrite flush = region.store().flush(region.schema(), expiryClock());
-    region.tail().flushBegan();
+    region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
         .whenComplete(
             (committed, failure) -> region.tail().flushEnded(failure == null && committed));

@@ -141,7 +141,7 @@ final class Scans {
       for (Region region : targets) {
         all =
             all.thenCombine(
-                versions.forScan(region, version()),
+                versions.forScan(region, version(), request.vouched()),
                 (one, other) -> one == Outcome.DONE ? other : one);
       }
       return all;

@@ -64,6 +64,7 @@ public final class StorageNode {
             new Inheritances(
                 environment.loop(),
                 objects,
+                log,
                 () -> config.unflushedLimit() * 3 / 4 - engine.unflushedBytes()),
             new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);

@@ -22,6 +22,7 @@ final class Tenure {
   private final Scans scans;
   private final Census census;
   private final Housekeeper housekeeper;
+  private final Briefer briefer;
   private final ProcedureWork procedureWork;
 
   Tenure(Services services, Lease lease) {
@@ -30,7 +31,7 @@ final class Tenure {
     inheritances = services.inheritances();
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions);
-    Briefer briefer = new Briefer(services, regions);
+    briefer = new Briefer(services, regions);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     writes = new Writes(services, log, regions, versions, housekeeper, briefer);
@@ -88,6 +89,7 @@ final class Tenure {
         if (command.lease() != lease.id()) {
           throw new TallowException(ErrorCode.UNAVAILABLE, "the node holds another lease");
         }
+        briefer.logLiesIn(command.log());
         yield regions.apply(command);
       }
     };

@@ -37,9 +37,18 @@ final class VersionCheck {
         schema -> version >= schema.additiveSince());
   }
 
-  CompletableFuture<Outcome> forScan(Region region, long version) {
-    return check(
-        region, version, region.spec().mark() != Mark.NONE, schema -> version >= schema.version());
+  /**
+   * A region that knows no later version holds no row of one, so it may finish a scan that is
+   * vouched for even if its change has just committed. But that change may have raised a TTL.
+   */
+  CompletableFuture<Outcome> forScan(Region region, long version, boolean vouched) {
+    boolean mustAsk =
+        switch (region.spec().mark()) {
+          case NONE -> false;
+          case ADDITIVE -> !vouched;
+          case FULL -> !vouched || region.schema().ttlNanos() != 0;
+        };
+    return check(region, version, mustAsk, schema -> version >= schema.version());
   }
 
   private CompletableFuture<Outcome> check(

@@ -63,6 +63,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   long commandedVersion = 1;
   long lease;
   long ttlNanos;
+  boolean vouched;
   List<LogSpan> replay = List.of();
 
   private final Address node = world.machine("storage").address();
@@ -145,7 +146,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
             null,
             replay,
             null);
-    return send(new StorageRequest.ApplyRegions(lease, List.of(spec), List.of()))
+    return send(new StorageRequest.ApplyRegions(lease, List.of(spec), List.of(), List.of()))
         .thenApply(applied -> applied.regions().getFirst());
   }
 
@@ -157,7 +158,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     world.await(
         send(
             new StorageRequest.ApplyRegions(
-                lease, List.of(), List.of(new StorageRequest.Closure(REGION, index)))));
+                lease, List.of(), List.of(new StorageRequest.Closure(REGION, index)), List.of())));
   }
 
   CompletableFuture<Outcome> write(long epoch, long version) {
@@ -177,7 +178,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
             List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
     ScanPlan plan =
         ScanPlan.of(schema(version), 0, Long.MAX_VALUE - 1, List.of(), null, null, count);
-    return send(new StorageRequest.Scan(targets(version), plan, Caller.NONE))
+    return send(new StorageRequest.Scan(targets(version), plan, Caller.NONE, vouched))
         .thenApply(StorageRequest.Scanned::outcome);
   }
 
@@ -207,7 +208,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
 
   @Override
   public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
-    return CompletableFuture.completedFuture(new Page(List.of(), null));
+    return CompletableFuture.completedFuture(new Page(List.of(), new long[0], null));
   }
 
   @Override

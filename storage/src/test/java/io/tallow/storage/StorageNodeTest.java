@@ -73,6 +73,28 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aScanThatIsVouchedForOutlivesACommitUntilTheRegionKnowsOfIt() {
+    world.await(bench.command(10, Goal.SERVE, Mark.FULL));
+    bench.currentVersion = 2;
+    bench.vouched = true;
+    assertThat(world.await(bench.scan(1))).isEqualTo(Outcome.DONE);
+
+    assertThat(world.await(bench.write(1, 2))).isEqualTo(Outcome.DONE);
+
+    assertThat(world.await(bench.scan(1))).isEqualTo(Outcome.STALE_SCHEMA);
+  }
+
+  @Test
+  void noScanOutlivesACommitThatMayHaveRaisedTheTtl() {
+    bench.ttlNanos = 1;
+    world.await(bench.command(10, Goal.SERVE, Mark.FULL));
+    bench.currentVersion = 2;
+    bench.vouched = true;
+
+    assertThat(world.await(bench.scan(1))).isEqualTo(Outcome.STALE_SCHEMA);
+  }
+
+  @Test
   void aScanThatWaitedIsNotAnsweredUnderALaterVersionsTtl() {
     world.await(bench.command(10, Goal.SERVE, Mark.FULL));
     bench.coordinatorAnswers = new CompletableFuture<>();

@@ -8,32 +8,40 @@ import org.jspecify.annotations.Nullable;
  * What an owner tells a region's heir. It names only immutable data, so a briefing that is lost,
  * late or repeated costs at most time.
  *
+ * @param flushed the log that no owner will replay again
  * @param hot null if it is as last time
  */
-public record Briefing(long regionId, @Nullable Hot hot, Rows rows) {
+public record Briefing(long regionId, Flushed flushed, @Nullable Hot hot, List<Rows> rows) {
   /**
    * What a new owner would read first.
    *
    * @param fields the codes of the fields that scans have lately read
+   * @param log what the heir reads from the disks, as far as it has not been sent those rows
    */
-  public record Hot(Placement placement, int[] fields, List<ObjectPart> parts) {}
+  public record Hot(Placement placement, int[] fields, List<ObjectPart> parts, List<LogSpan> log) {}
+
+  /** All earlier epochs, and this one before the entry. */
+  public record Flushed(long epoch, long beforeEntry) {
+    public boolean covers(Rows rows) {
+      return rows.epoch < epoch || (rows.epoch == epoch && rows.endEntry <= beforeEntry);
+    }
+  }
 
   /**
    * Every batch that the region logged under an epoch, in a range of entries. All are acknowledged,
    * so every seal keeps them (S12).
    *
-   * @param neededFrom earlier entries have been flushed
    * @param entries the entry of each batch
    */
   public record Rows(
-      long epoch,
-      long neededFrom,
-      long firstEntry,
-      long endEntry,
-      long[] entries,
-      List<byte[]> batches) {
+      long epoch, long firstEntry, long endEntry, long[] entries, List<byte[]> batches) {
+
     public long bytes() {
-      return batches.stream().mapToLong(batch -> batch.length).sum();
+      long bytes = 0;
+      for (byte[] batch : batches) {
+        bytes += batch.length;
+      }
+      return bytes;
     }
   }
 }

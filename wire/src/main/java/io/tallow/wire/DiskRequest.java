@@ -66,8 +66,12 @@ public sealed interface DiskRequest<R> extends Request<R> {
   /** Reads whole entries, for another replica. */
   record ReadEntries(long lease, long firstEntry, long endEntry) implements DiskRequest<Page> {}
 
-  /** Everything from the first entry asked for up to {@code endEntry}, which is beyond that one. */
-  record Page(List<byte[]> items, long endEntry) {}
+  /**
+   * Everything from the first entry asked for up to {@code endEntry}, which is beyond that one.
+   *
+   * @param entries the entry of each item
+   */
+  record Page(List<byte[]> items, long[] entries, long endEntry) {}
 
   /**
    * Makes the node fetch the entries that it lacks, and answers once it has synced them all.

@@ -13,8 +13,10 @@ public sealed interface StorageRequest<R> extends Request<R> {
   /**
    * Tells a lease what its regions should be (S2). Regions that are not named stay as they are. The
    * reply comes when all have settled, or within a second. Another lease answers UNAVAILABLE.
+   *
+   * @param log where the lease's own log lies, for heirs to read
    */
-  record ApplyRegions(long lease, List<RegionSpec> specs, List<Closure> closures)
+  record ApplyRegions(long lease, List<RegionSpec> specs, List<Closure> closures, List<Segment> log)
       implements StorageRequest<Applied> {}
 
   /**
@@ -78,8 +80,13 @@ public sealed interface StorageRequest<R> extends Request<R> {
   /** One outcome for each batch, in order. */
   record Written(List<Outcome> outcomes) {}
 
-  /** Scans regions of one table and merges their results. */
-  record Scan(List<Target> targets, ScanPlan plan, Caller caller)
+  /**
+   * Scans regions of one table and merges their results.
+   *
+   * @param vouched another region has answered this scan, so its version was current after it began
+   *     (S6)
+   */
+  record Scan(List<Target> targets, ScanPlan plan, Caller caller, boolean vouched)
       implements StorageRequest<Scanned> {
     @Override
     public boolean cancellable() {

@@ -100,7 +100,7 @@ final class Reconciler {
       sentAt.put(leaseId, index);
     }
     List<RegionSpec> specs = regions.stream().map(committed::spec).toList();
-    var orders = new StorageRequest.ApplyRegions(leaseId, specs, closures);
+    var orders = new StorageRequest.ApplyRegions(leaseId, specs, closures, lease.segments());
     term.call(
         lease.node().address(),
         orders,

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Ids filed under keys. Each key's ids are in order, so that all replicas iterate alike. */
 final class IdIndex<K> {
@@ -20,6 +22,18 @@ final class IdIndex<K> {
     NavigableSet<Long> filed = ids.get(key);
     if (filed != null && filed.remove(id) && filed.isEmpty()) {
       ids.remove(key);
+    }
+  }
+
+  /**
+   * Files an id under the keys of its new value in place of the old one's. Either may be absent.
+   */
+  <V> void refile(long id, @Nullable V old, @Nullable V now, Function<V, List<K>> keysOf) {
+    List<K> before = old == null ? List.of() : keysOf.apply(old);
+    List<K> after = now == null ? List.of() : keysOf.apply(now);
+    if (!before.equals(after)) {
+      before.forEach(key -> remove(key, id));
+      after.forEach(key -> add(key, id));
     }
   }
 

@@ -120,18 +120,7 @@ public final class Regions {
 
   void put(Region region) {
     Region old = byId.put(region.id(), region);
-    boolean refile =
-        old == null
-            || old.lease() != region.lease()
-            || old.heir() != region.heir()
-            || !old.contents().replay().equals(region.contents().replay())
-            || !old.contents().disks().equals(region.contents().disks());
-    if (refile) {
-      if (old != null) {
-        unfile(old);
-      }
-      file(region);
-    }
+    refile(region.id(), old, region);
     if (region.tenure().isConfirmed()) {
       unconfirmed.remove(region.id());
     } else {
@@ -142,29 +131,33 @@ public final class Regions {
   void remove(Region region) {
     byId.remove(region.id());
     unconfirmed.remove(region.id());
-    unfile(region);
+    refile(region.id(), region, null);
   }
 
-  private void file(Region region) {
-    long id = region.id();
-    byTable.add(region.tableId(), id);
-    byHeir.add(region.heir(), id);
-    recount(region.lease(), () -> byOwner.add(region.lease(), id));
-    region.contents().replay().forEach(span -> byReplayedLease.add(span.lease(), id));
-    region.contents().disks().forEach(disk -> byDisk.add(disk, id));
-    ownersByGroup.add(region.group(), region.lease());
-    ownersByDatabase.add(region.databaseId(), region.lease());
+  /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
+  private void refile(long id, @Nullable Region old, @Nullable Region now) {
+    byTable.refile(id, old, now, region -> List.of(region.tableId()));
+    byHeir.refile(id, old, now, region -> List.of(region.heir()));
+    byDisk.refile(id, old, now, region -> region.contents().disks());
+    byReplayedLease.refile(id, old, now, Regions::replayedLeases);
+    if (old != null && now != null && old.lease() == now.lease()) {
+      return;
+    }
+    if (old != null) {
+      recount(old.lease(), () -> byOwner.remove(old.lease(), id));
+      ownersByGroup.remove(old.group(), old.lease());
+      ownersByDatabase.remove(old.databaseId(), old.lease());
+    }
+    if (now != null) {
+      recount(now.lease(), () -> byOwner.add(now.lease(), id));
+      ownersByGroup.add(now.group(), now.lease());
+      ownersByDatabase.add(now.databaseId(), now.lease());
+    }
   }
 
-  private void unfile(Region region) {
-    long id = region.id();
-    byTable.remove(region.tableId(), id);
-    byHeir.remove(region.heir(), id);
-    recount(region.lease(), () -> byOwner.remove(region.lease(), id));
-    region.contents().replay().forEach(span -> byReplayedLease.remove(span.lease(), id));
-    region.contents().disks().forEach(disk -> byDisk.remove(disk, id));
-    ownersByGroup.remove(region.group(), region.lease());
-    ownersByDatabase.remove(region.databaseId(), region.lease());
+  private static List<Long> replayedLeases(Region region) {
+    List<Span> spans = region.contents().replay();
+    return spans.isEmpty() ? List.of() : spans.stream().map(Span::lease).toList();
   }
 
   private void recount(long lease, Runnable change) {

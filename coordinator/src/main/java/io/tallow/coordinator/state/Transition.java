@@ -239,7 +239,10 @@ final class Transition {
   private void leave(Region region) {
     leases.put(new Leases.Closure(region.lease(), region.id(), state.index()));
     observer.touched(region.lease());
-    prune(region.lease());
+    // Pruning looks at every region that has left, so a failover does it only after the last.
+    if (leases.findLive(region.lease()) != null || regions.countOwnedBy(region.lease()) == 0) {
+      prune(region.lease());
+    }
   }
 
   private void remove(Database database) {

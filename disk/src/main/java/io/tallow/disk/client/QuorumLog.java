@@ -44,7 +44,7 @@ public final class QuorumLog implements SharedLog {
   public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
     long first = span.firstEntry();
     if (first >= span.endEntry()) {
-      return CompletableFuture.completedFuture(new Page(List.of(), null));
+      return CompletableFuture.completedFuture(new Page(List.of(), new long[0], null));
     }
     for (Segment segment : span.segments()) {
       long end = Math.min(span.endEntry(), segment.endEntry());
@@ -52,7 +52,7 @@ public final class QuorumLog implements SharedLog {
         var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
         return reads
             .read(sourcesOf(segment, regionId), request, READ_TIMEOUT)
-            .thenApply(page -> new Page(page.items(), span.from(page.endEntry())));
+            .thenApply(page -> new Page(page.items(), page.entries(), span.from(page.endEntry())));
       }
     }
     return CompletableFuture.failedFuture(

@@ -13,6 +13,7 @@ import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,7 +167,7 @@ public final class LogStore {
       wanted.add(new Wanted(entry, copy.location(entry)));
     }
     if (wanted.isEmpty()) {
-      return CompletableFuture.completedFuture(new Page(List.of(), end));
+      return CompletableFuture.completedFuture(new Page(List.of(), new long[0], end));
     }
     long pageEnd = entries.hasNext() ? entries.nextLong() : end;
     return loop.offload(() -> extractAll(wanted, pageEnd, mostBytes, extractor))
@@ -186,21 +187,23 @@ public final class LogStore {
   private static Reading extractAll(
       List<Wanted> wanted, long end, int mostBytes, Extractor extractor) {
     List<byte[]> items = new ArrayList<>();
+    LongArrayList entries = new LongArrayList();
     long bytes = 0;
     for (Wanted next : wanted) {
       if (bytes >= mostBytes) {
-        return new Reading(new Page(items, next.entry()), null);
+        return new Reading(new Page(items, entries.toLongArray(), next.entry()), null);
       }
       try {
         for (byte[] item : extractor.extract(next.entry(), next.location())) {
           items.add(item);
+          entries.add(next.entry());
           bytes += item.length;
         }
       } catch (IOException _) {
-        return new Reading(new Page(items, next.entry()), next);
+        return new Reading(new Page(items, entries.toLongArray(), next.entry()), next);
       }
     }
-    return new Reading(new Page(items, end), null);
+    return new Reading(new Page(items, entries.toLongArray(), end), null);
   }
 
   public List<Long> leases() {

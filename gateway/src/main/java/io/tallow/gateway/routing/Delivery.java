@@ -113,6 +113,11 @@ abstract class Delivery<T> {
     return route == null || route.epoch() > part.target.epoch();
   }
 
+  boolean isStillAt(NodeIdentity node, Part part) {
+    Route route = mirror.route(part.target.regionId());
+    return route != null && route.epoch() == part.target.epoch() && node.equals(route.owner());
+  }
+
   private void assign(Part part, Map<NodeIdentity, Call> calls) {
     Target planned = part.target;
     Route route = mirror.route(planned.regionId());

@@ -24,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
 
+  /** Makes the request to one node. */
+  interface Question<R> {
+    StorageRequest<R> about(List<Target> targets, boolean othersHaveAnswered);
+  }
+
   private final Network network;
   private final Errand errand;
-  private final Function<List<Target>, StorageRequest<R>> request;
+  private final Question<R> request;
   private final Function<R, Outcome> outcomeOf;
   private final List<R> replies = new ArrayList<>();
   private Loop.Timer nextCheck = () -> {};
@@ -35,7 +40,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       CatalogMirror mirror,
       Network network,
       List<Part> parts,
-      Function<List<Target>, StorageRequest<R>> request,
+      Question<R> request,
       Function<R, Outcome> outcomeOf,
       Errand errand) {
     super(mirror, parts, errand.deadline());
@@ -55,7 +60,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
           nextCheck.cancel();
           for (Part part : parts) {
             if (!part.settled && part.call != null) {
-              abandon(part.call, part);
+              cancel(part.call);
             }
           }
         });
@@ -78,7 +83,10 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   @Override
   void send(Call call) {
     CompletableFuture<R> reply =
-        network.call(call.node.address(), request.apply(call.targets()), deadline.remaining());
+        network.call(
+            call.node.address(),
+            request.about(call.targets(), !replies.isEmpty()),
+            deadline.remaining());
     call.reply = reply;
     var observer = errand.observer().sent(call.node);
     reply.whenComplete((value, failure) -> {
@@ -138,8 +146,15 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
     }
   }
 
+  /** A node that keeps some of the regions is alive, and will finish what it has begun. */
   @Override
   void abandon(Call call, Part moved) {
+    if (call.parts.stream().noneMatch(part -> isStillAt(call.node, part))) {
+      cancel(call);
+    }
+  }
+
+  private void cancel(Call call) {
     call.parts.forEach(part -> part.call = null);
     if (call.reply != null) {
       call.reply.cancel(false);

@@ -21,7 +21,6 @@ import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scanned;
-import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
@@ -140,7 +139,7 @@ public final class Router {
     return read(
             table,
             regions,
-            targets -> new StorageRequest.Scan(targets, plan, errand.caller()),
+            (targets, vouched) -> new StorageRequest.Scan(targets, plan, errand.caller(), vouched),
             Scanned::outcome,
             errand)
         .thenApply(found -> found.map(Router::resultsOf));
@@ -156,7 +155,7 @@ public final class Router {
     return read(
             table,
             regions,
-            targets -> new StorageRequest.Flush(targets, compact),
+            (targets, _) -> new StorageRequest.Flush(targets, compact),
             o -> o,
             Errand.of(loop, "", limit))
         .thenApply(Optional::isPresent);
@@ -164,7 +163,12 @@ public final class Router {
 
   /** Deletes the regions' rows from before {@link TableSchema#expiredBefore}, or gives false. */
   public CompletableFuture<Boolean> purge(TableSchema table, List<Route> regions, Duration limit) {
-    return read(table, regions, StorageRequest.Purge::new, o -> o, Errand.of(loop, "", limit))
+    return read(
+            table,
+            regions,
+            (targets, _) -> new StorageRequest.Purge(targets),
+            o -> o,
+            Errand.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
 
@@ -192,7 +196,7 @@ public final class Router {
   private <R> CompletableFuture<Optional<List<R>>> read(
       TableSchema table,
       List<Route> regions,
-      Function<List<Target>, StorageRequest<R>> request,
+      ReadDelivery.Question<R> request,
       Function<R, Outcome> outcomeOf,
       Errand errand) {
     List<Part> parts = new ArrayList<>(regions.size());

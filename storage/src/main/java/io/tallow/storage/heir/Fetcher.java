@@ -3,9 +3,11 @@ package io.tallow.storage.heir;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.ObjectStore;
+import io.tallow.disk.SharedLog;
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,18 +16,22 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Brings inheritances their missing parts from the disks. */
+/** Brings inheritances what they lack from the disks. */
 final class Fetcher {
   /** After a failover many regions get new heirs at once, which must not crowd requests out. */
   private static final Duration PAUSE = Duration.ofMillis(3);
 
+  private static final int LOG_BYTES_A_READ = 512 << 10;
+
   private final Loop loop;
   private final ObjectStore objects;
+  private final SharedLog log;
   private final Allowance memory;
   private final Set<Inheritance> waiting = new LinkedHashSet<>();
   private boolean isRunning;
 
-  Fetcher(Loop loop, ObjectStore objects, Allowance memory) {
+  Fetcher(Loop loop, ObjectStore objects, SharedLog log, Allowance memory) {
+    this.log = log;
     this.loop = loop;
     this.objects = objects;
     this.memory = memory;
@@ -33,7 +39,7 @@ final class Fetcher {
 
   /** Queues it. What fails, or finds no room, waits for the next briefing. */
   void fetchInTurn(Inheritance inheritance) {
-    if (inheritance.lacksParts() && waiting.add(inheritance) && !isRunning) {
+    if (inheritance.isIncomplete() && waiting.add(inheritance) && !isRunning) {
       isRunning = true;
       loop.execute(this::takeTurn);
     }
@@ -60,6 +66,15 @@ final class Fetcher {
 
   /** Makes one read, and gives true if another should follow. */
   private CompletableFuture<Boolean> fetchSome(Inheritance inheritance) {
+    LogSpan gap = inheritance.nextRead().isEmpty() ? inheritance.nextGap() : null;
+    CompletableFuture<Boolean> kept =
+        gap == null || !memory.hasRoomFor(LOG_BYTES_A_READ)
+            ? fetchParts(inheritance)
+            : inheritance.log.fetch(log, gap, LOG_BYTES_A_READ, _ -> inheritance.wantsLog());
+    return kept.handle((any, failure) -> failure == null && any && inheritance.isIncomplete());
+  }
+
+  private CompletableFuture<Boolean> fetchParts(Inheritance inheritance) {
     Briefing.Hot hot = inheritance.hot();
     List<ObjectPart> parts = inheritance.nextRead();
     int length = parts.stream().mapToInt(ObjectPart::length).sum();
@@ -76,8 +91,7 @@ final class Fetcher {
                 part,
                 parts.size() == 1 ? bytes : Arrays.copyOfRange(bytes, from, from + part.length()));
           }
-          return inheritance.lacksParts();
-        })
-        .exceptionally(_ -> false);
+          return true;
+        });
   }
 }

@@ -2,7 +2,10 @@ package io.tallow.storage.heir;
 
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
+import io.tallow.wire.LogSpan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +23,7 @@ final class Inheritance {
   private final Map<ObjectPart, byte[]> held = new HashMap<>();
   private final Set<ObjectPart> missing = new LinkedHashSet<>();
   private Briefing.@Nullable Hot hot;
+  private final Deque<LogSpan> wantedLog = new ArrayDeque<>();
   long briefedAt;
 
   Inheritance(long regionId, Allowance memory) {
@@ -34,6 +38,8 @@ final class Inheritance {
 
   void want(Briefing.Hot newer) {
     hot = newer;
+    wantedLog.clear();
+    wantedLog.addAll(newer.log());
     missing.clear();
     missing.addAll(newer.parts());
     for (ObjectPart part : List.copyOf(held.keySet())) {
@@ -43,8 +49,22 @@ final class Inheritance {
     }
   }
 
-  boolean lacksParts() {
-    return !missing.isEmpty();
+  boolean isIncomplete() {
+    return !missing.isEmpty() || nextGap() != null;
+  }
+
+  @Nullable LogSpan nextGap() {
+    for (; !wantedLog.isEmpty(); wantedLog.remove()) {
+      LogSpan gap = log.firstGap(wantedLog.element());
+      if (gap != null) {
+        return gap;
+      }
+    }
+    return null;
+  }
+
+  boolean wantsLog() {
+    return !wantedLog.isEmpty();
   }
 
   /** Returns the first missing part, and those behind it that the same read can bring. */
@@ -78,11 +98,12 @@ final class Inheritance {
   }
 
   void stopFetching() {
+    wantedLog.clear();
     missing.clear();
   }
 
   void clear() {
-    log.clear();
+    log.drop(_ -> true);
     stopFetching();
     List.copyOf(held.keySet()).forEach(this::take);
   }

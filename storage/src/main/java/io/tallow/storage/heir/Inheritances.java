@@ -30,15 +30,17 @@ public final class Inheritances {
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
 
   private final Loop loop;
+  private final SharedLog log;
   private final Allowance memory;
   private final Fetcher fetcher;
   private final SequencedMap<Long, Inheritance> byRegion = new LinkedHashMap<>();
 
   /** Takes how many bytes the node can spare at any moment. */
-  public Inheritances(Loop loop, ObjectStore objects, LongSupplier spareBytes) {
+  public Inheritances(Loop loop, ObjectStore objects, SharedLog log, LongSupplier spareBytes) {
+    this.log = log;
     this.loop = loop;
     memory = new Allowance(spareBytes);
-    fetcher = new Fetcher(loop, objects, memory);
+    fetcher = new Fetcher(loop, objects, log, memory);
   }
 
   public void start() {
@@ -53,7 +55,8 @@ public final class Inheritances {
     List<CompletableFuture<?>> fetches = new ArrayList<>();
     for (Briefing briefing : request.briefings()) {
       Inheritance inheritance = renew(briefing.regionId());
-      inheritance.log.add(briefing.rows());
+      briefing.rows().forEach(inheritance.log::add);
+      inheritance.log.drop(briefing.flushed()::covers);
       if (briefing.hot() != null) {
         inheritance.want(briefing.hot());
       } else if (inheritance.hot() == null) {
@@ -94,12 +97,11 @@ public final class Inheritances {
   }
 
   /** Reads as {@link SharedLog#read} does, but from the disks only what is not here. */
-  public CompletableFuture<SharedLog.Page> read(
-      SharedLog disks, long regionId, LogSpan span, int bytes) {
+  public CompletableFuture<SharedLog.Page> read(long regionId, LogSpan span, int bytes) {
     Inheritance inheritance = byRegion.get(regionId);
     return inheritance == null
-        ? disks.read(regionId, span, bytes)
-        : inheritance.log.read(disks, span, bytes);
+        ? log.read(regionId, span, bytes)
+        : inheritance.log.read(log, span, bytes);
   }
 
   /** Frees the memory that the node's own rows have come to need. */
@@ -115,7 +117,9 @@ public final class Inheritances {
 
   public List<Metric> metrics() {
     long unready =
-        byRegion.values().stream().filter(each -> each.hot() == null || each.lacksParts()).count();
+        byRegion.values().stream()
+            .filter(each -> each.hot() == null || each.isIncomplete())
+            .count();
     return List.of(
         Metric.of(
             "tallow_storage_heir_regions",
@@ -123,7 +127,7 @@ public final class Inheritances {
             byRegion.size()),
         Metric.of(
             "tallow_storage_heir_regions_cold",
-            "Those whose hot pages it does not all hold",
+            "Those of which it still lacks pages or log",
             (double) unready),
         Metric.of("tallow_storage_heir_bytes", "Memory held as an heir", (double) memory.held()));
   }

@@ -3,104 +3,129 @@ package io.tallow.storage.heir;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.SharedLog;
+import io.tallow.wire.Briefing;
 import io.tallow.wire.Briefing.Rows;
 import io.tallow.wire.LogSpan;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stretches of one region's log, as its owner has passed them on. A replay takes what is here, and
- * reads the gaps and the end from the disks.
+ * Stretches of one region's log, which may overlap. A replay takes what is here, and reads the gaps
+ * and the end from the disks.
  */
 final class LogExcerpts {
   private static final int OVERHEAD_BYTES = 32;
 
   private final long regionId;
   private final Allowance memory;
-  private final NavigableMap<Long, Rows> byFirstEntry = new TreeMap<>();
-  private long epoch;
+  private final List<Rows> excerpts = new ArrayList<>();
 
   LogExcerpts(long regionId, Allowance memory) {
     this.regionId = regionId;
     this.memory = memory;
   }
 
-  void add(Rows rows) {
-    if (rows.epoch() > epoch) {
-      epoch = rows.epoch();
-      clear();
+  /** Returns false if there is no room. */
+  boolean add(Rows rows) {
+    boolean fits = memory.hasRoomFor(weight(rows));
+    if (fits && rows.firstEntry() < rows.endEntry()) {
+      drop(old ->
+          old.epoch() == rows.epoch()
+              && rows.firstEntry() <= old.firstEntry()
+              && old.endEntry() <= rows.endEntry());
+      excerpts.add(rows);
+      memory.charge(weight(rows));
     }
-    if (rows.epoch() == epoch) {
-      dropBefore(rows.neededFrom());
-      if (!rows.batches().isEmpty()
-          && memory.hasRoomFor(weight(rows))
-          && byFirstEntry.putIfAbsent(rows.firstEntry(), rows) == null) {
-        memory.charge(weight(rows));
-      }
-    }
+    return fits;
   }
 
-  void clear() {
-    dropBefore(Long.MAX_VALUE);
-  }
-
-  private void dropBefore(long entry) {
-    while (!byFirstEntry.isEmpty() && byFirstEntry.firstEntry().getValue().endEntry() <= entry) {
-      memory.charge(-weight(byFirstEntry.pollFirstEntry().getValue()));
-    }
+  void drop(Predicate<Rows> unwanted) {
+    excerpts.removeIf(rows -> {
+      boolean goes = unwanted.test(rows);
+      memory.charge(goes ? -weight(rows) : 0);
+      return goes;
+    });
   }
 
   private static long weight(Rows rows) {
-    return rows.bytes() + (long) OVERHEAD_BYTES * rows.batches().size();
+    return rows.bytes() + OVERHEAD_BYTES * (1L + rows.batches().size());
+  }
+
+  /** Returns the first part of a span that is not here, or null if all of it is. */
+  @Nullable LogSpan firstGap(LogSpan span) {
+    long first = span.firstEntry();
+    for (Rows rows; (rows = holding(span.epoch(), first)) != null; ) {
+      first = rows.endEntry();
+    }
+    long end = span.endEntry();
+    for (Rows rows : excerpts) {
+      if (rows.epoch() == span.epoch() && rows.firstEntry() > first) {
+        end = Math.min(end, rows.firstEntry());
+      }
+    }
+    return first < end ? new LogSpan(span.epoch(), first, end, span.segments()) : null;
   }
 
   /** Reads as {@link SharedLog#read} does. */
   CompletableFuture<SharedLog.Page> read(SharedLog disks, LogSpan span, int bytes) {
-    if (span.epoch() != epoch) {
-      return disks.read(regionId, span, bytes);
-    }
-    if (holding(span.firstEntry()) != null) {
+    LogSpan gap = firstGap(span);
+    if (gap == null || gap.firstEntry() > span.firstEntry()) {
       return completedFuture(take(span, bytes));
     }
-    long next =
-        Objects.requireNonNullElse(byFirstEntry.higherKey(span.firstEntry()), Long.MAX_VALUE);
-    long gapEnd = Math.min(next, span.endEntry());
     return disks
-        .read(regionId, new LogSpan(epoch, span.firstEntry(), gapEnd, span.segments()), bytes)
+        .read(regionId, gap, bytes)
         .thenApply(page ->
-            new SharedLog.Page(
-                page.payloads(),
-                span.from(page.rest() == null ? gapEnd : page.rest().firstEntry())));
+            new SharedLog.Page(page.payloads(), page.entries(), span.from(endOf(page, gap))));
+  }
+
+  /** Fills the start of a gap from the disks, and gives false if there was no room. */
+  CompletableFuture<Boolean> fetch(
+      SharedLog disks, LogSpan gap, int bytes, Predicate<Rows> wanted) {
+    return disks
+        .read(regionId, gap, bytes)
+        .thenApply(page ->
+            new Rows(
+                gap.epoch(), gap.firstEntry(), endOf(page, gap), page.entries(), page.payloads()))
+        .thenApply(rows -> wanted.test(rows) && add(rows));
+  }
+
+  private static long endOf(SharedLog.Page page, LogSpan asked) {
+    return page.rest() == null ? asked.endEntry() : page.rest().firstEntry();
   }
 
   private SharedLog.Page take(LogSpan span, int mostBytes) {
     List<byte[]> batches = new ArrayList<>();
+    LongArrayList entries = new LongArrayList();
     long position = span.firstEntry();
     long bytes = 0;
-    for (Rows rows = holding(position);
-        rows != null && position < span.endEntry() && bytes < mostBytes;
-        rows = holding(position)) {
+    for (Rows rows;
+        position < span.endEntry()
+            && bytes < mostBytes
+            && (rows = holding(span.epoch(), position)) != null; ) {
       long end = Math.min(rows.endEntry(), span.endEntry());
       for (int i = 0; i < rows.entries().length; i++) {
         if (position <= rows.entries()[i] && rows.entries()[i] < end) {
           batches.add(rows.batches().get(i));
+          entries.add(rows.entries()[i]);
         }
       }
       bytes += rows.bytes();
       position = end;
     }
-    dropBefore(position);
-    return new SharedLog.Page(batches, span.from(position));
+    drop(new Briefing.Flushed(span.epoch(), position)::covers);
+    return new SharedLog.Page(batches, entries.toLongArray(), span.from(position));
   }
 
-  private @Nullable Rows holding(long entry) {
-    Map.Entry<Long, Rows> floor = byFirstEntry.floorEntry(entry);
-    return floor != null && entry < floor.getValue().endEntry() ? floor.getValue() : null;
+  private @Nullable Rows holding(long epoch, long entry) {
+    for (Rows rows : excerpts) {
+      if (rows.epoch() == epoch && rows.firstEntry() <= entry && entry < rows.endEntry()) {
+        return rows;
+      }
+    }
+    return null;
   }
 }

@@ -20,14 +20,13 @@ final class InheritancesTest implements ObjectStore {
   private static final ObjectName OBJECT = new ObjectName(1, 0);
   private static final ObjectPart PAGE = new ObjectPart(OBJECT, 100, 1000);
   private static final ObjectPart INDEX = new ObjectPart(OBJECT, 1100, 10);
-  private static final Briefing.Rows NO_ROWS =
-      new Briefing.Rows(1, 0, 0, 0, new long[0], List.of());
+  private static final Briefing.Flushed FLUSHED = new Briefing.Flushed(1, 0);
 
   private final World world = new World(1);
   private long spareBytes = 1 << 20;
   private int reads;
   private final Inheritances inheritances =
-      new Inheritances(world.machine("heir").boot().loop(), this, () -> spareBytes);
+      new Inheritances(world.machine("heir").boot().loop(), this, null, () -> spareBytes);
 
   @Test
   void neighbouringPartsComeInOneReadAndOnlyOnce() {
@@ -64,13 +63,14 @@ final class InheritancesTest implements ObjectStore {
     world.runFor(Duration.ofSeconds(20));
 
     assertThat(heldBytes()).isZero();
-    var reply = inheritances.brief(new Brief(List.of(new Briefing(7, null, NO_ROWS)), false));
+    var reply =
+        inheritances.brief(new Brief(List.of(new Briefing(7, FLUSHED, null, List.of())), false));
     assertThat(reply.join().unknown()).containsExactly(7L);
   }
 
   private void brief(long regionId, ObjectPart... parts) {
-    var hot = new Briefing.Hot(new Placement(1, List.of()), new int[0], List.of(parts));
-    inheritances.brief(new Brief(List.of(new Briefing(regionId, hot, NO_ROWS)), false));
+    var hot = new Briefing.Hot(new Placement(1, List.of()), new int[0], List.of(parts), List.of());
+    inheritances.brief(new Brief(List.of(new Briefing(regionId, FLUSHED, hot, List.of())), false));
     world.runFor(Duration.ofMillis(100));
   }
 

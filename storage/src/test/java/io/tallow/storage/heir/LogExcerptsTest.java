@@ -31,17 +31,17 @@ final class LogExcerptsTest {
       return batches;
     }
 
-    Rows rows(long epoch, long neededFrom, long first, long end) {
+    Rows rows(long epoch, long first, long end) {
       List<byte[]> batches = batches(epoch, first, end);
       long[] entries = batches.stream().mapToLong(batch -> batch[1]).toArray();
-      return new Rows(epoch, neededFrom, first, end, entries, batches);
+      return new Rows(epoch, first, end, entries, batches);
     }
 
     @Override
     public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
       long end = Math.min(span.endEntry(), span.firstEntry() + bytes);
-      return completedFuture(
-          new Page(batches(span.epoch(), span.firstEntry(), end), span.from(end)));
+      Rows rows = rows(span.epoch(), span.firstEntry(), end);
+      return completedFuture(new Page(rows.batches(), rows.entries(), span.from(end)));
     }
 
     @Override
@@ -59,7 +59,13 @@ final class LogExcerptsTest {
       for (int briefings = random.nextInt(12); briefings > 0; briefings--) {
         int first = random.nextInt(ENTRIES);
         int end = Math.min(ENTRIES, first + random.nextInt(10));
-        excerpts.add(disks.rows(EPOCH - random.nextInt(4) / 3, random.nextInt(10), first, end));
+        int epoch = EPOCH - random.nextInt(4) / 3;
+        LogSpan gap = excerpts.firstGap(new LogSpan(epoch, first, end, List.of()));
+        if (gap == null || random.nextBoolean()) {
+          excerpts.add(disks.rows(epoch, first, end));
+        } else {
+          excerpts.fetch(disks, gap, 4, _ -> true).join();
+        }
       }
       int first = random.nextInt(ENTRIES);
       int end = random.nextInt(first, ENTRIES) + 1;
@@ -75,7 +81,7 @@ final class LogExcerptsTest {
       assertThat(replayed)
           .as("seed %d", seed)
           .containsExactlyElementsOf(disks.batches(epoch, first, end));
-      excerpts.clear();
+      excerpts.drop(_ -> true);
       assertThat(memory.held()).isZero();
     }
   }

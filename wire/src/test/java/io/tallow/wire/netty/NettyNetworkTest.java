@@ -190,7 +190,7 @@ class NettyNetworkTest {
     var plan =
         ScanPlan.of(
             table, 0, 1, List.of(), null, null, new ScanPlan.Groups(List.of(), List.of(), 1));
-    var scan = new StorageRequest.Scan(List.of(), plan, Caller.NONE);
+    var scan = new StorageRequest.Scan(List.of(), plan, Caller.NONE, false);
     Duration limit = leaves.equals("times out") ? Duration.ofSeconds(1) : LONG;
     var reply =
         CompletableFuture.supplyAsync(

@@ -358,7 +358,10 @@ final class Stage {
     cluster.onAnyGateway(router -> {
       var database = router.mirror().current().databases().get(DATABASE);
       if (database != null) {
-        new TreeMap<>(database.tables()).values().forEach(table -> action.accept(router, table));
+        new TreeMap<>(database.tables())
+            .values().stream()
+                .filter(table -> !table.schema().isView())
+                .forEach(table -> action.accept(router, table));
       }
     });
   }

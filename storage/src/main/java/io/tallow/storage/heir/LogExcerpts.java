@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stretches of one region's log, which may overlap. A replay takes what is here, and reads the gaps
- * and the end from the disks.
+ * and the end from the disks (S16).
  */
 final class LogExcerpts {
   private static final int OVERHEAD_BYTES = 32;

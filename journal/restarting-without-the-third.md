@@ -1,0 +1,34 @@
+# Restarting a coordinator while another is away
+
+## Problem
+
+Under S15 a coordinator that has started waits for both peers, since its own disk may have forgotten a vote or an entry. So with one
+coordinator down for repair, any restart of another stopped all failovers until the third returned. The documented way to take a host
+out of use led straight there.
+
+## Options
+
+| Option | |
+|---|---|
+| Disk nodes witness the latest term and who was left out | Not built. Disk nodes can be rolled back too, so it needs a quorum of them, a new stored record, and a way to find them without a leader. |
+| Shrink the Raft group to two, and grow it again | Not built. A restarted member cannot trust its stored configuration either, so the same question returns. |
+| **A pact between the two that remain, kept only in memory** | Chosen. It stores nothing, and travels in the polls that the guard already makes. |
+
+The third member matters to a restarted one for a single reason: the two of them may have decided something that the other peer never saw.
+So each remaining member asks its partner to have no dealings with the third. Once the partner has promised, and the holder has caught up with
+it, the holder has seen everything, and can vouch for that for as long as it runs. A restarted partner learns its promise again from the same
+answer that lets it start.
+
+## What it does not cover
+
+- If both remaining members restart at once, no pact survives. They wait for the third, or for `force-start`.
+- If a holder dies just as the third comes back from a long partition, its partner goes on shunning the third until the holder returns. Disk
+  witnesses could void the pact. That case needs two failed hosts, and is why a pact is made only after 45 s, and only when neither member reaches the third.
+
+## The search
+
+`GuardModelTest` runs the real guard inside a three-member Raft with atomic messages. Any member may restart, and one may come back with any prefix of its log.
+
+| Terms, restarts, extra entries, pacts | States | |
+|---|---|---|
+| 2, 2, 1, 1 (in every test run) | 1,552,152 | Safe |

@@ -127,6 +127,10 @@ public final class RatisConsensus implements Consensus {
     return stopped;
   }
 
+  CompletableFuture<LocalMember> member() {
+    return session == null ? CompletableFuture.failedFuture(notLeader()) : session.member();
+  }
+
   private LocalMember launch(ReplicaFeed feed) throws IOException {
     RaftServer server =
         RaftServer.newBuilder()
@@ -164,11 +168,10 @@ public final class RatisConsensus implements Consensus {
 
   private CompletableFuture<Void> ask(
       CheckedFunction<LocalMember, CompletableFuture<RaftClientReply>, IOException> request) {
-    if (session == null || link.isClosed()) {
+    if (link.isClosed()) {
       return CompletableFuture.failedFuture(notLeader());
     }
-    return session
-        .member()
+    return member()
         .thenComposeAsync(member -> JavaUtils.callAsUnchecked(() -> request.apply(member)), caller)
         .handleAsync((reply, failure) -> failure == null && reply.isSuccess(), loop)
         .thenAccept(succeeded -> {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallow.wire.RaftRequest.Delivered;
@@ -20,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -47,7 +49,18 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
 
   private final PeerLink link;
   private final ReplicaFeed feed;
-  private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private final Map<String, Follower> followers = new ConcurrentHashMap<>();
+
+  private record Follower(LeaderState leader, FollowerInfo info) {
+    /**
+     * Tells the leader of a later term. Ratis's appender would do so under the lock that the leader
+     * holds while it waits for that appender to stop, which freezes the member for 5 s.
+     */
+    IOException refusedIn(long term) {
+      leader.onFollowerTerm(info, term);
+      return new IOException(info.getId() + " has moved on to term " + term);
+    }
+  }
 
   RatisSender(PeerLink link, ReplicaFeed feed) {
     this.feed = feed;
@@ -64,14 +77,16 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     String peer = recipient(request.getServerRequest());
-    FollowerInfo follower = followers.get(peer);
+    Follower follower = requireNonNull(followers.get(peer));
     var reply = AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, request));
-    if (follower != null
-        && reply.getResult() == AppendResult.INCONSISTENCY
-        && reply.getNextIndex() <= follower.getMatchIndex()) {
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      throw follower.refusedIn(reply.getTerm());
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.info().getMatchIndex()) {
       // The follower has lost entries that it acknowledged. Ratis would never send them again, and
       // this is the one call that lowers its match index.
-      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      follower.info().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
     }
     return reply;
   }
@@ -80,11 +95,16 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     String peer = recipient(request.getServerRequest());
+    Follower follower = requireNonNull(followers.get(peer));
     try {
       if (request.getSnapshotChunk().getRequestIndex() == 0) {
         feed.checkSnapshot();
       }
-      return InstallSnapshotReplyProto.parseFrom(send(peer, Kind.SNAPSHOT, request));
+      var reply = InstallSnapshotReplyProto.parseFrom(send(peer, Kind.SNAPSHOT, request));
+      if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+        throw follower.refusedIn(reply.getTerm());
+      }
+      return reply;
     } catch (IOException failure) {
       if (link.isPresent(peer)) {
         LOG.warn("cannot send a snapshot to {} yet: {}", peer, failure.getMessage());
@@ -105,7 +125,7 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    followers.put(follower.getId().toString(), follower);
+    followers.put(follower.getId().toString(), new Follower(leader, follower));
     return ServerFactory.super.newLogAppender(server, leader, follower);
   }
 
@@ -148,9 +168,9 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
         return reply.get(KEEP_ALIVE_MILLIS, MILLISECONDS).reply();
       } catch (TimeoutException _) {
         // No heartbeat goes out behind an append, and a slow sync must not depose the leader.
-        FollowerInfo follower = followers.get(peer);
+        Follower follower = followers.get(peer);
         if (follower != null && link.isPresent(peer)) {
-          follower.updateLastRpcResponseTime();
+          follower.info().updateLastRpcResponseTime();
         }
       } catch (ExecutionException failure) {
         throw new IOException(peer + " did not take the message", failure.getCause());

@@ -132,6 +132,17 @@ final class RaftGroupFixture implements AutoCloseable {
       peerLoop.close();
     }
 
+    /** Holds back all its traffic until the result is completed. */
+    CompletableFuture<Void> stall() {
+      var wake = new CompletableFuture<Void>();
+      peerLoop.execute(wake::join);
+      return wake;
+    }
+
+    Object ratisLock() throws IOException {
+      return consensus.member().join().server().getDivision(RatisSettings.GROUP);
+    }
+
     void stop() {
       if (consensus != null) {
         disconnect();

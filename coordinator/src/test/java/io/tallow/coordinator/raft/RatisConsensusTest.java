@@ -3,6 +3,7 @@ package io.tallow.coordinator.raft;
 import static io.tallow.coordinator.raft.RaftGroupFixture.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,29 @@ class RatisConsensusTest {
 
       second.stop();
       assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  /** Ratis freezes for 5 s when a leader hears of a later term while it is stepping down. */
+  @Test
+  void aDeposedLeaderFollowsAsSoonAsItWakes() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      for (int round = 0; round < 3; round++) {
+        Node deposed = group.settle();
+        String word = "word" + round;
+        CompletableFuture<Void> wake = deposed.stall();
+        deposed.proposeWithoutWaiting("abandoned");
+        await(() -> group.followersOf(deposed).stream().anyMatch(other -> other.tryCommit(word)));
+
+        // The step down queues for the lock ahead of the refusals, as after a stall of the process.
+        synchronized (deposed.ratisLock()) {
+          Thread.sleep(900);
+          wake.complete(null);
+          Thread.sleep(900);
+        }
+
+        assertTimeout(Duration.ofSeconds(4), () -> await(() -> deposed.words.contains(word)));
+      }
     }
   }
 

@@ -125,6 +125,11 @@ final class DiskCluster {
     world.runFor(Duration.ofMillis(millis));
   }
 
+  /** Waits until a resting replica has been sent its batch. */
+  void feedThirdReplica() {
+    run(450);
+  }
+
   void cut(Machine one, Machine other) {
     world.links().cutBothWays(one.address(), other.address());
   }

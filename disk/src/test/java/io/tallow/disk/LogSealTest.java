@@ -118,13 +118,14 @@ class LogSealTest {
   void aFenceCountsAnAppendThatIsStillBeingSynced() {
     cluster.disk(0).slowDisk(Duration.ofMillis(900));
     cluster.write(writer, "a");
+    cluster.feedThirdReplica();
     assertThat(cluster.ask(0, new FenceLog(LEASE, 0)).intactEnd()).isEqualTo(1);
   }
 
   /** Leaves "a" on all disks and "b" on disks 0 and 1, and kills the writer. */
   private void writeWithoutDiskTwo() {
     cluster.write(writer, "a");
-    cluster.run(50);
+    cluster.feedThirdReplica();
     cluster.cut(cluster.writerMachine, cluster.disk(2));
     cluster.write(writer, "b");
     cluster.writerMachine.kill();

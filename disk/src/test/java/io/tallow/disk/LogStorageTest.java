@@ -157,7 +157,7 @@ class LogStorageTest {
   void aDamagedEntryIsNeverServedAndIsReplaced() {
     DiskCluster cluster = new DiskCluster(1, 3);
     cluster.write(cluster.openWriter(), "first", "second", "third");
-    cluster.run(100);
+    cluster.feedThirdReplica();
     cluster.damage(0, "second");
     assertThatThrownBy(() -> cluster.ask(0, new ReadRecords(LEASE, REGION, 1, 1, 3, 1 << 20)))
         .hasMessageContaining("damaged");
@@ -202,6 +202,7 @@ class LogStorageTest {
     LogWriter writer = cluster.openWriter();
     for (int i = 0; i < 100; i++) {
       cluster.write(writer, "x".repeat(10_000));
+      cluster.feedThirdReplica();
     }
     cluster.write(writer, "kept");
     cluster.run(5000);

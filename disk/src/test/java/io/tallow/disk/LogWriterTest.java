@@ -45,6 +45,43 @@ class LogWriterTest {
   }
 
   @Test
+  void theThirdReplicaGetsEveryEntryButFewMessages() {
+    List<Object> messages = new ArrayList<>();
+    cluster
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof DiskRequest<?>) {
+            messages.add(request);
+          }
+        });
+    for (int i = 0; i < 100; i++) {
+      cluster.write(writer, "a");
+      cluster.world.await(writer.confirmOpen());
+    }
+    cluster.feedThirdReplica();
+    assertThat(messages).hasSizeBetween(400, 450);
+    for (int disk = 0; disk < 3; disk++) {
+      assertThat(cluster.ask(disk, new DiskRequest.MeasureLog(DiskCluster.LEASE, 0)).intactEnd())
+          .isEqualTo(100);
+    }
+  }
+
+  @Test
+  void whicheverReplicaStallsCostsOneShortWait() {
+    for (int disk = 0; disk < 3; disk++) {
+      cluster.disk(disk).pause();
+      for (int i = 0; i < 5; i++) {
+        CompletableFuture<?> request = i % 2 == 0 ? writer.confirmOpen() : append(writer, "a");
+        cluster.run(20);
+        assertThat(request).isCompleted();
+      }
+      cluster.disk(disk).resume();
+      cluster.run(100);
+    }
+  }
+
+  @Test
   void aFailedSyncIsNeverAcknowledged() {
     cluster.coordinatorMachine.kill();
     cluster.write(writer, "a");

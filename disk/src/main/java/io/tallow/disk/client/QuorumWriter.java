@@ -26,14 +26,15 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
 
-  private record Append(long entry, CompletableFuture<Long> result) {}
+  private record Append(long entry, long since, CompletableFuture<Long> result) {}
 
-  private record Round(long number, CompletableFuture<Done> result) {}
+  private record Round(long number, long since, CompletableFuture<Done> result) {}
 
   private final Loop loop;
   private final long lease;
   private final Backlog backlog = new Backlog();
   private final SegmentRoller segments;
+  private final RestingReplica third;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
   private final Queue<Append> appends = new ArrayDeque<>();
   private final Queue<Round> rounds = new ArrayDeque<>();
@@ -55,6 +56,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
             this,
             () -> acknowledgedEnd,
             (segment, disk) -> new ReplicaStream(loop, network, this, backlog, segment, disk));
+    this.third = new RestingReplica(loop, backlog, segments.streams());
   }
 
   void start() {
@@ -70,7 +72,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     if (ended.isDone()) {
       return CompletableFuture.failedFuture(endedError());
     }
-    Append append = new Append(backlog.endEntry(), new CompletableFuture<>());
+    Append append = new Append(backlog.endEntry(), loop.nanoTime(), new CompletableFuture<>());
     appends.add(append);
     for (LogRecord record : records) {
       gathered.add(record);
@@ -94,6 +96,8 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
       gathered.clear();
       gatheredBytes = 0;
       segments.streams().forEach(ReplicaStream::sendEntries);
+      third.feedIfFarBehind();
+      awaitOldest();
     }
   }
 
@@ -102,10 +106,20 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     if (ended.isDone()) {
       return CompletableFuture.failedFuture(endedError());
     }
-    Round round = new Round(++latestRound, new CompletableFuture<>());
+    Round round = new Round(++latestRound, loop.nanoTime(), new CompletableFuture<>());
     rounds.add(round);
     segments.streams().forEach(ReplicaStream::sendRound);
+    awaitOldest();
     return round.result();
+  }
+
+  private void awaitOldest() {
+    if (!rounds.isEmpty()) {
+      third.awaitUntil(rounds.element().since() + RestingReplica.ROUND_PATIENCE_NANOS);
+    }
+    if (!appends.isEmpty()) {
+      third.awaitUntil(appends.element().since() + RestingReplica.APPEND_PATIENCE_NANOS);
+    }
   }
 
   @Override
@@ -122,12 +136,19 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     long confirmedRound = segments.reached(ReplicaStream::vouchedRound);
     trimBacklog();
     segments.rollIfNeeded();
+    boolean answered = false;
     while (!appends.isEmpty() && appends.element().entry() < acknowledgedEnd) {
       Append append = appends.remove();
       append.result().complete(append.entry());
+      answered = true;
     }
     while (!rounds.isEmpty() && rounds.element().number() <= confirmedRound) {
       rounds.remove().result().complete(Done.DONE);
+      answered = true;
+    }
+    if (answered) {
+      third.answered();
+      awaitOldest();
     }
   }
 

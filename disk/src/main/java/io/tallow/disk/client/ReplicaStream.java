@@ -52,6 +52,11 @@ final class ReplicaStream {
   private long vouchedRound;
   private boolean sentLately;
 
+  /** While it rests, it is sent no round, and entries only up to {@link #dueEnd}. */
+  private boolean resting;
+
+  private long dueEnd;
+
   /** Counts restarts of the stream, so that the failures of one window count once. */
   private int attempt;
 
@@ -90,6 +95,16 @@ final class ReplicaStream {
     return syncedEnd;
   }
 
+  long sentEnd() {
+    return sentEnd;
+  }
+
+  boolean isBehind(ReplicaStream other) {
+    return syncedEnd == other.syncedEnd
+        ? vouchedRound < other.vouchedRound
+        : syncedEnd < other.syncedEnd;
+  }
+
   long vouchedRound() {
     return vouchedRound;
   }
@@ -116,9 +131,26 @@ final class ReplicaStream {
     abandoned = true;
   }
 
+  void rest() {
+    resting = true;
+    dueEnd = backlog.endEntry();
+  }
+
+  void wake() {
+    resting = false;
+    resume();
+  }
+
+  /** Sends the entries that were held back while it rested. */
+  void catchUp() {
+    dueEnd = backlog.endEntry();
+    sendEntries();
+  }
+
   void sendEntries() {
+    long end = resting ? dueEnd : backlog.endEntry();
     int window = failures == 0 && refusals == 0 ? WINDOW : 1;
-    while (!abandoned && !pausing && appendsInFlight < window && sentEnd < backlog.endEntry()) {
+    while (!abandoned && !pausing && appendsInFlight < window && sentEnd < end) {
       List<byte[]> entries = backlog.from(sentEnd, REQUEST_BYTES);
       AppendEntries request =
           new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries);
@@ -130,13 +162,14 @@ final class ReplicaStream {
 
   /** Asks the replica to vouch for the latest round, unless it is being asked already. */
   void sendRound() {
-    if (askedRound < owner.round()) {
+    if (!resting && askedRound < owner.round()) {
       sendConfirmation();
     }
   }
 
   /** Keeps an idle writer aware of failed, restarted and fenced replicas (S11). */
   void checkIfIdle() {
+    catchUp();
     if (!sentLately) {
       sendConfirmation();
     }

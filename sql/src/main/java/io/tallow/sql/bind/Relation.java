@@ -84,7 +84,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     for (String name : names) {
       columns.add(new Named(name, values.get(columns.size())));
     }
-    return new Relation(node, columns, List.of());
+    return new Relation(node, new IndexedColumns(columns), List.of());
   }
 
   public List<Expression> values() {
@@ -176,7 +176,9 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
 
   /** The one column with a name, or null if there is none. */
   static @Nullable Named find(Name name, List<Named> columns) {
-    List<Named> found = name.matches(columns, Named::name);
+    List<Named> candidates =
+        columns instanceof IndexedColumns indexed ? indexed.candidatesFor(name) : columns;
+    List<Named> found = name.matches(candidates, Named::name);
     if (found.size() > 1) {
       throw ambiguous(name);
     }

@@ -28,7 +28,9 @@ public final class Sink {
   /** Gives the body's 4-byte length, the body, and then the large arrays. */
   public void copyTo(Target target) {
     target.write(bytes, 0, size);
-    attachments.forEach(array -> target.write(array, 0, array.length));
+    for (byte[] array : attachments) {
+      target.write(array, 0, array.length);
+    }
   }
 
   public long totalBytes() {

@@ -23,8 +23,7 @@ public final class Source {
 
   Source(Message message) {
     this.message = message;
-    this.bytes =
-        message.copy(Integer.BYTES, ByteBuffer.wrap(message.copy(0, Integer.BYTES)).getInt());
+    this.bytes = message.copy(Integer.BYTES, lengthAt(message.copy(0, Integer.BYTES), 0));
   }
 
   long number() {
@@ -63,11 +62,16 @@ public final class Source {
 
   /** Reads a span's length, and returns where it ends. */
   int beginSpan() {
-    int length = 0;
-    for (int i = 0; i < Integer.BYTES; i++) {
-      length = (length << Byte.SIZE) | (bytes[position++] & 0xff);
-    }
+    int length = lengthAt(bytes, skip(Integer.BYTES));
     return Objects.checkFromIndexSize(position, length, bytes.length) + length;
+  }
+
+  private static int lengthAt(byte[] bytes, int start) {
+    int length = 0;
+    for (int i = start; i < start + Integer.BYTES; i++) {
+      length = (length << Byte.SIZE) | (bytes[i] & 0xff);
+    }
+    return length;
   }
 
   boolean isBefore(int end) {

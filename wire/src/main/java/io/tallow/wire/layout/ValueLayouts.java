@@ -18,10 +18,8 @@ final class ValueLayouts {
 
   private static final Map<Class<?>, Layout> ALL =
       Map.ofEntries(
-          Map.entry(Long.class, layout(Long.class, Sink::number, Source::number)),
-          Map.entry(
-              Integer.class,
-              layout(Integer.class, (out, value) -> out.number(value), in -> (int) in.number())),
+          Map.entry(Long.class, new Whole(false)),
+          Map.entry(Integer.class, new Whole(true)),
           Map.entry(
               Boolean.class,
               layout(
@@ -65,8 +63,36 @@ final class ValueLayouts {
   }
 
   static Layout listOf(Layout element) {
-    return layout(
-        List.class, (out, list) -> writeAll(out, element, list), in -> readAll(in, element));
+    return new Layout() {
+      @Override
+      void write(Sink out, Object value) {
+        writeAll(out, element, (List<?>) value);
+      }
+
+      @Override
+      Object read(Source in) {
+        return readAll(in, element);
+      }
+    };
+  }
+
+  /** Most values are longs or ints, so they go through no further function. */
+  private static final class Whole extends Layout {
+    private final boolean narrow;
+
+    Whole(boolean narrow) {
+      this.narrow = narrow;
+    }
+
+    @Override
+    void write(Sink out, Object value) {
+      out.number(narrow ? (int) value : (long) value);
+    }
+
+    @Override
+    Object read(Source in) {
+      return narrow ? (Object) (int) in.number() : (Object) in.number();
+    }
   }
 
   private static <T> Layout layout(

@@ -29,6 +29,12 @@ public sealed interface DiskRequest<R> extends Request<R> {
     public boolean brief() {
       return true;
     }
+
+    /** The answers then arrive while the scan runs, and the loop need not sleep for them. */
+    @Override
+    public boolean urgent() {
+      return true;
+    }
   }
 
   /** A replica's answer to a writer. */

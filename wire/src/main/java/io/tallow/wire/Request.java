@@ -25,6 +25,11 @@ public sealed interface Request<R>
     return false;
   }
 
+  /** Says whether it leaves at once, and not with the others at the end of the loop's turn. */
+  default boolean urgent() {
+    return false;
+  }
+
   /** Says whether its work should stop when its caller cancels it, times out or is gone. */
   default boolean cancellable() {
     return false;

@@ -37,7 +37,7 @@ final class Doorway extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
     // A hello is short, so its length starts with a zero, which no HTTP method does.
     if (bytes.getByte(bytes.readerIndex()) == 0) {
-      Frames.install(context.pipeline(), new Inbound(transport, network));
+      context.pipeline().addLast(new Inbound(transport, network));
     } else {
       StatusPages.install(context.pipeline(), transport, network.loop());
     }

@@ -3,11 +3,6 @@ package io.tallow.wire.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
@@ -30,14 +25,6 @@ final class Frames {
   private record Failure(ErrorCode code, String message) {}
 
   private Frames() {}
-
-  /** Makes a pipeline hand whole frames to the handler, and flush once per turn of the loop. */
-  static void install(ChannelPipeline pipeline, ChannelHandler handler) {
-    var decoder = new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-    // A large frame stays in the pieces that it arrived in, since its arrays are copied out anyway.
-    decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
-    pipeline.addLast(new FlushConsolidationHandler(64, true), decoder, handler);
-  }
 
   static ByteBuf request(ByteBufAllocator allocator, long callId, Request<?> request) {
     return encode(allocator, callId, false, REQUESTS, request);

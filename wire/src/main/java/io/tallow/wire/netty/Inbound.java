@@ -3,7 +3,6 @@ package io.tallow.wire.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tallow.model.ErrorCode;
@@ -16,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that arrive on one connection from another node. */
-final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+final class Inbound extends Link {
   private final Transport transport;
   private final NettyNetwork network;
   private final LongObjectMap<CompletableFuture<?>> cancellable = new LongObjectHashMap<>();
@@ -34,7 +33,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  void receive(ChannelHandlerContext context, ByteBuf frame) {
     switch (state) {
       case NEW -> greet(context, Hello.read(frame));
       case ACCEPTED -> answer(context, frame);
@@ -118,7 +117,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       network
           .sharedReplies()
           .encode(shared)
-          .thenAccept(encoded -> send(context, Frames.encoded(context.alloc(), callId, encoded)))
+          .thenAccept(encoded -> send(Frames.encoded(context.alloc(), callId, encoded)))
           .exceptionally(unencodable -> {
             fail(context, callId, unencodable);
             return null;
@@ -126,24 +125,15 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     try {
-      send(context, Frames.reply(context.alloc(), callId, requestType, value));
+      send(Frames.reply(context.alloc(), callId, requestType, value));
     } catch (RuntimeException unencodable) {
       fail(context, callId, unencodable);
     }
   }
 
-  private static void fail(
-      ChannelHandlerContext context, long callId, @Nullable Throwable failure) {
+  private void fail(ChannelHandlerContext context, long callId, @Nullable Throwable failure) {
     TallowException coded = NettyNetwork.forCaller(failure);
-    send(context, Frames.failure(context.alloc(), callId, coded));
-  }
-
-  private static void send(ChannelHandlerContext context, ByteBuf frame) {
-    if (context.channel().isActive()) {
-      context.writeAndFlush(frame, context.voidPromise());
-    } else {
-      frame.release();
-    }
+    send(Frames.failure(context.alloc(), callId, coded));
   }
 
   static String peer(ChannelHandlerContext context) {

@@ -26,6 +26,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
   private final EventLoop eventLoop;
+  final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
   private final @Nullable Lending lending;
 
@@ -41,6 +42,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private NettyLoop(String name, boolean lends) {
     var threads = new DefaultThreadFactory(name, true);
     eventLoop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandlers()).next();
+    buffers = new LoopBuffers(eventLoop);
     lending = lends ? new Lending(this::executeOnThread, this::scheduleOnThread) : null;
   }
 

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tallow.model.TallowException;
@@ -25,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, and the calls in flight on it. Once closed it stays closed. */
-final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
+final class Outbound extends Link {
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
 
   private final Transport transport;
@@ -81,7 +80,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     long id = nextCallId++;
     ByteBuf frame;
     try {
-      frame = Frames.request(ByteBufAllocator.DEFAULT, id, request);
+      frame =
+          Frames.request(greeted == null ? ByteBufAllocator.DEFAULT : greeted.alloc(), id, request);
     } catch (RuntimeException unencodable) {
       return failLater(TallowException.of(unencodable));
     }
@@ -103,8 +103,10 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     if (greeted == null) {
       unsent.put(id, frame);
       unsentBytes += frame.readableBytes();
+    } else if (request.urgent()) {
+      sendNow(frame);
     } else {
-      greeted.writeAndFlush(frame, greeted.voidPromise());
+      send(frame);
     }
     return reply;
   }
@@ -123,7 +125,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  void receive(ChannelHandlerContext context, ByteBuf frame) {
     if (!greeting.isDone()) {
       greet(context.channel(), Hello.read(frame));
       return;
@@ -153,7 +155,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
                   @Override
                   protected void initChannel(Channel channel) {
                     transport.credentials().ifPresent(tls -> tls.secureOutbound(channel));
-                    Frames.install(channel.pipeline(), Outbound.this);
+                    channel.pipeline().addLast(Outbound.this);
                   }
                 })
             .connect(host, peer.port());
@@ -173,9 +175,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
   private void greet(Channel channel, Hello theirs) {
     if (transport.accepts(peer.toString(), theirs) && theirs.serving()) {
       greeted = channel;
-      unsent.values().forEach(frame -> channel.write(frame, channel.voidPromise()));
+      unsent.values().forEach(this::send);
       unsent.clear();
-      channel.flush();
     } else {
       channel.close();
     }
@@ -192,7 +193,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     if (call != null) {
       call.timeout().cancel();
       if (frame == null && call.cancellable() && greeted != null) {
-        greeted.writeAndFlush(Frames.cancel(greeted.alloc(), id), greeted.voidPromise());
+        send(Frames.cancel(greeted.alloc(), id));
       }
       Kind kind = frame == null ? Kind.TIMED_OUT : Kind.UNSENT;
       call.reply().completeExceptionally(new CallFailure(kind, peer));

@@ -46,7 +46,8 @@ public final class Sockets {
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, BACKLOG)
-        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptAll);
+        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptAll)
+        .childOption(ChannelOption.ALLOCATOR, loop.buffers);
   }
 
   static IoHandlerFactory ioHandlers() {
@@ -58,6 +59,7 @@ public final class Sockets {
         new Bootstrap()
             .group(loop.eventLoop())
             .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+            .option(ChannelOption.ALLOCATOR, loop.buffers)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     options().forEach(bootstrap::option);
     return bootstrap;

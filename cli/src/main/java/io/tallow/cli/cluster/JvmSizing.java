@@ -16,6 +16,19 @@ final class JvmSizing {
   /** From here on, the optimizing compilers take more of the first minutes than they save. */
   private static final int CROWDED_NODES_PER_CORE = 5;
 
+  /** It needs no profile, so there is little reason to interpret a method for long. */
+  private static final List<String> QUICK_COMPILER_ONLY =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:Tier3InvocationThreshold=40",
+          "-XX:Tier3MinInvocationThreshold=20",
+          "-XX:Tier3CompileThreshold=400",
+          "-XX:Tier3BackEdgeThreshold=2000");
+
+  /** The optimizing compiler then takes a third of the time, for code that is about 5% slower. */
+  private static final List<String> LITTLE_INLINING =
+      List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800");
+
   private JvmSizing() {}
 
   static long machineMegabytes() {
@@ -48,7 +61,9 @@ final class JvmSizing {
     // A storage node with less than a core never earns back what the optimizing compiler costs.
     boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
-      flags.add("-XX:TieredStopAtLevel=1");
+      flags.addAll(QUICK_COMPILER_ONLY);
+    } else if (layout.nodes().size() > cores) {
+      flags.addAll(LITTLE_INLINING);
     }
     return flags;
   }

@@ -62,7 +62,7 @@ class LogWriterTest {
     cluster.feedThirdReplica();
     assertThat(messages).hasSizeBetween(400, 450);
     for (int disk = 0; disk < 3; disk++) {
-      assertThat(cluster.ask(disk, new DiskRequest.MeasureLog(DiskCluster.LEASE, 0)).intactEnd())
+      assertThat(cluster.ask(disk, new DiskRequest.FenceLog(DiskCluster.LEASE, 0)).intactEnd())
           .isEqualTo(100);
     }
   }

@@ -33,7 +33,7 @@ final class Choices<T> {
     return new Layout() {
       @Override
       void write(Sink out, Object value) {
-        out.number(constants.tags[((Enum<?>) value).ordinal()]);
+        out.number(constants.tags[constants.indexOf(value)]);
       }
 
       @Override
@@ -46,7 +46,7 @@ final class Choices<T> {
   static Layout ofSealed(Class<?> type) {
     Choices<Class<?>> cases = new Choices<>(type, Tagged.casesOf(type), Tagged::of);
     return new Layout() {
-      /** Filled late, since a case may contain the interface again. Threads may both fill one. */
+      // Filled late, since a case may contain the interface again. Threads may both fill one.
       private final @Nullable Layout[] layouts = new Layout[cases.tags.length];
 
       @Override
@@ -82,7 +82,7 @@ final class Choices<T> {
         "a newer node sent an unknown " + what + "; finish the upgrade before you use it");
   }
 
-  @SuppressWarnings("ReferenceEquality") // Classes are unique.
+  @SuppressWarnings("ReferenceEquality") // Classes and constants are unique.
   private int indexOf(T choice) {
     int index = 0;
     while (choices[index] != choice) {

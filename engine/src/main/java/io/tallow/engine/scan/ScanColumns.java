@@ -37,20 +37,7 @@ final class ScanColumns {
     NavigableMap<Integer, ValueType> types = new TreeMap<>();
     collectFields(plan.seriesFilter(), types);
     collectFields(plan.rowFilter(), types);
-    switch (plan.output()) {
-      case ScanPlan.RawRows rows -> {
-        rows.columns().forEach(column -> collectFields(column, types));
-        rows.orderToCutBy().forEach(order -> collectFields(order.key(), types));
-      }
-      case ScanPlan.Groups groups -> {
-        groups.keys().forEach(key -> collectFields(key, types));
-        for (Aggregate aggregate : groups.aggregates()) {
-          collectFields(aggregate.input(), types);
-          collectFields(aggregate.order(), types);
-        }
-      }
-      case ScanPlan.WholeSeries _ -> throw new IllegalArgumentException("it takes two steps");
-    }
+    collectFields(plan.output(), types);
     fieldIds = new IntArrayList(types.keySet()).toIntArray();
     fieldTypes = types.values().toArray(ValueType[]::new);
     fields = new int[fieldIds.length];
@@ -68,6 +55,23 @@ final class ScanColumns {
       case TEXT -> FieldKind.TEXT;
       default -> FieldKind.INTEGER;
     };
+  }
+
+  private void collectFields(ScanPlan.Output output, Map<Integer, ValueType> types) {
+    switch (output) {
+      case ScanPlan.RawRows rows -> {
+        rows.columns().forEach(column -> collectFields(column, types));
+        rows.orderToCutBy().forEach(order -> collectFields(order.key(), types));
+      }
+      case ScanPlan.Groups groups -> {
+        groups.keys().forEach(key -> collectFields(key, types));
+        for (Aggregate aggregate : groups.aggregates()) {
+          collectFields(aggregate.input(), types);
+          collectFields(aggregate.order(), types);
+        }
+      }
+      case ScanPlan.WholeSeries steps -> collectFields(steps.first(), types);
+    }
   }
 
   private void collectFields(@Nullable Expression expression, Map<Integer, ValueType> types) {

@@ -28,15 +28,14 @@ final class ClusterMetrics {
     regions.forEach((state, count) ->
         metrics.add(new Metric("tallow_regions", "Regions", Map.of("state", state), count)));
 
-    for (FatalRewrites.Work work : held) {
-      var labels = Map.of("region", String.valueOf(work.regionId()), "work", work.kind());
-      metrics.add(
-          new Metric(
-              "tallow_region_held",
-              "Work that is held back, since owners were lost during it",
-              labels,
-              1));
-    }
+    Map<Map<String, String>, Integer> heldWork = new LinkedHashMap<>();
+    held.forEach(work ->
+        heldWork.put(Map.of("region", String.valueOf(work.regionId()), "work", work.kind()), 1));
+    metrics.addAll(
+        counts(
+            "tallow_region_held",
+            "Work that is held back, since owners were lost during it",
+            heldWork));
 
     Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
     Map<Map<String, String>, Integer> doubted = new LinkedHashMap<>();
@@ -50,11 +49,8 @@ final class ClusterMetrics {
             Map.of("doubted_host", node.host(), "health", node.health()), 1, Integer::sum);
       }
     }
-    doubted.forEach((labels, count) ->
-        metrics.add(
-            new Metric("tallow_nodes_in_doubt", "Nodes that are not healthy", labels, count)));
-    nodes.forEach(
-        (labels, count) -> metrics.add(new Metric("tallow_nodes", "Nodes", labels, count)));
+    metrics.addAll(counts("tallow_nodes_in_doubt", "Nodes that are not healthy", doubted));
+    metrics.addAll(counts("tallow_nodes", "Nodes", nodes));
     metrics.add(
         Metric.of(
             "tallow_copies_missing",
@@ -74,6 +70,16 @@ final class ClusterMetrics {
             (now - oldest) / 1000.0));
     metrics.addAll(failovers(reporter.failovers()));
     return metrics;
+  }
+
+  /** With nothing to count there is one zero, so that all is well does not look like no data. */
+  private static List<Metric> counts(
+      String name, String help, Map<Map<String, String>, Integer> byLabels) {
+    return byLabels.isEmpty()
+        ? List.of(Metric.of(name, help, 0))
+        : byLabels.entrySet().stream()
+            .map(count -> new Metric(name, help, count.getKey(), count.getValue()))
+            .toList();
   }
 
   /** Gauges over the replicated history, since a counter would start again with each leader. */

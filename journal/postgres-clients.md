@@ -14,11 +14,9 @@ What it found in the first version:
 | Every query that returned an interval | See below |
 | 200,000 mangled statements | A stray word in a `WITH` column list gave an internal error |
 
-**Intervals go out as text.** We first sent them as `interval`. pgjdbc does not know that type by heart: reading one
-makes it run a query that joins `pg_type` to `pg_namespace`, which we refuse, so `max(time) - min(time)` failed with
-"JOIN is not supported". Answering that query by its text was ruled out, and running it needs joins, arrays and table
-functions. As text the value reads the same in psql and works in every driver, though as a string. For the same reason
-result columns never name their table.
+**Intervals went out as text at first.** pgjdbc does not know that type by heart: reading one makes it join `pg_type` to
+`pg_namespace`, and there were no joins. Answering that query by its text was ruled out. They are intervals now that
+[the catalog is tables](catalog-as-tables.md). Result columns still never name their table, since pgjdbc would look it up.
 
 **Transactions.** psycopg and a JDBC fetch size both send `BEGIN` unasked, so refusing it would lock those clients out.
 Accepting `ROLLBACK` after a write would be a lie. [Transaction blocks that undo nothing](transactions-that-undo-nothing.md) has the rules.

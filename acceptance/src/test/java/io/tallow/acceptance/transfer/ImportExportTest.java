@@ -100,6 +100,21 @@ class ImportExportTest {
   }
 
   @Test
+  void anExportWithTypesImportsToTheSameTable() throws IOException {
+    client.execute(
+        "d",
+        "CREATE TABLE meters (at TIMESTAMP, unit TEXT, site TEXT, energy BIGINT, big UNSIGNED, unused BOOLEAN, power FLOAT8, PRIMARY KEY (site, unit, at))");
+    client.execute("d", "INSERT INTO meters VALUES ('2026-01-01Z', '1', 'a', 7, 8, NULL, 9)");
+    Path file = folder.resolve("meters.csv");
+    tallow("export", file, "--table=meters", "--with-types");
+    tallow("import", file, "--table=meters_again");
+
+    assertThat(all("d", "meters_again")).isEqualTo(all("d", "meters"));
+    assertThat(client.execute("d", "DESCRIBE meters_again"))
+        .isEqualTo(client.execute("d", "DESCRIBE meters"));
+  }
+
+  @Test
   void aLargeUnevenTableSurvivesLineProtocol() throws IOException {
     var lines = new StringBuilder();
     for (long row = 0; row < 200_000; row++) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 record CsvImport(TallowClient client, String database, String table, Progress progress) {
   /** Returns the number of rows. */
   long run(SourceFile file, CsvOptions options) throws IOException {
+    TypeLine.apply(file, options);
     Optional<TableShape> existing = TableShape.describe(client, database, table);
     if (existing.isPresent() && existing.get().time() == null) {
       options.noTime = true;

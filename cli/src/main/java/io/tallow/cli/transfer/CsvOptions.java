@@ -89,6 +89,11 @@ final class CsvOptions {
   @Option(names = "--skip-bad-rows", description = "Leave out rows with no time or a wrong length.")
   boolean skipBadRows;
 
+  /** For a new table. Only a {@link TypeLine} sets these. */
+  String newTimeName = "time";
+
+  @Nullable String firstTag;
+
   ZoneId zoneOrUtc() {
     return zone == null ? ZoneOffset.UTC : zone;
   }

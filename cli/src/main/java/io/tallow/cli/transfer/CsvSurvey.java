@@ -91,8 +91,9 @@ final class CsvSurvey {
     var shape =
         new TableShape(
             table,
-            options.noTime ? null : existing.map(TableShape::time).orElse("time"),
+            options.noTime ? null : existing.map(TableShape::time).orElse(options.newTimeName),
             tags.stream().map(header.names()::get).toList(),
+            options.firstTag,
             fields);
     var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
     var surveyed =

@@ -71,6 +71,11 @@ public final class ExportCommand implements Callable<Integer> {
       description = "Default: lines for .lp, else csv.")
   private @Nullable Format format;
 
+  @Option(
+      names = "--with-types",
+      description = "Start a CSV file with a line from which import makes the same table.")
+  private boolean withTypes;
+
   @Option(names = "--force", description = "Replace the file if it exists.")
   private boolean force;
 
@@ -100,13 +105,14 @@ public final class ExportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static long write(OutputStream bytes, Format format, TableReader reader, TableShape shape)
+  private long write(OutputStream bytes, Format format, TableReader reader, TableShape shape)
       throws IOException {
     try (bytes) {
       return switch (format) {
         case CSV -> {
           List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
-          bytes.write(csv(List.of(names)).getBytes(UTF_8));
+          bytes.write(
+              ((withTypes ? TypeLine.of(shape) : "") + csv(List.of(names))).getBytes(UTF_8));
           yield reader.copyTo(bytes, rows -> csv(cells(rows, shape)));
         }
         case LINES -> reader.copyTo(bytes, rows -> lines(rows, shape));

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * A table's columns. A row of it is a time, if it has one, and then one value for each tag and each
  * field.
  */
-record TableShape(String name, @Nullable String time, List<String> tags, List<Field> fields) {
+record TableShape(
+    String name,
+    @Nullable String time,
+    List<String> tags,
+    @Nullable String firstTag,
+    List<Field> fields) {
   record Field(String name, ValueType type) {}
 
   /** Empty if the table or its database does not exist. */
@@ -29,17 +34,19 @@ record TableShape(String name, @Nullable String time, List<String> tags, List<Fi
     }
     Rows columns = reply.rows();
     String time = null;
+    String firstTag = null;
     var tags = new ArrayList<String>();
     var fields = new ArrayList<Field>();
     for (int row = 0; row < columns.size(); row++) {
       String column = columns.text(row, 0);
+      firstTag = Boolean.TRUE.equals(columns.rows().get(row).get(3)) ? column : firstTag;
       switch (columns.text(row, 2)) {
         case "time" -> time = column;
         case "tag" -> tags.add(column);
         default -> fields.add(new Field(column, ValueType.ofSqlName(columns.text(row, 1))));
       }
     }
-    return Optional.of(new TableShape(table, time, tags, fields));
+    return Optional.of(new TableShape(table, time, tags, firstTag, fields));
   }
 
   Optional<ValueType> typeOf(String field) {
@@ -63,7 +70,11 @@ record TableShape(String name, @Nullable String time, List<String> tags, List<Fi
     tags.forEach(tag -> parts.add(Sql.name(tag) + " TEXT"));
     fields.forEach(field -> parts.add(Sql.name(field.name()) + " " + field.type().sqlName()));
     String key =
-        Stream.concat(tags.stream(), Stream.ofNullable(time)).map(Sql::name).collect(joining(", "));
+        Stream.of(Stream.ofNullable(firstTag), tags.stream(), Stream.ofNullable(time))
+            .flatMap(names -> names)
+            .distinct()
+            .map(Sql::name)
+            .collect(joining(", "));
     return "CREATE TABLE %s (%s, PRIMARY KEY (%s))%s"
         .formatted(
             Sql.name(name),

@@ -296,7 +296,7 @@ class GatewayHttpTest {
   }
 
   private void keepProbing(AtomicBoolean standAside) {
-    var advice = new Probe.Advice(standAside.get(), List.of());
+    var advice = new Probe.Advice(standAside.get(), List.of(), List.of());
     var probe = new Probe(new Address(Transport.IN_PROCESS, 1), 10, 0, 0, 0, advice);
     leader
         .call(new Address(Transport.IN_PROCESS, 3), probe, Duration.ofMinutes(1))

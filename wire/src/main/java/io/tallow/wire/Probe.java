@@ -23,9 +23,10 @@ public record Probe(
    *
    * @param standAside a gateway or a disk node should send its clients to others, which do better
    * @param watch the nodes that it should keep measuring, whether or not it has work for them
+   * @param relays more nodes to try, for a peer that none of those it knows can reach
    */
-  public record Advice(boolean standAside, List<Address> watch) {
-    public static final Advice NONE = new Advice(false, List.of());
+  public record Advice(boolean standAside, List<Address> watch, List<Address> relays) {
+    public static final Advice NONE = new Advice(false, List.of(), List.of());
   }
 
   /** A peer that the witness reaches only through another node, or else finds slower than most. */

@@ -21,7 +21,6 @@ import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.Credentials;
@@ -86,10 +85,8 @@ final class Roles {
 
   private Network amongPeers(NodeIdentity self, Loop loop, Network direct) {
     var peers = new PeerNetwork(loop, direct);
-    if (self.role() == Role.STORAGE || self.role() == Role.GATEWAY) {
-      var own = new NettyLoop("pulse");
-      new Pulse(loop, peers, own, transport.network(own, self.address()), self).start();
-    }
+    var own = new NettyLoop("pulse");
+    new Pulse(loop, peers, own, transport.network(own, self.address()), self).start();
     return peers;
   }
 

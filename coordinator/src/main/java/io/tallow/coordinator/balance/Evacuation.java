@@ -2,6 +2,7 @@ package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
@@ -18,7 +19,14 @@ import java.util.Map;
 /** Empties storage nodes that are slow or cut off, by planned moves, which fail no request. */
 public final class Evacuation {
   private static final Duration PERIOD = Duration.ofMillis(200);
-  private static final int MOVES_AT_ONCE_A_NODE = 256;
+
+  /**
+   * For each node. A whole host's regions at once would keep their next owners busy for seconds.
+   */
+  private static final int MOVES_AT_ONCE = 32;
+
+  /** Relays serve a node that is cut off as well as ever, so there is no hurry. */
+  private static final int MOVES_AT_ONCE_AROUND_A_CUT = 2;
 
   private final Term term;
   private final ClusterState state;
@@ -64,9 +72,10 @@ public final class Evacuation {
   private void empty(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
     long moving = regions.stream().filter(r -> movesByRegion.containsKey(r.id())).count();
+    boolean cut = liveness.finding(lease.node().name()).verdict() == Verdict.CUT_OFF;
     regions.stream()
         .filter(region -> !region.hidden() && !movesByRegion.containsKey(region.id()))
-        .limit(Math.max(0, MOVES_AT_ONCE_A_NODE - moving))
+        .limit(Math.max(0, (cut ? MOVES_AT_ONCE_AROUND_A_CUT : MOVES_AT_ONCE) - moving))
         .toList()
         .forEach(r -> movesByRegion.put(r.id(), executor.submit(MoveRegion.evacuating(r))));
   }

@@ -13,14 +13,14 @@ import java.util.stream.Stream;
 final class Advisor {
   private static final int MOST_WATCHED = 8;
   private static final int YARDSTICKS = 3;
-  private static final int RELAYS_AT_ONCE = 2;
+  private static final int RELAYS_AT_ONCE = 3;
 
   private final ClusterState state;
   private final Liveness liveness;
   private final NodeIdentity self;
   private List<Address> forGateways = List.of();
   private List<Address> forFollowers = List.of();
-  private List<Address> possibleRelays = List.of();
+  private List<Address> relays = List.of();
   private long relaysSuggested;
 
   Advisor(ClusterState state, Liveness liveness, NodeIdentity self) {
@@ -30,28 +30,31 @@ final class Advisor {
   }
 
   Probe.Advice adviceFor(NodeIdentity node) {
+    String name = node.name();
     return switch (node.role()) {
-      case STORAGE -> new Probe.Advice(false, withRelays(node, List.of()));
-      case DISK -> new Probe.Advice(liveness.shouldStandAside(node.name()), List.of());
+      case STORAGE -> new Probe.Advice(false, List.of(), relays);
+      case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
       case GATEWAY ->
-          new Probe.Advice(
-              liveness.shouldStandAside(node.name()) || isUnheard(node),
-              withRelays(node, forGateways));
+          new Probe.Advice(liveness.shouldStandAside(name) || isUnheard(node), forGateways, relays);
       case COORDINATOR ->
-          node.name().equals(self.name())
+          name.equals(self.name())
               ? Probe.Advice.NONE
-              : new Probe.Advice(false, forFollowers);
+              : new Probe.Advice(false, forFollowers, List.of());
     };
   }
 
-  /** A node knows only those that it calls, and the way around its cut may be through another. */
-  private List<Address> withRelays(NodeIdentity node, List<Address> watched) {
-    Probe.Reply reply = liveness.lastReply(node.name());
-    return reply != null
-            && reply.complaints().stream().anyMatch(Probe.Complaint::cut)
-            && liveness.finding(node.name()).verdict().isWorseThan(Verdict.PROBATION)
-        ? Stream.concat(watched.stream(), possibleRelays.stream()).toList()
-        : watched;
+  /** A node knows only those that it calls, and the way around a cut may be through another. */
+  private List<Address> nextRelays() {
+    boolean anyCut =
+        liveness.health.nodes().stream()
+            .anyMatch(node ->
+                node.reply != null
+                    && node.reply.complaints().stream().anyMatch(Probe.Complaint::cut));
+    List<Node> disks = anyCut ? state.nodes(Role.DISK) : List.of();
+    return Stream.generate(() -> disks.get(Math.floorMod(relaysSuggested++, disks.size())))
+        .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
+        .map(disk -> disk.identity().address())
+        .toList();
   }
 
   /** A probe may still reach a node whose answers reach nobody. */
@@ -66,12 +69,7 @@ final class Advisor {
    * measure the leader against a few other hosts, and try the nodes that it is cut from.
    */
   void refresh() {
-    List<Node> disks = state.nodes(Role.DISK);
-    possibleRelays =
-        Stream.generate(() -> disks.get(Math.floorMod(relaysSuggested++, disks.size())))
-            .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
-            .map(disk -> disk.identity().address())
-            .toList();
+    relays = nextRelays();
     forGateways =
         state.nodes(Role.STORAGE).stream()
             .filter(node -> liveness.isDueForTrial(node.name()))

@@ -38,6 +38,7 @@ public final class PeerNetwork implements Network {
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
   private List<Probe.Complaint> complaints = List.of();
   private List<Address> watched = List.of();
+  private List<Address> suggestedRelays = List.of();
   private volatile @Nullable Address leader;
   private @Nullable Address provenRelay;
   private @Nullable List<Address> possibleRelays;
@@ -101,6 +102,7 @@ public final class PeerNetwork implements Network {
   private CompletableFuture<?> testify(Probe probe, Handler handler) {
     leader = probe.leader();
     watched = probe.advice().watch();
+    suggestedRelays = probe.advice().relays();
     return handler
         .handle(probe)
         .thenApply(reply -> ((Probe.Reply) reply).with(complaints, busy.getAndSet(false)));
@@ -129,7 +131,7 @@ public final class PeerNetwork implements Network {
     List<Peer> late = new ArrayList<>();
     for (Peer peer : peers.values()) {
       peer.punctuality.tick();
-      if (allowance > 0 && peer.tend(now, this::chooseRelays)) {
+      if (allowance > 0 && peer.tend(now, () -> chooseRelays(peer))) {
         allowance--;
       }
       if (peer.relay() != null) {
@@ -171,7 +173,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** A relay that serves already, a few at random, and the leader, which reaches most nodes. */
-  private List<Address> chooseRelays() {
+  private List<Address> chooseRelays(Peer silent) {
     if (possibleRelays == null) {
       possibleRelays =
           peers.values().stream()
@@ -190,6 +192,10 @@ public final class PeerNetwork implements Network {
     Address prober = leader;
     if (prober != null && (chosen.isEmpty() || loop.random().nextBoolean())) {
       chosen.add(prober);
+    }
+    // Last, since they need new connections.
+    if (silent.isUnreachable(lastTick)) {
+      chosen.addAll(suggestedRelays);
     }
     return List.copyOf(chosen);
   }

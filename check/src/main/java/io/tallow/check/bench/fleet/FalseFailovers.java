@@ -22,7 +22,11 @@ final class FalseFailovers {
       unexplained.stream()
           .filter(each -> each.start() >= after && each.start() < until)
           .filter(each -> fault.struck().isEmpty() || fault.struck().contains(each.node()))
-          .limit(fault.failovers())
+          // A node that stays slow or cut may take a new lease and lose it again.
+          .limit(
+              fault.struck().isEmpty() || fault.failovers() == 0
+                  ? fault.failovers()
+                  : Long.MAX_VALUE)
           .toList()
           .forEach(unexplained::remove);
       from = until;

@@ -18,6 +18,7 @@ import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
+import io.tallow.storage.drill.StorageDrill;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
@@ -33,7 +34,6 @@ import io.tallow.wire.peers.Pulse;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
-import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -43,6 +43,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ final class Roles {
     NettyNetwork peerNetwork = transport.network(peerLoop, NodeKind.raftAddress(self.address()));
     if (!whole) {
       peerNetwork.listen(options.network.listen());
-      drill(environment.volume());
+      drill(own -> new Drill(own, environment.volume()).run());
     }
     List<Peer> members =
         IntStream.range(0, coordinators.size())
@@ -113,13 +114,16 @@ final class Roles {
         environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);
   }
 
-  /** On a thread of its own, whose log is not shown. It is over in a few seconds. */
-  private static void drill(Volume volume) {
+  /** On a thread of its own, whose log is not shown. A drill that fails only leaves code cold. */
+  private static CompletableFuture<?> drill(Function<Loop, CompletableFuture<?>> drill) {
     var loop = new NettyLoop(Logging.UNLOGGED_THREADS);
-    CompletableFuture.supplyAsync(() -> new Drill(loop, volume), loop)
-        .thenCompose(Drill::run)
+    return CompletableFuture.completedFuture(loop)
+        .thenComposeAsync(drill::apply, loop)
         .orTimeout(1, TimeUnit.MINUTES)
-        .whenComplete((_, _) -> loop.close());
+        .handle((_, _) -> {
+          loop.close();
+          return loop;
+        });
   }
 
   private CoordinatorConfig coordinatorConfig(NodeIdentity self) {
@@ -140,7 +144,7 @@ final class Roles {
   private RunningNode storage(NodeIdentity self, Environment environment) {
     // In one process, no region is ever handed over.
     if (!whole) {
-      EngineWarmUp.run();
+      drill(own -> new StorageDrill(own, environment.volume()).run()).join();
     }
     Loop loop = environment.loop();
     Network network = environment.network();

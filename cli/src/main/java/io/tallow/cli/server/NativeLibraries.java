@@ -21,7 +21,7 @@ final class NativeLibraries {
   private NativeLibraries() {}
 
   /** Unpacks them in the temporary folder, or in the node's own if code cannot run from there. */
-  static void load(NodeKind kind, Path nodeFolder) throws IOException {
+  static synchronized void load(NodeKind kind, Path nodeFolder) throws IOException {
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     Path folder =
         Files.createTempDirectory(allowsCode(temporary) ? temporary : nodeFolder, "tallow-native");
@@ -42,6 +42,8 @@ final class NativeLibraries {
               .formatted(temporary, nodeFolder),
           failure);
     } finally {
+      // Another node of this process must not be sent to a folder that is gone.
+      FOLDER_PROPERTIES.forEach(name -> System.getProperties().remove(name, folder.toString()));
       Folders.delete(folder);
     }
   }

@@ -1,6 +1,7 @@
 package io.tallow.cli.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -27,9 +28,20 @@ final class HeapTrimmer {
         Stream.of("UseG1GC", "ExplicitGCInvokesConcurrent")
             .allMatch(flag -> Boolean.parseBoolean(flags.getVMOption(flag).getValue()));
     while (concurrent) {
+      long cycles = markingPauses();
       // Nodes that started together must not collect together.
       LockSupport.parkNanos((long) (PERIOD.toNanos() * (0.5 + Math.random())));
-      System.gc();
+      if (markingPauses() == cycles) {
+        System.gc();
+      }
     }
+  }
+
+  /** A heap that is mostly full marks by itself, and needs no further cycle. */
+  private static long markingPauses() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .filter(collector -> collector.getName().equals("G1 Concurrent GC"))
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
   }
 }

@@ -27,6 +27,12 @@ public final class FleetOptions {
   @Option(names = "--queries", description = "Queries a second, at scale 1.")
   public double queries = 1_000;
 
+  @Option(
+      names = "--control-room",
+      paramLabel = "QUERIES",
+      description = "Queries a second with windows and joins, besides those, at any scale.")
+  public double controlRoom;
+
   @Option(names = "--changes", description = "Schema changes a minute, at scale 1.")
   public double changes = 300;
 
@@ -112,6 +118,12 @@ public final class FleetOptions {
     require(probeMillis > 0, "--probe-every must be at least 1");
     require(connections > 0, "--connections must be at least 1");
     require(!backlog || storedSeconds >= 1800, "--backlog needs --stored of at least 1800");
+    require(
+        controlRoom == 0
+            || (storedSeconds >= ControlRoomLoad.LEAST_STORED_SECONDS && shard.count() == 1),
+        "--control-room needs --stored of at least "
+            + ControlRoomLoad.LEAST_STORED_SECONDS
+            + ", and no --shard");
     int total = regions != null ? regions : (int) Math.round(Fleet.REFERENCE_REGIONS * scale);
     Fleet fleet = Fleet.of(seed, scale, total, prefix);
     require(shard.count() <= fleet.farms().size(), "--shard: there are fewer farms than shards");

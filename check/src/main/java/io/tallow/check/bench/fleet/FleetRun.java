@@ -43,6 +43,7 @@ public final class FleetRun implements AutoCloseable {
   private final ClusterView view;
   private final WriteLoad writes;
   private final QueryLoad queries;
+  private final ControlRoomLoad controlRoom;
   private final SchemaLoad schemaChanges;
   private final List<TenantProbe> probes;
   private final List<Fault> faults = new ArrayList<>();
@@ -66,6 +67,7 @@ public final class FleetRun implements AutoCloseable {
     writes = new WriteLoad(load, options.backlog);
     queries = new QueryLoad(load, random.split());
     schemaChanges = new SchemaLoad(load, random.split());
+    controlRoom = new ControlRoomLoad(load, random.split());
     boolean probing = options.outsideFaultSeconds > 0 || !options.faults.isEmpty();
     probes =
         load.ownTenants().stream()
@@ -85,12 +87,16 @@ public final class FleetRun implements AutoCloseable {
         format(fleet.regions()),
         format(fleet.samplesPerSecond()));
     createTables();
+    if (options.controlRoom > 0) {
+      controlRoom.createTables();
+    }
     Parallel.forEach(
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
     earlierFailovers = view.failovers();
     writes.start();
     queries.start(options.queries);
+    controlRoom.start(options.controlRoom);
     schemaChanges.start(options.changes);
     repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::failovers);
   }

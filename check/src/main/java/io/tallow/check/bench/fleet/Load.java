@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Gateways;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
@@ -61,6 +62,22 @@ final class Load implements AutoCloseable {
   /** A tenant with the chance of its size, which follows Zipf's law. */
   Tenant pickTenant(SplittableRandom random) {
     return collectors.get(random.nextInt(collectors.size())).farm().tenant();
+  }
+
+  /** A rank whose logarithm is uniform follows Zipf's law. */
+  Collector pickFarm(Tenant tenant, SplittableRandom random) {
+    List<Collector> farms = collectorsOf(tenant);
+    return farms.get((int) Math.pow(farms.size() + 1, random.nextDouble()) - 1);
+  }
+
+  /** Sends a query about some farms, records its time under a kind, and checks its answer. */
+  Task query(String kind, Query query, List<Collector> farms, long due) {
+    return () -> {
+      var question = new Question(this, query, farms.getFirst().farm().tenant(), farms);
+      Reply reply = gateways.send(question.request());
+      measurements.record(kind, farms, due, Clock.now());
+      question.check(reply);
+    };
   }
 
   /** This generator's part of a rate that is given for the whole reference load. */

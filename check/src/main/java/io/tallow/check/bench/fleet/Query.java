@@ -7,7 +7,8 @@ import java.util.Collections;
 import java.util.List;
 
 /** A question about the fleet, which knows the right answer. */
-sealed interface Query permits RawQuery, LatestQuery, TotalsQuery {
+sealed interface Query
+    permits RawQuery, LatestQuery, TotalsQuery, PowerQuery, SteepestRampQuery, GridNodeQuery {
   String sql();
 
   /** Checks the rows that belong to these farms. */

@@ -2,9 +2,7 @@ package io.tallow.check.bench.fleet;
 
 import io.tallow.check.bench.data.Field;
 import io.tallow.check.bench.fleet.TotalsQuery.Grouping;
-import io.tallow.check.bench.load.Clock;
 import io.tallow.client.Parallel;
-import io.tallow.client.Reply;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -67,13 +65,12 @@ final class QueryLoad {
       var query =
           new TotalsQuery(
               live, anyField(), null, TotalsQuery.ALL, Grouping.BY_FARM, 5 * MINUTE, hour);
-      return task(tenant.rank() == 1 ? LARGEST_TENANT : OTHER_TENANT, query, farms, due);
+      return load.query(tenant.rank() == 1 ? LARGEST_TENANT : OTHER_TENANT, query, farms, due);
     }
-    // A rank whose logarithm is uniform follows Zipf's law.
-    Collector one = farms.get((int) Math.pow(farms.size() + 1, random.nextDouble()) - 1);
+    Collector one = load.pickFarm(tenant, random);
     return percentile < 45
-        ? task(FARM, farmQuery(percentile, one.farm(), hour), List.of(one), due)
-        : task(TURBINE, turbineQuery(percentile, one.farm(), hour), List.of(one), due);
+        ? load.query(FARM, farmQuery(percentile, one.farm(), hour), List.of(one), due)
+        : load.query(TURBINE, turbineQuery(percentile, one.farm(), hour), List.of(one), due);
   }
 
   private Query farmQuery(int percentile, Farm farm, Window hour) {
@@ -118,14 +115,5 @@ final class QueryLoad {
     int count = Math.min(most, table.fields().size());
     int first = random.nextInt(table.fields().size() - count + 1);
     return table.fields().subList(first, first + count);
-  }
-
-  private Load.Task task(String kind, Query query, List<Collector> farms, long due) {
-    return () -> {
-      var question = new Question(load, query, farms.getFirst().farm().tenant(), farms);
-      Reply reply = load.gateways.send(question.request());
-      load.measurements.record(kind, farms, due, Clock.now());
-      question.check(reply);
-    };
   }
 }

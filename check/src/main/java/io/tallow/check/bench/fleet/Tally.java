@@ -36,6 +36,17 @@ final class Tally {
         && extraSum <= extra * highestOptional + tolerance;
   }
 
+  /** The group must have a row that is not in flight. */
+  Bounds mean() {
+    double certain = certainSum / certainCount;
+    var mean = new Bounds(certain, certain);
+    long most = certainCount + optionalCount;
+    return optionalCount == 0
+        ? mean
+        : mean.including((certainSum + optionalCount * lowestOptional) / most)
+            .including((certainSum + optionalCount * highestOptional) / most);
+  }
+
   boolean mayBeEmpty() {
     return certainCount == 0;
   }

@@ -59,8 +59,7 @@ record TotalsQuery(
 
   @Override
   public void check(Rows answer, List<Delivery> farms) throws WrongAnswerException {
-    Map<String, Tally[]> expected = new HashMap<>();
-    farms.forEach(delivery -> expect(delivery, expected));
+    Map<String, Tally[]> expected = expected(farms);
     Map<String, boolean[]> seen = new HashMap<>();
     for (int row = 0; row < answer.size(); row++) {
       String group = answer.text(row, 0);
@@ -83,6 +82,13 @@ record TotalsQuery(
       seenSlots[slot] = true;
     }
     requireAllGroups(expected, seen);
+  }
+
+  /** For each farm or turbine, the tally of each interval. */
+  Map<String, Tally[]> expected(List<Delivery> farms) {
+    Map<String, Tally[]> expected = new HashMap<>();
+    farms.forEach(delivery -> expect(delivery, expected));
+    return expected;
   }
 
   private void requireAllGroups(Map<String, Tally[]> expected, Map<String, boolean[]> seen)

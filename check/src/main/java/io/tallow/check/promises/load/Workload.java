@@ -19,6 +19,8 @@ public final class Workload {
   private static final double QUERIES_PER_CHANGING_TABLE = 20;
 
   private static final double RACES_PER_SECOND = 2;
+  private static final double ROUNDS_OF_THE_PAIR = 2;
+  private static final double QUERIES_OF_THE_PAIR = 6;
 
   private final Gateways gateways;
   private final String database = "check_" + RunClock.now() / 1000;
@@ -27,6 +29,7 @@ public final class Workload {
   private final Upkeep upkeep;
   private final List<ChangingTable> changingTables = new ArrayList<>();
   private final Races races;
+  private final TablePair pair;
   private final Pacer pacer;
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
@@ -35,6 +38,7 @@ public final class Workload {
     traffic = new LedgerTraffic(ledger, gateways, profile);
     upkeep = new Upkeep(gateways, recorder, ledger, database);
     races = new Races(gateways, recorder, database);
+    pair = new TablePair(gateways, recorder, database + STRICT_SUFFIX);
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
       changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
@@ -117,6 +121,7 @@ public final class Workload {
       gateways.execute(
           null, "CREATE DATABASE " + database + STRICT_SUFFIX + " WITH (auto_create = false)");
       races.createDatabases();
+      pair.createTables();
     }
     for (ChangingTable table : changingTables) {
       table.change(new SplittableRandom(seed));
@@ -136,6 +141,8 @@ public final class Workload {
     pacer.repeat(profile.upkeep(), (gateway, random) -> upkeep.run(gateway, tables, random));
     if (!changingTables.isEmpty()) {
       pacer.repeatOneAtATime(RACES_PER_SECOND, (gateway, _) -> races.runOne(gateway));
+      pacer.repeatOneAtATime(ROUNDS_OF_THE_PAIR, (gateway, _) -> pair.nextRound(gateway));
+      pacer.repeat(QUERIES_OF_THE_PAIR, pair::read);
     }
     for (ChangingTable table : changingTables) {
       pacer.repeatOneAtATime(

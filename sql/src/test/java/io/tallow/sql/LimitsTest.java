@@ -49,6 +49,10 @@ class LimitsTest {
         "SELECT 'a' ~ '((a{1000}){1000}){1000}'",
         "SELECT time, power FROM fleet ORDER BY power",
         "SELECT median(power) FROM fleet",
+        "SELECT lag(power) OVER (ORDER BY power) FROM fleet",
+        "SELECT count(*) FROM fleet a JOIN fleet b USING (power)",
+        "SELECT n FROM generate_series(1, 5000) n GROUP BY n",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT count(*) FROM r",
         "SELECT time, count(*) FROM fleet GROUP BY time",
         "SELECT time_bucket_gapfill('1 ns', time, '1700-01-01', '2200-01-01') FROM fleet WHERE false GROUP BY 1");
   }
@@ -76,6 +80,17 @@ class LimitsTest {
     assertThat(client.run("SELECT * FROM fleet")).hasSize(2000);
     assertThat(client.run("SELECT power FROM fleet ORDER BY power DESC LIMIT 2 OFFSET 1"))
         .containsExactly("1998", "1997");
+  }
+
+  @Test
+  void aSubqueryThatStopsEarlyFreesWhatItHeld() {
+    assertThat(
+            client.run(
+                """
+                SELECT sum((SELECT 1 FROM generate_series(1, 200000) a JOIN generate_series(1, 20) b ON a % 20 = b
+                            WHERE a + b > n LIMIT 1)) FROM generate_series(1, 40) n\
+                """))
+        .containsExactly("40");
   }
 
   @Test

@@ -115,7 +115,9 @@ final class MemoryBackend implements Backend {
       return aggregator.toPartial(statistics);
     }
     int from = plan.resume() == null ? 0 : (int) plan.resume().time();
-    int to = from + Math.min(rowsInPage, all.size() - from);
+    int pageRows = ((ScanPlan.RawRows) plan.output()).pageRows();
+    int to =
+        from + Math.min(pageRows == Integer.MAX_VALUE ? pageRows : rowsInPage, all.size() - from);
     Page page = all.take(IntStream.range(from, to).toArray());
     return new ScanResult.Page(
         ((ScanPlan.RawRows) plan.output())

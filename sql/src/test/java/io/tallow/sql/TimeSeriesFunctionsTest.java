@@ -2,8 +2,11 @@ package io.tallow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What PostgreSQL lacks, and so cannot be compared with it. */
 class TimeSeriesFunctionsTest {
@@ -40,6 +43,67 @@ class TimeSeriesFunctionsTest {
             "t02|57|null|null|null",
             "t02|58|1|7|7",
             "t02|59|null|7|null");
+  }
+
+  @Test
+  void aValueFromBeforeTheRangeFillsItsStart() {
+    assertThat(
+            client.run(
+                """
+                SELECT turbine, locf(avg(power), prev => (SELECT last(power, time) FROM fleet earlier
+                         WHERE earlier.turbine = f.turbine AND time < now() - INTERVAL '3 minutes'))
+                FROM fleet f WHERE time >= now() - INTERVAL '3 minutes' AND time < now()
+                GROUP BY turbine, time_bucket_gapfill('1 minute', time)
+                ORDER BY 1, time_bucket_gapfill('1 minute', time)\
+                """))
+        .containsExactly("t01|10", "t01|10", "t01|40", "t02|null", "t02|7", "t02|7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          lag(power) IGNORE NULLS OVER w @ null 30 10 10
+          lag(power, 2, -1) IGNORE NULLS OVER w @ -1 -1 30 30
+          lead(power) IGNORE NULLS OVER w @ 10 40 40 null
+          lead(power) RESPECT NULLS OVER w @ 10 null 40 null
+          last_value(power) IGNORE NULLS OVER w @ 30 10 10 40
+          first_value(power) IGNORE NULLS OVER (w ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) @ 10 40 40 null
+          nth_value(power, 3) IGNORE NULLS OVER w @ null null null 40
+          """)
+  void windowsCanPassOverNulls(String call, String expected) {
+    String rows =
+        "SELECT v FROM (SELECT time, %s AS v FROM fleet WHERE farm = 'marge' AND turbine = 't01' WINDOW w AS (ORDER BY time)) t"
+            .formatted(call);
+    assertThat(client.run(rows + " ORDER BY time")).containsExactly(expected.split(" "));
+    // With a filter, lag and lead run in the scan.
+    assertThat(client.run(rows + " WHERE v IS DISTINCT FROM 0 ORDER BY time"))
+        .containsExactly(expected.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ASOF JOIN p ON p.turbine = f.turbine AND p.time <= f.time @ 10|1 null|1 40|2
+          ASOF LEFT JOIN p USING (turbine, time) @ 30|null 10|1 null|1 7|null 40|2
+          ASOF JOIN p ON p.turbine = f.turbine AND p.time < f.time @ null|1 40|2
+          ASOF JOIN p ON p.time > f.time @ 30|1 10|2 null|2
+          ASOF JOIN p ON p.time <= f.time AND p.time > f.time - INTERVAL '1 minute' @ 10|1 7|2
+          """)
+  void anAsOfJoinTakesTheNearestRow(String join, String expected) {
+    String limits =
+        "WITH p (turbine, time, kw) AS (VALUES ('t01', now() - INTERVAL '2 minutes', 2), ('t01', now() - INTERVAL '4 minutes', 1))";
+    for (String rows : List.of("fleet", "(SELECT * FROM fleet LIMIT 9)")) {
+      assertThat(
+              client.run(
+                  "%s SELECT power, kw FROM %s f %s ORDER BY f.time".formatted(limits, rows, join)))
+          .containsExactly(expected.split(" "));
+    }
   }
 
   @Test

@@ -43,7 +43,8 @@ final class RandomRelations {
     return switch (random.nextInt(8)) {
       case 0 ->
           "SELECT "
-              + expand("{key}, {aggregate}, {exact}")
+              + expand(
+                  "{key}, {exact}, avg({real}), count(DISTINCT {column}), last({column}, time)")
               + " FROM "
               + source(depth + 1, false)
               + " a GROUP BY 1";
@@ -246,7 +247,10 @@ final class RandomRelations {
     String from = correlated(depth, small);
     String order = " ORDER BY time " + pick("DESC", "DESC", "ASC") + ", " + ALL;
     String series =
-        " FROM " + source(0, false) + " b WHERE b.farm = a.farm AND b.turbine = a.turbine";
+        " FROM "
+            + source(0, random.nextBoolean())
+            + " b WHERE b.farm = a.farm AND b.turbine = a.turbine"
+            + pick("", " AND " + of("b", "{condition}"));
     String inner =
         switch (random.nextInt(5)) {
           case 0 -> groups(from);

@@ -14,14 +14,24 @@ final class NamedArguments {
   /** The names of PostgreSQL's and of TimescaleDB's parameters. */
   private static final Map<String, List<String>> PARAMETERS =
       Map.of(
-          "time_bucket", List.of("bucket_width", "ts", "timezone", "origin", "offset"),
-          "time_bucket_gapfill", List.of("bucket_width", "ts", "timezone", "start", "finish"),
-          "date_bin", List.of("stride", "source", "origin"),
-          "make_date", List.of("year", "month", "day"),
-          "make_time", List.of("hour", "min", "sec"),
-          "make_timestamp", List.of("year", "month", "mday", "hour", "min", "sec"),
-          "make_timestamptz", List.of("year", "month", "mday", "hour", "min", "sec"),
-          "make_interval", List.of("years", "months", "weeks", "days", "hours", "mins", "secs"));
+          "time_bucket",
+          List.of("bucket_width", "ts", "timezone", "origin", "offset"),
+          "time_bucket_gapfill",
+          List.of("bucket_width", "ts", "timezone", "start", "finish"),
+          "locf",
+          List.of("value", "prev"),
+          "date_bin",
+          List.of("stride", "source", "origin"),
+          "make_date",
+          List.of("year", "month", "day"),
+          "make_time",
+          List.of("hour", "min", "sec"),
+          "make_timestamp",
+          List.of("year", "month", "mday", "hour", "min", "sec"),
+          "make_timestamptz",
+          List.of("year", "month", "mday", "hour", "min", "sec"),
+          "make_interval",
+          List.of("years", "months", "weeks", "days", "hours", "mins", "secs"));
 
   private NamedArguments() {}
 

@@ -54,13 +54,23 @@ final class TimeFunctions {
       case "date_bin" -> dateBin();
       case "time_bucket" -> timeBucket();
       case "time_bucket_gapfill" -> gapFillBucket();
-      case "locf" -> fill(Plan.Fill.PREVIOUS, arguments.expect(1, 1).get(0));
+      case "locf" -> carriedForward();
       case "interpolate" -> fill(Plan.Fill.LINEAR, arguments.expect(1, 1).get(0, DOUBLE));
       case "extract" -> extract(false);
       case "date_part" -> Calls.convert(extract(true), DOUBLE);
       case "timezone" -> atTimeZone();
       default -> null;
     };
+  }
+
+  /** Every null takes the value before it, so only those before the first value are left. */
+  private Expression carriedForward() {
+    Expression filled = fill(Plan.Fill.PREVIOUS, arguments.expect(1, 2).get(0));
+    if (arguments.count() == 1) {
+      return filled;
+    }
+    List<Syntax> choices = List.of(new Syntax.Bound(filled), arguments.call().argument(1));
+    return binder.bind(Syntax.Call.of("coalesce", choices));
   }
 
   private Expression now(ValueType type, int mostArguments) {

@@ -23,7 +23,7 @@ public final class Sizes {
 
   private static double rows(Node node) {
     return switch (node) {
-      case Node.Table table -> series(table) * ROWS_OF_A_SERIES;
+      case Node.Table table -> series(table) * (table.schema().hasTime() ? ROWS_OF_A_SERIES : 1);
       case Node.Values values -> values.rows().size();
       case Node.Shared _ -> ROWS_UNKNOWN;
       case Node.Filter filter -> rows(filter.input()) / 2;

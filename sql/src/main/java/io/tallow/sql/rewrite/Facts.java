@@ -162,7 +162,8 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
     return vector == null || values.size() > most ? null : values;
   }
 
-  private static @Nullable Vector evaluate(Node.Values values, Expression value) {
+  /** The value at each row, or null if it reads other columns or fails. */
+  static @Nullable Vector evaluate(Node.Values values, Expression value) {
     if (Expressions.reads(value, Nodes.of(values).negate())) {
       return null;
     }

@@ -8,6 +8,8 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
@@ -19,7 +21,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,9 @@ record KnownRows(ColumnIds ids) {
 
   private static final int LONGEST_TAG_LIST = 20_000;
 
+  /** A row is tested against each choice in turn. */
+  private static final int MOST_CHOICES = 24;
+
   Node apply(Node node) {
     if (!(node instanceof Node.Join join)) {
       return node;
@@ -42,7 +50,7 @@ record KnownRows(ColumnIds ids) {
     }
     boolean inner = join.kind() == Node.Kind.INNER;
     if (inner && join.left() instanceof Node.Values left && left.rows().size() == 1) {
-      Map<Column, Expression> row = row(left);
+      Map<Column, Expression> row = row(left, 0);
       Node right = Nodes.mapExpressions(join.right(), each -> Expressions.replace(each, row));
       return Nodes.where(Nodes.compute(right, row), join.conditions());
     }
@@ -50,10 +58,13 @@ record KnownRows(ColumnIds ids) {
       return join;
     }
     if (inner && right.rows().size() == 1) {
-      return Nodes.where(Nodes.compute(join.left(), row(right)), join.conditions());
+      return Nodes.where(Nodes.compute(join.left(), row(right, 0)), join.conditions());
     }
     if (join.conditions().isEmpty()) {
       return unconditional(join, right);
+    }
+    if (join.kind() == Node.Kind.NEAREST) {
+      return nearest(join, right);
     }
     Expression listed =
         join.kind() == Node.Kind.SEMI && join.conditions().size() == 1
@@ -74,22 +85,67 @@ record KnownRows(ColumnIds ids) {
         || (kind.showsRight() && right.rows().size() > 1)) {
       return join;
     }
-    Map<Column, Expression> values = kind.showsRight() ? row(right) : new HashMap<>();
+    Map<Column, Expression> values = kind.showsRight() ? row(right, 0) : new HashMap<>();
     if (join.mark() != null) {
       values.put(join.mark(), found);
     }
     return Nodes.compute(join.left(), values);
   }
 
-  /** The first row, or nulls if there is none. */
-  private static Map<Column, Expression> row(Node.Values values) {
+  /** An as-of join of a table with a few rows, such as set-points, is a CASE in its scan. */
+  private static Node nearest(Node.Join join, Node.Values right) {
+    int size = right.rows().size();
+    RowOrder order = join.order().getFirst();
+    Vector keys = size == 0 || size > MOST_CHOICES ? null : Facts.evaluate(right, order.key());
+    if (keys == null || join.order().size() > 1 || Nodes.tableOf(join.left()) == null) {
+      return join;
+    }
+    List<Map<Column, Expression>> rows =
+        IntStream.range(0, size)
+            .boxed()
+            .sorted((one, other) -> order.compare(keys, one, keys, other))
+            .map(position -> row(right, position))
+            .toList();
+    List<Expression> tests = new ArrayList<>();
+    for (Map<Column, Expression> row : rows) {
+      List<Expression> parts =
+          Expressions.map(join.conditions(), each -> Expressions.replace(each, row));
+      parts.removeAll(Nodes.conditionsOf(join.left()));
+      tests.add(Objects.requireNonNullElse(Expressions.all(parts), Constant.TRUE));
+    }
+    Map<Column, Expression> values = new LinkedHashMap<>();
+    for (Column column : right.columns()) {
+      values.put(
+          column,
+          firstOf(
+              tests, i -> requireNonNull(rows.get(i).get(column)), Constant.nullOf(column.type())));
+    }
+    if (join.mark() != null) {
+      values.put(join.mark(), firstOf(tests, _ -> Constant.TRUE, Constant.FALSE));
+    }
+    return Nodes.compute(join.left(), values);
+  }
+
+  private static Expression firstOf(
+      List<Expression> tests, IntFunction<Expression> value, Constant otherwise) {
+    List<Expression> arguments = new ArrayList<>();
+    for (int i = 0; i < tests.size(); i++) {
+      arguments.add(tests.get(i));
+      arguments.add(value.apply(i));
+    }
+    arguments.add(otherwise);
+    return new Expression.Call(Operation.CASE, arguments, otherwise.type());
+  }
+
+  /** The row at a position, or nulls if there are none. */
+  private static Map<Column, Expression> row(Node.Values values, int position) {
     Map<Column, Expression> row = new LinkedHashMap<>();
     for (Column column : values.columns()) {
       row.put(
           column,
           values.rows().size() == 0
               ? Constant.nullOf(column.type())
-              : Constant.at(column.type(), values.rows().column(row.size()), 0));
+              : Constant.at(column.type(), values.rows().column(row.size()), position));
     }
     return row;
   }

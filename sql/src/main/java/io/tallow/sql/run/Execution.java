@@ -31,7 +31,9 @@ public final class Execution {
   /** What even the smallest step costs, so that very many of them give way too. */
   private static final long VALUES_IN_ANY_STEP = 200;
 
-  /** A value stands for 32 bytes, and a character may be escaped as six. */
+  static final long BYTES_PER_VALUE = 32;
+
+  /** A character may be escaped as six bytes. */
   private static final long CHARACTERS_PER_VALUE = 4;
 
   private static final long VALUES_IN_A_PIECE = 64 << 10;
@@ -144,6 +146,25 @@ public final class Execution {
 
   void release(long values) {
     valuesHeld -= values;
+  }
+
+  /**
+   * For a step that may end before its inputs do, which then never release what they keep. Steps
+   * take turns, so whatever is kept while it makes a page is kept by one of those.
+   */
+  Pages freeingAtEnd(Pages step) {
+    long[] kept = {0};
+    return () -> {
+      long before = valuesHeld;
+      return step.next()
+          .thenApply(page -> {
+            kept[0] += valuesHeld - before;
+            if (page.last()) {
+              release(kept[0]);
+            }
+            return page;
+          });
+    };
   }
 
   boolean isConfirmed(TableSchema table) {

@@ -31,7 +31,7 @@ record Steps(Execution execution) {
               page -> page.take(Evaluator.select(filter.condition(), page)));
       case Plan.Project project ->
           map(project.input(), project.outputs().size(), page -> project(project, page));
-      case Plan.Limit limit -> new LimitPages(pages(limit.input()), limit);
+      case Plan.Limit limit -> execution.freeingAtEnd(new LimitPages(pages(limit.input()), limit));
       case Plan.Sort sort -> new SortPages(execution, pages(sort.input()), sort);
       case Plan.FillGaps fill ->
           whole(
@@ -69,18 +69,23 @@ record Steps(Execution execution) {
     }
     ScanPlan.Groups groups = Planner.groups(group.keys(), aggregates, execution.limits());
     Aggregator aggregator = new Aggregator(groups, Aggregator.NO_TIME);
+    long[] kept = {0};
     Pages input =
         map(
             group.input(),
             group.types().size(),
             page -> {
               aggregator.add(page);
+              long values = aggregator.heapBytes() / Execution.BYTES_PER_VALUE;
+              execution.keep(values - kept[0]);
+              kept[0] = values;
               return page;
             });
     return () ->
         Draining.forEach(input, CompletableFuture::completedFuture)
             .thenApply(_ -> {
               ScanResult.Page result = aggregator.finish();
+              execution.release(kept[0]);
               execution.hold((long) result.size() * result.columns().size());
               return new Page(result.columns(), result.size(), true);
             });

@@ -17,4 +17,8 @@ enum Contender {
   boolean isPeer() {
     return this != TALLOW && this != TALLOW3;
   }
+
+  boolean speaksSql() {
+    return !isPeer() || this == QUESTDB;
+  }
 }

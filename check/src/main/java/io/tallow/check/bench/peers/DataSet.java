@@ -4,6 +4,7 @@ import static io.tallow.check.bench.data.Walk.Notation.DECIMAL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.check.bench.data.Counter;
+import io.tallow.check.bench.data.Feed;
 import io.tallow.check.bench.data.Field;
 import io.tallow.check.bench.data.Hashes;
 import io.tallow.check.bench.data.LineBuffer;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
  * 6,000 turbines in 120 farms, with a row in each table every 7 seconds, which is called a tick.
  * Any request can be rendered on its own, and is the same for every database.
  */
-final class DataSet {
+final class DataSet implements Feed {
   static final int TURBINES = 6_000;
   static final int FARM_SIZE = 50;
   static final int FIELDS = 20;
@@ -95,11 +96,13 @@ final class DataSet {
     return TABLE_NAMES.get(table) + "_" + fields.get(field).name();
   }
 
-  long samplesPerTick() {
+  @Override
+  public long samplesPerTick() {
     return (long) TURBINES * tables * FIELDS;
   }
 
-  int requestsPerTick() {
+  @Override
+  public int requestsPerTick() {
     return (int)
         (samplesPerTick() / (layout == Layout.NARROW ? NARROW_LINES : WIDE_LINES * FIELDS));
   }
@@ -112,7 +115,8 @@ final class DataSet {
     return (Hashes.of(seed + table, turbine) >>> 16) + tick;
   }
 
-  void render(LineBuffer lines, int request) {
+  @Override
+  public void render(LineBuffer lines, int request) {
     int tick = request / requestsPerTick();
     int count = layout == Layout.NARROW ? NARROW_LINES : WIDE_LINES;
     int first = request % requestsPerTick() * count;

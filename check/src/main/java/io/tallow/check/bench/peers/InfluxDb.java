@@ -15,7 +15,7 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** InfluxDB 1, which syncs each write by default. */
-final class InfluxDb implements Database {
+final class InfluxDb implements Database, Server {
   private static final int COLD_SECONDS = 15;
 
   private final DataSet data;
@@ -23,8 +23,8 @@ final class InfluxDb implements Database {
   private final Endpoint http;
   private final ServerProcess server;
 
-  InfluxDb(Site site, Path program) throws IOException {
-    data = site.data();
+  InfluxDb(Site site, DataSet data, Path program) throws IOException {
+    this.data = data;
     folder = site.folder();
     int port = Ports.freeRange(2);
     http = new Endpoint(Database.loopback(port), TIMEOUT);
@@ -57,6 +57,11 @@ final class InfluxDb implements Database {
     ProcessBuilder command = site.pinned(List.of(program.toString(), "-config", file.toString()));
     server = site.start(command).await(() -> http.get("/ping").succeeded());
     http.post(Request.post("/query?q=CREATE+DATABASE+peers", "")).orThrow();
+  }
+
+  @Override
+  public Server server() {
+    return this;
   }
 
   @Override

@@ -1,22 +1,26 @@
 package io.tallow.check.bench.peers;
 
+import io.tallow.check.bench.data.Feed;
 import io.tallow.check.bench.data.LineBuffer;
 import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.peers.Scoreboard.Measure;
 import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Writes a data set to a database, tick after tick, as fast as it is taken. */
 final class Ingest {
   static final int CONNECTIONS = 16;
 
-  private final Database database;
-  private final DataSet data;
+  private final Server server;
+  private final Feed data;
   private int nextRequest;
 
-  Ingest(Database database, DataSet data) {
-    this.database = database;
+  Ingest(Server server, Feed data) {
+    this.server = server;
     this.data = data;
   }
 
@@ -36,20 +40,30 @@ final class Ingest {
         lines -> {
           for (int request; (request = claim(deadline, mostTicks)) >= 0; lines.clear()) {
             data.render(lines, request);
-            database.write(lines);
+            server.write(lines);
           }
         });
-    database.awaitVisible();
+    server.awaitVisible();
   }
 
-  /** Checks one field of every table against all that was written. */
-  void verify() throws IOException {
-    for (int table = 0; table < data.tables; table++) {
-      var totals = new Question.Totals(table, ticks());
-      database
-          .read(totals, database.ask(totals).orThrow())
-          .require(totals.expected(data), totals.toString());
-    }
+  /** The warm-up creates every series, so that the timed part is the steady state. */
+  Map<Measure, Double> time(String workload, Duration warmUp, Duration time, int mostTicks)
+      throws IOException {
+    run(Duration.ofHours(1), 2);
+    run(warmUp, mostTicks / 2);
+    int before = ticks();
+    double cpu = server.cpuSeconds();
+    long start = Clock.now();
+    run(time, mostTicks);
+    double seconds = Clock.secondsSince(start);
+    double cpuSeconds = server.cpuSeconds() - cpu;
+    double millions = (ticks() - before) * data.samplesPerTick() / 1e6;
+    Map<Measure, Double> figures = new LinkedHashMap<>();
+    figures.put(
+        new Measure("Ingest, " + workload + ", million samples/s", true), millions / seconds);
+    figures.put(
+        new Measure("Ingest, " + workload + ", the same a busy core", true), millions / cpuSeconds);
+    return figures;
   }
 
   private synchronized int claim(long deadline, int mostTicks) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.tsbs.CpuOnly;
+import io.tallow.check.bench.tsbs.Trucks;
+import io.tallow.check.bench.tsbs.UseCase;
 import io.tallow.client.Programs;
 import io.tallow.client.ScratchFolder;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,12 +40,20 @@ import picocli.CommandLine.Option;
     })
 public final class PeersCommand implements Callable<Integer> {
   private static final int SERVER_CORES = 4;
+  private static final int FEWEST_HOSTS = 40;
 
   enum Workload {
     WIDE,
     MANY_TABLES,
     NARROW,
-    QUERIES
+    QUERIES,
+    TSBS_INGEST,
+    TSBS_CPU,
+    TSBS_IOT;
+
+    boolean isTsbs() {
+      return compareTo(TSBS_INGEST) >= 0;
+    }
   }
 
   @Option(names = "--only", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
@@ -65,6 +77,14 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Decides the values.")
   private long seed = 1;
 
+  @Option(
+      names = "--hosts",
+      description = "Hosts in TSBS's cpu-only data. Its iot data has a quarter as many trucks.")
+  private int hosts = 4000;
+
+  @Option(names = "--query", paramLabel = "REGEX", description = "Only these of TSBS's queries.")
+  private Pattern queryNames = Pattern.compile(".");
+
   @Option(names = "--url", description = "Measure only this running Tallow.")
   private @Nullable URI url;
 
@@ -82,13 +102,20 @@ public final class PeersCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (hosts < FEWEST_HOSTS) {
+      throw new IllegalArgumentException("--hosts must be at least " + FEWEST_HOSTS);
+    }
     var out = new PrintWriter(System.out, true, UTF_8);
     var scores = new Scoreboard(out);
     List<String> pin = url == null ? divideCores(out) : List.of();
     for (int round = 0; round < repeat; round++) {
       for (Workload workload : workloads) {
         for (Contender contender : url == null ? contenders : Set.of(Contender.TALLOW)) {
-          run(workload, contender, pin, scores);
+          if (!workload.isTsbs()) {
+            run(workload, contender, pin, scores);
+          } else if (contender.speaksSql()) {
+            runTsbs(workload, contender, pin, scores);
+          }
         }
       }
     }
@@ -106,7 +133,9 @@ public final class PeersCommand implements Callable<Integer> {
             : new DataSet(
                 seed, Layout.valueOf(workload.name()), DataSet.ALL_TABLES, minute - 13 * 3600);
     try (var scratch = new ScratchFolder("tallow-peers");
-        Database database = start(contender, new Site(scratch.path(), pin, data, queried))) {
+        Server server = start(contender, new Site(scratch.path(), pin, queried), data)) {
+      Database database =
+          server instanceof SqlServer sql ? SqlDatabase.create(sql, data) : (Database) server;
       var trial =
           new Trial(
               contender,
@@ -123,20 +152,55 @@ public final class PeersCommand implements Callable<Integer> {
     }
   }
 
-  private Database start(Contender contender, Site site) throws IOException {
-    var installer = new Installer(cache.toAbsolutePath());
+  private void runTsbs(Workload workload, Contender contender, List<String> pin, Scoreboard scores)
+      throws IOException {
+    boolean queried = workload != Workload.TSBS_INGEST;
+    UseCase data =
+        workload == Workload.TSBS_IOT ? new Trucks(seed, hosts / 4) : new CpuOnly(seed, hosts);
+    try (var scratch = new ScratchFolder("tallow-peers");
+        SqlServer server = startSql(contender, new Site(scratch.path(), pin, queried))) {
+      var trial =
+          new TsbsTrial(
+              contender,
+              server,
+              data,
+              scores,
+              Duration.ofSeconds(warmUpSeconds),
+              Duration.ofSeconds(seconds));
+      if (queried) {
+        trial.query(queryNames);
+      } else {
+        trial.ingest();
+      }
+    }
+  }
+
+  private Server start(Contender contender, Site site, DataSet data) throws IOException {
     return switch (contender) {
-      case TALLOW ->
-          url == null
-              ? TallowDatabase.inOneProcess(site, javaOptions, regions)
-              : TallowDatabase.at(url, site.data(), regions);
-      case TALLOW3 -> TallowDatabase.withThreeCopies(site, regions);
-      case QUESTDB -> new QuestDb(site, installer.questDb());
       case VICTORIAMETRICS ->
           new VictoriaMetrics(
-              site, installer.debian(debianRelease, "victoria-metrics", "victoria-metrics"));
-      case INFLUXDB -> new InfluxDb(site, installer.debian(debianRelease, "influxdb", "influxd"));
+              site,
+              data,
+              installer().debian(debianRelease, "victoria-metrics", "victoria-metrics"));
+      case INFLUXDB ->
+          new InfluxDb(site, data, installer().debian(debianRelease, "influxdb", "influxd"));
+      default -> startSql(contender, site);
     };
+  }
+
+  private SqlServer startSql(Contender contender, Site site) throws IOException {
+    return switch (contender) {
+      case QUESTDB -> new QuestDb(site, installer().questDb());
+      case TALLOW3 -> TallowServer.withThreeCopies(site, regions);
+      default ->
+          url == null
+              ? TallowServer.inOneProcess(site, javaOptions, regions)
+              : TallowServer.at(url, regions);
+    };
+  }
+
+  private Installer installer() {
+    return new Installer(cache.toAbsolutePath());
   }
 
   /** Moves this process off the servers' cores, and returns the prefix that pins a server. */

@@ -17,17 +17,17 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** QuestDB with synced commits, deduplication, and the workers that synced commits need. */
-final class QuestDb implements Database {
+final class QuestDb implements SqlServer {
   private final Site site;
-  private final DataSet data;
+
   private final Endpoint http;
   private final ServerProcess server;
 
   QuestDb(Site site, Path jar) throws IOException {
     this.site = site;
-    this.data = site.data();
+
     int port = Ports.freeRange(1);
-    http = new Endpoint(Database.loopback(port), TIMEOUT);
+    http = new Endpoint(Database.loopback(port), Database.TIMEOUT);
     configure(port);
     List<String> command =
         List.of(
@@ -40,9 +40,6 @@ final class QuestDb implements Database {
             "-d",
             site.folder().toString());
     server = site.start(site.pinned(command)).await(() -> run("SELECT 1").succeeded());
-    for (String table : data.tableNames()) {
-      run(definition(table)).orThrow();
-    }
   }
 
   private void configure(int port) throws IOException {
@@ -70,7 +67,8 @@ final class QuestDb implements Database {
         """);
   }
 
-  private String definition(String table) {
+  @Override
+  public String definition(String table, DataSet data) {
     String symbol = site.queried() ? " SYMBOL CAPACITY 8192 INDEX" : " SYMBOL CAPACITY 8192";
     return ("CREATE TABLE %s (time TIMESTAMP, %s, %s DOUBLE) TIMESTAMP(time)"
             + " PARTITION BY HOUR WAL DEDUP UPSERT KEYS(time, %s)")
@@ -89,31 +87,26 @@ final class QuestDb implements Database {
   @Override
   public void awaitVisible() throws IOException {
     String behind = "SELECT name FROM wal_tables() WHERE writerTxn < sequencerTxn";
-    Pause.until("QuestDB to apply its log", TIMEOUT, () -> rows(run(behind).orThrow()).isEmpty());
+    Pause.until(
+        "QuestDB to apply its log", Database.TIMEOUT, () -> rows(run(behind).orThrow()).isEmpty());
   }
 
   @Override
-  public Reply ask(Question question) throws IOException {
+  public String spell(Question question, DataSet data) {
     String hour = SqlAnswers.hour(data);
-    return run(
-        switch (question) {
-          case Question.Latest(int field) ->
-              "SELECT turbine, %s FROM m00 WHERE %s LATEST ON time PARTITION BY turbine"
-                  .formatted(data.field(field), hour);
-          case Question.Raw raw -> SqlAnswers.raw(raw, data);
-          case Question.FarmAverages(int farm, int field) ->
-              "SELECT turbine, time, avg(%s) FROM m00 WHERE farm = '%s' AND %s SAMPLE BY 1m"
-                  .formatted(data.field(field), DataSet.farm(farm), hour);
-          case Question.FleetSums(int field) ->
-              "SELECT farm, timestamp_floor('m', time), sum(%s) FROM m00 WHERE %s"
-                  .formatted(data.field(field), hour);
-          case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data);
-        });
-  }
-
-  @Override
-  public Points read(Question question, Reply answer) {
-    return SqlAnswers.read(question, rows(answer), data);
+    return switch (question) {
+      case Question.Latest(int field) ->
+          "SELECT turbine, %s FROM m00 WHERE %s LATEST ON time PARTITION BY turbine"
+              .formatted(data.field(field), hour);
+      case Question.Raw raw -> SqlAnswers.raw(raw, data);
+      case Question.FarmAverages(int farm, int field) ->
+          "SELECT turbine, time, avg(%s) FROM m00 WHERE farm = '%s' AND %s SAMPLE BY 1m"
+              .formatted(data.field(field), DataSet.farm(farm), hour);
+      case Question.FleetSums(int field) ->
+          "SELECT farm, timestamp_floor('m', time), sum(%s) FROM m00 WHERE %s"
+              .formatted(data.field(field), hour);
+      case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data);
+    };
   }
 
   @Override
@@ -133,11 +126,13 @@ final class QuestDb implements Database {
     server.close();
   }
 
-  private Reply run(String sql) throws IOException {
+  @Override
+  public Reply run(String sql) throws IOException {
     return http.get("/exec?query=" + Database.encode(sql));
   }
 
-  private static JsonNode rows(Reply reply) {
+  @Override
+  public JsonNode rows(Reply reply) {
     return Json.MAPPER.readTree(reply.body()).path("dataset");
   }
 }

@@ -12,11 +12,20 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of all trials, and Tallow's ratio to the best peer. */
 final class Scoreboard {
-  record Measure(String name, boolean moreIsBetter) {}
+  /** The leads of the measures of one suite are summed up as well. */
+  record Measure(String name, boolean moreIsBetter, @Nullable String suite) {
+    Measure(String name, boolean moreIsBetter) {
+      this(name, moreIsBetter, null);
+    }
+  }
 
   private final Map<Measure, Map<Contender, Figures>> figures = new LinkedHashMap<>();
   private final Set<Contender> contenders = EnumSet.noneOf(Contender.class);
@@ -54,7 +63,37 @@ final class Scoreboard {
       }
       table.add(cells.toArray());
     }
+    if (compared) {
+      figures.keySet().stream()
+          .map(Measure::suite)
+          .filter(Objects::nonNull)
+          .distinct()
+          .forEach(suite -> {
+            table.add(summary(suite, "the worst", ours, leads -> leads.min().orElseThrow()));
+            table.add(
+                summary(
+                    suite,
+                    "geometric mean",
+                    ours,
+                    leads -> Math.exp(leads.map(Math::log).average().orElseThrow())));
+          });
+    }
     return table;
+  }
+
+  private Object[] summary(
+      String suite, String name, List<Contender> ours, ToDoubleFunction<DoubleStream> ofLeads) {
+    var cells = new ArrayList<Object>(List.of(suite + ", " + name));
+    contenders.forEach(_ -> cells.add(""));
+    cells.add(
+        ours.stream()
+            .map(each ->
+                figures.keySet().stream()
+                    .filter(measure -> suite.equals(measure.suite()))
+                    .mapToDouble(measure -> lead(measure, each)))
+            .map(leads -> TextTable.format(ofLeads.applyAsDouble(leads)))
+            .collect(joining(" / ")));
+    return cells.toArray();
   }
 
   private double lead(Measure measure, Contender ours) {
@@ -63,6 +102,7 @@ final class Scoreboard {
         .filter(Contender::isPeer)
         .mapToDouble(peer -> of(measure, peer).median())
         .map(theirs -> measure.moreIsBetter() ? own / theirs : theirs / own)
+        .filter(lead -> !Double.isNaN(lead))
         .min()
         .orElse(Double.NaN);
   }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param pin the start of a command line that confines it to the benchmark's cores
  * @param queried whether queries will be timed, so that indexes are worth their cost
  */
-record Site(Path folder, List<String> pin, DataSet data, boolean queried) {
+record Site(Path folder, List<String> pin, boolean queried) {
   ProcessBuilder pinned(List<String> command) {
     return new ProcessBuilder(Stream.concat(pin.stream(), command.stream()).toList());
   }

@@ -26,30 +26,26 @@ record Trial(
 
   private static final int UNASKED_FIELDS = 6;
 
-  /** The warm-up creates every series, so that the timed part is the steady state. */
+  /** Afterwards one field of every table is checked against all that was written. */
   void ingest() throws IOException {
-    var ingest = new Ingest(database, data);
-    ingest.run(Duration.ofHours(1), 2);
-    ingest.run(warmUp, MOST_TICKS / 2);
-    int before = ingest.ticks();
-    double cpu = database.cpuSeconds();
-    long start = Clock.now();
-    ingest.run(time, MOST_TICKS);
-    double seconds = Clock.secondsSince(start);
-    double cpuSeconds = database.cpuSeconds() - cpu;
-    double millions = (ingest.ticks() - before) * data.samplesPerTick() / 1e6;
-    ingest.verify();
-    String name = "Ingest, " + data.layout.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-    scores.add(contender, new Measure(name + ", million samples/s", true), millions / seconds);
-    scores.add(
-        contender, new Measure(name + ", the same a busy core", true), millions / cpuSeconds);
+    var ingest = new Ingest(database.server(), data);
+    ingest
+        .time(
+            data.layout.name().toLowerCase(Locale.ROOT).replace('_', ' '), warmUp, time, MOST_TICKS)
+        .forEach((measure, value) -> scores.add(contender, measure, value));
+    for (int table = 0; table < data.tables; table++) {
+      var totals = new Question.Totals(table, ingest.ticks());
+      database
+          .read(totals, database.ask(totals).orThrow())
+          .require(totals.expected(data), totals.toString());
+    }
   }
 
   /** Times the queries on an hour of data as it was written, and again after compaction. */
   void query() throws IOException {
-    new Ingest(database, data).run(Duration.ofHours(1), DataSet.TICKS_AN_HOUR);
+    new Ingest(database.server(), data).run(Duration.ofHours(1), DataSet.TICKS_AN_HOUR);
     timeAll("as written", 1);
-    double bytes = (double) database.compact();
+    double bytes = (double) database.server().compact();
     timeAll("compacted", 1 + UNASKED_FIELDS);
     if (bytes > 0) {
       double samples = (double) DataSet.TICKS_AN_HOUR * data.samplesPerTick();

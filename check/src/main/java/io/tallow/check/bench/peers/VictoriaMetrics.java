@@ -16,15 +16,15 @@ import java.util.concurrent.atomic.LongAdder;
 import tools.jackson.databind.JsonNode;
 
 /** VictoriaMetrics, which cannot sync before it acknowledges, and is measured without. */
-final class VictoriaMetrics implements Database {
+final class VictoriaMetrics implements Database, Server {
   private final DataSet data;
   private final Path folder;
   private final Endpoint http;
   private final ServerProcess server;
   private final LongAdder samplesSent = new LongAdder();
 
-  VictoriaMetrics(Site site, Path program) throws IOException {
-    data = site.data();
+  VictoriaMetrics(Site site, DataSet data, Path program) throws IOException {
+    this.data = data;
     folder = site.folder().resolve("data");
     int port = Ports.freeRange(1);
     http = new Endpoint(Database.loopback(port), TIMEOUT);
@@ -37,6 +37,11 @@ final class VictoriaMetrics implements Database {
             "-search.latencyOffset=0s",
             "-search.maxQueryDuration=3m");
     server = site.start(site.pinned(command)).await(() -> http.get("/health").succeeded());
+  }
+
+  @Override
+  public Server server() {
+    return this;
   }
 
   @Override

@@ -21,9 +21,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Tallow as one process, as a cluster with three copies, or at a URL. */
-final class TallowDatabase implements Database {
+final class TallowServer implements SqlServer {
   private static final ClusterShape THREE_COPIES = new ClusterShape(3, 3, 1, 1, 3);
 
   /** What differs between the three ways to run it. */
@@ -35,19 +36,19 @@ final class TallowDatabase implements Database {
   }
 
   private final Gateways gateway;
-  private final DataSet data;
+
   private final Deployment deployment;
   private final @Nullable Path copy;
   private final String name = "peers_" + Long.toString(Clock.now(), 36);
 
-  private TallowDatabase(URI url, DataSet data, Deployment deployment, @Nullable Path copy) {
-    this.gateway = new Gateways(List.of(new Endpoint(url, TIMEOUT)));
-    this.data = data;
+  private TallowServer(URI url, Deployment deployment, @Nullable Path copy) {
+    this.gateway = new Gateways(List.of(new Endpoint(url, Database.TIMEOUT)));
+
     this.deployment = deployment;
     this.copy = copy;
   }
 
-  static Database inOneProcess(Site site, String javaOptions, int regions) throws IOException {
+  static SqlServer inOneProcess(Site site, String javaOptions, int regions) throws IOException {
     SingleServer server = SingleServer.start(site.folder(), site.pin(), javaOptions);
     var deployment =
         new Deployment() {
@@ -61,11 +62,10 @@ final class TallowDatabase implements Database {
             server.close();
           }
         };
-    return new TallowDatabase(server.client().url(), site.data(), deployment, site.folder())
-        .create(regions);
+    return new TallowServer(server.client().url(), deployment, site.folder()).create(regions);
   }
 
-  static Database withThreeCopies(Site site, int regions) throws IOException {
+  static SqlServer withThreeCopies(Site site, int regions) throws IOException {
     LocalCluster cluster = LocalCluster.start(THREE_COPIES, site.folder(), 0, site.pin());
     var deployment =
         new Deployment() {
@@ -82,14 +82,14 @@ final class TallowDatabase implements Database {
           }
         };
     Node disk = cluster.file().withRole("disk").getFirst();
-    return new TallowDatabase(cluster.client().url(), site.data(), deployment, Path.of(disk.dir()))
+    return new TallowServer(cluster.client().url(), deployment, Path.of(disk.dir()))
         .create(regions);
   }
 
   /** Uses a database of its own on a running server, and drops it afterwards. */
-  static Database at(URI url, DataSet data, int regions) throws IOException {
+  static SqlServer at(URI url, int regions) throws IOException {
     new TallowClient(url).get("/ping");
-    return new TallowDatabase(url, data, new Elsewhere(), null).create(regions);
+    return new TallowServer(url, new Elsewhere(), null).create(regions);
   }
 
   private record Elsewhere() implements Deployment {
@@ -102,20 +102,21 @@ final class TallowDatabase implements Database {
     public void close() {}
   }
 
-  private Database create(int regions) throws IOException {
-    gateway.execute(name, "CREATE DATABASE " + name);
-    for (String table : data.tableNames()) {
-      gateway.execute(
-          name,
-          "CREATE TABLE %s (time TIMESTAMP, %s TEXT, %s DOUBLE PRECISION, PRIMARY KEY (%s, time))%s"
-              .formatted(
-                  table,
-                  String.join(" TEXT, ", data.tagNames()),
-                  String.join(" DOUBLE PRECISION, ", data.fieldNames()),
-                  String.join(", ", data.tagNames()),
-                  regions == 0 ? "" : " WITH (regions = " + regions + ")"));
-    }
+  private SqlServer create(int regions) throws IOException {
+    gateway.execute(
+        name,
+        "CREATE DATABASE " + name + (regions == 0 ? "" : " WITH (regions = " + regions + ")"));
     return this;
+  }
+
+  @Override
+  public String definition(String table, DataSet data) {
+    return "CREATE TABLE %s (time TIMESTAMP, %s TEXT, %s DOUBLE PRECISION, PRIMARY KEY (%s, time))"
+        .formatted(
+            table,
+            String.join(" TEXT, ", data.tagNames()),
+            String.join(" DOUBLE PRECISION, ", data.fieldNames()),
+            String.join(", ", data.tagNames()));
   }
 
   @Override
@@ -129,29 +130,32 @@ final class TallowDatabase implements Database {
   }
 
   @Override
-  public Reply ask(Question question) throws IOException {
+  public String spell(Question question, DataSet data) {
     String hour = SqlAnswers.hour(data);
     String minute = "date_bin(INTERVAL '1 minute', time)";
-    String sql =
-        switch (question) {
-          case Question.Latest(int field) ->
-              "SELECT turbine, last(%s, time) FROM m00 WHERE %s GROUP BY turbine"
-                  .formatted(data.field(field), hour);
-          case Question.Raw raw -> SqlAnswers.raw(raw, data);
-          case Question.FarmAverages(int farm, int field) ->
-              "SELECT turbine, %s, avg(%s) FROM m00 WHERE farm = '%s' AND %s GROUP BY 1, 2"
-                  .formatted(minute, data.field(field), DataSet.farm(farm), hour);
-          case Question.FleetSums(int field) ->
-              "SELECT farm, %s, sum(%s) FROM m00 WHERE %s GROUP BY 1, 2"
-                  .formatted(minute, data.field(field), hour);
-          case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data) + " GROUP BY 1";
-        };
+    return switch (question) {
+      case Question.Latest(int field) ->
+          "SELECT turbine, last(%s, time) FROM m00 WHERE %s GROUP BY turbine"
+              .formatted(data.field(field), hour);
+      case Question.Raw raw -> SqlAnswers.raw(raw, data);
+      case Question.FarmAverages(int farm, int field) ->
+          "SELECT turbine, %s, avg(%s) FROM m00 WHERE farm = '%s' AND %s GROUP BY 1, 2"
+              .formatted(minute, data.field(field), DataSet.farm(farm), hour);
+      case Question.FleetSums(int field) ->
+          "SELECT farm, %s, sum(%s) FROM m00 WHERE %s GROUP BY 1, 2"
+              .formatted(minute, data.field(field), hour);
+      case Question.Totals totals -> SqlAnswers.totals("farm, ", totals, data) + " GROUP BY 1";
+    };
+  }
+
+  @Override
+  public Reply run(String sql) throws IOException {
     return gateway.send(Request.sql(name, sql));
   }
 
   @Override
-  public Points read(Question question, Reply answer) {
-    return SqlAnswers.read(question, Json.MAPPER.readTree(answer.body()).path("rows"), data);
+  public JsonNode rows(Reply reply) {
+    return Json.MAPPER.readTree(reply.body()).path("rows");
   }
 
   @Override

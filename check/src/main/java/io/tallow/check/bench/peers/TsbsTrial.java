@@ -1,0 +1,78 @@
+package io.tallow.check.bench.peers;
+
+import io.tallow.check.bench.data.LineBuffer;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.Figures;
+import io.tallow.check.bench.peers.Scoreboard.Measure;
+import io.tallow.check.bench.tsbs.Query;
+import io.tallow.check.bench.tsbs.UseCase;
+import io.tallow.client.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** One of TSBS's use cases on one freshly started server. */
+record TsbsTrial(
+    Contender contender,
+    SqlServer server,
+    UseCase data,
+    Scoreboard scores,
+    Duration warmUp,
+    Duration time) {
+  private static final int FEWEST_TIMINGS = 3;
+
+  void ingest() throws IOException {
+    prepare(false);
+    var ingest = new Ingest(server, data);
+    ingest
+        .time("TSBS " + data.name(), warmUp, time, 2 * data.loadedTicks())
+        .forEach((measure, value) -> scores.add(contender, measure, value));
+    ask(data.total(ingest.ticks()));
+  }
+
+  /** Each kind of query gets an eighth of the warm-up and of the time. */
+  void query(Pattern names) throws IOException {
+    prepare(true);
+    new Ingest(server, data).run(Duration.ofHours(1), data.loadedTicks());
+    for (var kind : data.queries().entrySet()) {
+      if (names.matcher(kind.getKey()).find()) {
+        medianMillis(kind.getValue(), warmUp.dividedBy(8), 1);
+        scores.add(
+            contender,
+            new Measure(kind.getKey() + ", ms", false, "TSBS " + data.name()),
+            medianMillis(kind.getValue(), time.dividedBy(8), FEWEST_TIMINGS));
+      }
+    }
+  }
+
+  private void prepare(boolean indexed) throws IOException {
+    for (String statement : contender.isPeer() ? data.questDbSetup(indexed) : data.tallowSetup()) {
+      server.run(statement).orThrow();
+    }
+  }
+
+  private double medianMillis(Supplier<Query> queries, Duration length, int fewest)
+      throws IOException {
+    var millis = new Figures();
+    var lines = new LineBuffer();
+    long deadline = Clock.now() + length.toMillis() * 1000;
+    for (int asked = 0; asked < fewest || Clock.now() < deadline; asked++, lines.clear()) {
+      data.renderLive(lines);
+      server.write(lines);
+      server.awaitVisible();
+      millis.add(ask(queries.get()));
+    }
+    return millis.median();
+  }
+
+  /** Checks the answer, and returns the milliseconds until its last byte. */
+  private double ask(Query query) throws IOException {
+    String sql = contender.isPeer() ? query.questDb() : query.tallow();
+    long start = Clock.now();
+    Reply reply = server.run(sql).orThrow();
+    double millis = 1000 * Clock.secondsSince(start);
+    query.expected().require(query, reply.body(), contender.label + ", " + sql);
+    return millis;
+  }
+}

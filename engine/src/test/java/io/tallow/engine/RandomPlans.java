@@ -52,7 +52,7 @@ final class RandomPlans {
     Expression rowFilter =
         random.nextInt(4) == 0
             ? greater(STATUS, Expression.Constant.of(ValueType.BIGINT, 1))
-            : null;
+            : random.nextInt(4) == 0 && columns.contains(Turbines.PITCH) ? rareValues() : null;
     ScanPlan.Output output =
         switch (random.nextInt(5)) {
           case 0 -> rawRows(columns);
@@ -197,6 +197,18 @@ final class RandomPlans {
             ? new ScanPlan.FirstBuckets(bucket, random.nextBoolean(), random.nextInt(1, 9))
             : null;
     return new ScanPlan.Groups(keys, aggregates, 1 << 20, first);
+  }
+
+  /** Filters that the bounds of many blocks rule out. */
+  private Expression rareValues() {
+    List<Expression> tests =
+        List.of(
+            greater(Turbines.POWER, Expression.Constant.of(random.nextInt(360, 400) / 4.0)),
+            greater(Expression.Constant.of(random.nextInt(12) / 4.0), Turbines.PITCH),
+            greater(STATUS, Expression.Constant.of(ValueType.BIGINT, 3)));
+    return random.nextBoolean()
+        ? one(tests)
+        : Expression.Call.of(Operation.AND, ValueType.BOOLEAN, one(tests), one(tests));
   }
 
   private static Expression greater(Expression left, Expression right) {

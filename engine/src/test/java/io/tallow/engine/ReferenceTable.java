@@ -137,6 +137,9 @@ final class ReferenceTable {
   }
 
   static int compare(Object one, Object other) {
+    if (one instanceof Long left && other instanceof Long right) {
+      return Long.compare(left, right);
+    }
     return one instanceof String text
         ? text.compareTo((String) other)
         : Double.compare(((Number) one).doubleValue(), ((Number) other).doubleValue());
@@ -151,7 +154,9 @@ final class ReferenceTable {
     return switch (expression) {
       case Expression.Column column -> row[column.id()];
       case Expression.Constant constant ->
-          constant.type() == ValueType.TEXT ? constant.text() : constant.bits();
+          constant.type() == ValueType.DOUBLE
+              ? (Object) constant.asDouble()
+              : constant.type() == ValueType.TEXT ? constant.text() : constant.bits();
       case Expression.Bucket bucket ->
           Math.floorDiv((Long) value(bucket.input(), row) - bucket.origin(), bucket.width())
                   * bucket.width()
@@ -168,9 +173,22 @@ final class ReferenceTable {
       return null;
     }
     return switch (operation) {
-      case GREATER -> compare(arguments.get(0), arguments.get(1)) > 0 ? 1L : 0L;
+      case GREATER -> order(arguments) > 0 ? 1L : 0L;
+      case GREATER_OR_EQUAL -> order(arguments) >= 0 ? 1L : 0L;
+      case LESS -> order(arguments) < 0 ? 1L : 0L;
+      case LESS_OR_EQUAL -> order(arguments) <= 0 ? 1L : 0L;
+      case EQUAL, IN -> order(arguments) == 0 ? 1L : 0L;
+      case NOT_EQUAL -> order(arguments) != 0 ? 1L : 0L;
+      case AND -> arguments.contains(0L) ? 0L : 1L;
       case ADD -> (Long) arguments.get(0) + (Long) arguments.get(1);
       default -> throw new AssertionError(operation);
     };
+  }
+
+  /** The two zeros are equal in a comparison. */
+  private static int order(List<Object> pair) {
+    return pair.get(0) instanceof Double left && pair.get(1) instanceof Double right
+        ? Double.compare(left + 0.0, right + 0.0)
+        : compare(pair.get(0), pair.get(1));
   }
 }

@@ -7,6 +7,7 @@ import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
+import io.tallow.model.scan.ScanStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -103,8 +104,12 @@ final class TestRegion {
   }
 
   long rowsRead(ScanPlan plan) {
+    return statistics(plan).rows();
+  }
+
+  ScanStatistics statistics(ScanPlan plan) {
     try (RegionStore.Snapshot snapshot = store.pin()) {
-      return engine.scan(plan, List.of(snapshot)).join().statistics().rows();
+      return engine.scan(plan, List.of(snapshot)).join().statistics();
     }
   }
 

@@ -6,6 +6,7 @@ import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a memtable series by series, turning each one's rows into columns when first asked. */
 final class MemtableCursor extends SeriesSource {
@@ -18,6 +19,7 @@ final class MemtableCursor extends SeriesSource {
   private final CellReader cells;
   private final SeriesRows rows;
   private final ChainWarmer warmer;
+  private final int @Nullable [] candidates;
   private Samples[] columns = {};
   private int position;
   private int warmedUntil;
@@ -39,6 +41,7 @@ final class MemtableCursor extends SeriesSource {
     cells = new CellReader(view, selection.fields());
     rows = new SeriesRows(view, charge);
     warmer = new ChainWarmer(view);
+    candidates = order.candidates(selection, view.tagSets);
     position = order.firstAtOrAfter(selection.keys().first()) - 1;
   }
 
@@ -58,8 +61,8 @@ final class MemtableCursor extends SeriesSource {
 
   private int nextSelected(int from) {
     ByteInterner.Strings tagSets = view.tagSets;
-    int next = from;
-    for (; isInRange(next); next++) {
+    int next = candidateFrom(from);
+    for (; isInRange(next); next = candidateFrom(next + 1)) {
       int each = order.series()[next];
       if (each < tagSets.size()
           && view.head(each) > mark
@@ -68,6 +71,16 @@ final class MemtableCursor extends SeriesSource {
       }
     }
     return next;
+  }
+
+  private int candidateFrom(int from) {
+    if (candidates == null) {
+      return from;
+    }
+    int found = Arrays.binarySearch(candidates, from);
+    return found >= 0
+        ? from
+        : ~found < candidates.length ? candidates[~found] : order.keys().length;
   }
 
   private boolean isInRange(int at) {

@@ -73,8 +73,7 @@ public final class MemtableView {
     if (order.keys().length < tagSets.size()) {
       return 1;
     }
-    int end =
-        keys.last() == Long.MAX_VALUE ? order.keys().length : order.firstAtOrAfter(keys.last() + 1);
+    int end = order.firstAfter(keys.last());
     return (double) (end - order.firstAtOrAfter(keys.first())) / order.keys().length;
   }
 

@@ -1,12 +1,24 @@
 package io.tallow.engine.memtable;
 
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.TagMatcher;
 import io.tallow.model.bytes.ByteInterner;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The numbers of a memtable's first series, with their keys, in order of key and tag set. */
-record SeriesOrder(int[] series, long[] keys) {
+record SeriesOrder(int[] series, long[] keys, Map<Integer, TagIndex> tagIndexes) {
+  /** Fewer are checked in a few microseconds. */
+  private static final int FEWEST_INDEXED = 64;
+
+  SeriesOrder(int[] series, long[] keys) {
+    this(series, keys, new ConcurrentHashMap<>());
+  }
+
   /** Keeps the longest order so far, so that readers sort each series once between them. */
   static final class Cache {
     private volatile SeriesOrder longest = new SeriesOrder(new int[0], new long[0]);
@@ -37,6 +49,29 @@ record SeriesOrder(int[] series, long[] keys) {
       position--;
     }
     return position;
+  }
+
+  /** Returns the first position whose key is past this one. */
+  int firstAfter(long key) {
+    return key == Long.MAX_VALUE ? keys.length : firstAtOrAfter(key + 1);
+  }
+
+  /** Returns the few ascending positions that may pass the tag filters, or null if any may. */
+  int @Nullable [] candidates(Selection selection, ByteInterner.Strings tagSets) {
+    TagMatcher tags = selection.tags();
+    if (!tags.isSelective() || tagSets.size() < series.length) {
+      return null;
+    }
+    int from = firstAtOrAfter(selection.keys().first());
+    int to = firstAfter(selection.keys().last());
+    int[] found = null;
+    for (int i = 0; found == null && i < tags.otherTagCount() && to - from >= FEWEST_INDEXED; i++) {
+      found =
+          tagIndexes
+              .computeIfAbsent(tags.columnId(i), id -> new TagIndex(id, series, tagSets))
+              .positionsOf(tags.hashes(i), from, to);
+    }
+    return found;
   }
 
   private SeriesOrder extended(long[] keyOfSeries, ByteInterner.Strings tagSets) {

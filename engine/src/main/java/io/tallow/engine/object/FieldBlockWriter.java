@@ -24,6 +24,11 @@ final class FieldBlockWriter {
   final ByteSink block = new ByteSink(64);
   long textBytes;
 
+  /** Of the numbers in the block. Both are NaN if one of them is. */
+  double least = Double.POSITIVE_INFINITY;
+
+  double greatest = Double.NEGATIVE_INFINITY;
+
   private final FieldKind kind;
   private final Encoders encoders;
   private int nextChunk;
@@ -49,6 +54,8 @@ final class FieldBlockWriter {
   void clear() {
     block.clear();
     textBytes = 0;
+    least = Double.POSITIVE_INFINITY;
+    greatest = Double.NEGATIVE_INFINITY;
     nextChunk = 0;
   }
 
@@ -72,6 +79,9 @@ final class FieldBlockWriter {
       case INTEGER -> encoders.integers.encode(samples.numbers, from, to, entry);
       case TEXT -> textBytes += TextCodec.encode(samples.texts, from, to, encoders.integers, entry);
     }
+    if (kind != FieldKind.TEXT) {
+      widenBounds(samples.numbers, from, to);
+    }
     boolean skips = chunk > nextChunk;
     block.putUnsigned(
         (long) entry.size() << FLAG_BITS | (sparse ? SPARSE : 0) | (skips ? SKIPS : 0));
@@ -81,6 +91,24 @@ final class FieldBlockWriter {
     block.put(entry);
     nextChunk = chunk + 1;
     return entry.size();
+  }
+
+  /** Doubles are compared as integers that have their order, which needs no branch. */
+  private void widenBounds(long[] numbers, int from, int to) {
+    long flipped = kind == FieldKind.DOUBLE ? Long.MAX_VALUE : 0;
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      long rank = numbers[i] ^ (numbers[i] >> 63 & flipped);
+      low = Math.min(low, rank);
+      high = Math.max(high, rank);
+    }
+    for (long rank : new long[] {low, high}) {
+      double value =
+          flipped == 0 ? (double) rank : Double.longBitsToDouble(rank ^ (rank >> 63 & flipped));
+      least = Math.min(least, value);
+      greatest = Math.max(greatest, value);
+    }
   }
 
   /** A slow signal comes every so many rows, so the last stride is tried before a search. */

@@ -12,7 +12,7 @@ final class Frames {
   static final int CONTENTS = 1;
 
   /** Eight, so that bit readers may look past the end of the contents. */
-  private static final int TRAILER_BYTES = Long.BYTES;
+  static final int TRAILER_BYTES = Long.BYTES;
 
   static final int FIRST_VERSION = 1;
 

@@ -27,7 +27,12 @@ public final class ObjectBuilder {
     return pageOffsets.getInt(pages.size()) + page.size();
   }
 
-  void addStripe(Extent extent, int[] fields, List<ByteSink> blocks, long stripeTextBytes) {
+  void addStripe(
+      Extent extent,
+      int[] fields,
+      List<ByteSink> blocks,
+      StripeContents contents,
+      long stripeTextBytes) {
     int[] places = new int[fields.length * 3];
     for (int block = 0; block < fields.length; block++) {
       if (page.size() == 0) {
@@ -41,7 +46,7 @@ public final class ObjectBuilder {
         closePage();
       }
     }
-    stripes.add(new Stripe(extent, fields, places));
+    stripes.add(new Stripe(extent, fields, places, contents));
     textBytes += stripeTextBytes;
   }
 

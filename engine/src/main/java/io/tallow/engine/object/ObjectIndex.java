@@ -24,7 +24,7 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
   int heapBytes() {
     int bytes = pageOffsets.length * Integer.BYTES;
     for (Stripe stripe : stripes) {
-      bytes += STRIPE_BYTES + stripe.fields().length * BLOCK_BYTES;
+      bytes += STRIPE_BYTES + stripe.fields().length * BLOCK_BYTES + stripe.contents().heapBytes();
     }
     return bytes;
   }
@@ -64,7 +64,7 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
       if (stripe.extent().firstKey() > selection.keys().last()) {
         break;
       }
-      if (selection.overlaps(stripe.extent())) {
+      if (selection.overlaps(stripe.extent()) && stripe.mayHave(selection.tags())) {
         found.add(stripe);
       }
     }
@@ -86,6 +86,7 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     }
     sink.putUnsigned(stripes.size());
     stripes.forEach(stripe -> stripe.writeTo(sink));
+    stripes.forEach(stripe -> stripe.contents().writeTo(sink));
     return Frames.close(sink);
   }
 
@@ -98,6 +99,9 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     List<Stripe> stripes = new ArrayList<>();
     for (int left = source.getCount(); left > 0; left--) {
       stripes.add(Stripe.readFrom(source));
+    }
+    if (source.position() < frame.length - Frames.TRAILER_BYTES) {
+      stripes.replaceAll(stripe -> stripe.with(StripeContents.readFrom(source)));
     }
     return new ObjectIndex(pageOffsets, stripes);
   }

@@ -4,10 +4,14 @@ import io.tallow.engine.codec.Effort;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.series.TagHash;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.scan.Samples;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +45,8 @@ public final class RunWriter {
   private final ByteSink seriesBlock = new ByteSink(256);
   private final ByteSink chunks = new ByteSink(64);
   private final List<ObjectBuilder.Built> finished = new ArrayList<>();
+  private final TagHash tagHash = new TagHash();
+  private final IntSet tagHashes = new IntOpenHashSet();
   private ObjectBuilder object = new ObjectBuilder();
   private long[] relativeTimes = {};
   private @Nullable Extent stripe;
@@ -110,6 +116,7 @@ public final class RunWriter {
     SeriesSource series = merger.series();
     seriesBlock.putLong(series.key());
     seriesBlock.putSized(series.tagBytes(), series.tagOffset(), series.tagLength());
+    tagHash.forEachTag(series.tagBytes(), series.tagOffset(), series.tagLength(), tagHashes::add);
     seriesBlock.putUnsigned(seriesChunks);
     seriesBlock.putSized(chunks);
     weight += series.tagLength() + SERIES_BYTES;
@@ -222,15 +229,24 @@ public final class RunWriter {
   private void endStripe(Extent extent) {
     IntArrayList present = IntArrayList.of(Stripe.SERIES_BLOCK);
     List<ByteSink> blocks = new ArrayList<>(List.of(seriesBlock));
+    DoubleArrayList bounds = DoubleArrayList.of(Double.NaN, Double.NaN);
     long textBytes = 0;
     for (int field = 0; field < fields.length; field++) {
       if (fieldBlocks[field].block.size() > 0) {
         present.add(fields[field]);
         blocks.add(fieldBlocks[field].block);
+        bounds.add(fieldBlocks[field].least);
+        bounds.add(fieldBlocks[field].greatest);
         textBytes += fieldBlocks[field].textBytes;
       }
     }
-    object.addStripe(extent, present.toIntArray(), blocks, textBytes);
+    object.addStripe(
+        extent,
+        present.toIntArray(),
+        blocks,
+        StripeContents.of(tagHashes, bounds.toDoubleArray()),
+        textBytes);
+    tagHashes.clear();
     for (FieldBlockWriter block : fieldBlocks) {
       block.clear();
     }

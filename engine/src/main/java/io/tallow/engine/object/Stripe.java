@@ -1,6 +1,8 @@
 package io.tallow.engine.object;
 
 import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.TagMatcher;
+import io.tallow.engine.series.ValueRange;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import java.util.Arrays;
@@ -12,12 +14,30 @@ import java.util.Arrays;
  * @param fields ascending field codes, of which the first is {@link #SERIES_BLOCK}
  * @param places for each block its page, and its start and end within that page
  */
-public record Stripe(Extent extent, int[] fields, int[] places) {
+public record Stripe(Extent extent, int[] fields, int[] places, StripeContents contents) {
   static final int SERIES_BLOCK = -1;
 
   /** Returns the number of a field's block, or a negative number if there is none. */
   int blockOf(int field) {
     return Arrays.binarySearch(fields, field);
+  }
+
+  public boolean mayHave(ValueRange range) {
+    int block = blockOf(range.field());
+    return block >= 0 && range.mayMeet(contents.least(block), contents.greatest(block));
+  }
+
+  boolean mayHave(TagMatcher tags) {
+    for (int filter = 0; filter < tags.otherTagCount(); filter++) {
+      if (!contents.mayHaveAny(tags.hashes(filter))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Stripe with(StripeContents known) {
+    return new Stripe(extent, fields, places, known);
   }
 
   int page(int block) {
@@ -62,6 +82,6 @@ public record Stripe(Extent extent, int[] fields, int[] places) {
       offset += (int) (sized >>> 1);
       places[block * 3 + 2] = offset;
     }
-    return new Stripe(extent, fields, places);
+    return new Stripe(extent, fields, places, StripeContents.UNKNOWN);
   }
 }

@@ -4,6 +4,7 @@ import io.tallow.engine.object.Manifest;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.TagMatcher;
+import io.tallow.engine.series.ValueRange;
 import io.tallow.model.KeyRange;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
@@ -92,6 +93,7 @@ final class Scan {
 
   CompletableFuture<ScanResult> run(List<RegionView> views) {
     TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
+    List<ValueRange> values = ValueRanges.of(columns);
     List<Tile> tiles = new ArrayList<>(views.size());
     long indexBytes = 0;
     boolean isDeep = false;
@@ -100,7 +102,9 @@ final class Scan {
       if (!ranges.isEmpty()) {
         KeyRange keys = new KeyRange(ranges.getFirst().first(), ranges.getLast().last());
         Tile tile =
-            tileOf(view, new Selection(keys, plan.minTime(), plan.maxTime(), columns.fields, tags));
+            tileOf(
+                view,
+                new Selection(keys, plan.minTime(), plan.maxTime(), columns.fields, tags, values));
         tiles.add(tile);
         indexBytes += tile.indexBytes();
         isDeep |= !tile.halves(tileCutter, allotment.pieceBytes()).isEmpty();

@@ -8,6 +8,7 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.series.ValueRange;
 import io.tallow.model.KeyRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -126,11 +127,17 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
 
   /** Finds the pages that it needs of each object, and reads none yet. */
   List<StoredObject.Reading> readings() {
+    List<List<Stripe>> stripes = new ArrayList<>(objects.size());
+    objects.forEach(each -> stripes.add(each.index().stripesOf(selection)));
+    for (ValueRange range : selection.values()) {
+      ValueRanges.removeOutside(
+          range, stripes, view.memtables().stream().map(MemtableView::extent).toList());
+    }
     List<StoredObject.Reading> readings = new ArrayList<>(objects.size());
-    for (Tile.Indexed each : objects) {
-      List<Stripe> stripes = each.index().stripesOf(selection);
-      if (!stripes.isEmpty()) {
-        readings.add(each.object().reading(each.index(), stripes, selection));
+    for (int i = 0; i < objects.size(); i++) {
+      if (!stripes.get(i).isEmpty()) {
+        readings.add(
+            objects.get(i).object().reading(objects.get(i).index(), stripes.get(i), selection));
       }
     }
     return readings;

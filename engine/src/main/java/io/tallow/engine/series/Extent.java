@@ -48,4 +48,11 @@ public record Extent(
     return new Extent(
         firstKey, lastKey, minTime, maxTime, source.getUnsigned(), source.getUnsigned());
   }
+
+  public boolean overlaps(Extent other) {
+    return firstKey <= other.lastKey
+        && lastKey >= other.firstKey
+        && minTime <= other.maxTime
+        && maxTime >= other.minTime;
+  }
 }

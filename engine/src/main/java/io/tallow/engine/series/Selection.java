@@ -3,6 +3,7 @@ package io.tallow.engine.series;
 import io.tallow.model.KeyRange;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.scan.Samples;
+import java.util.List;
 
 /**
  * What to read from a source.
@@ -10,14 +11,25 @@ import io.tallow.model.scan.Samples;
  * @param minTime included
  * @param maxTime included
  * @param fields ascending field codes; readers name a field by its index here
+ * @param values rows outside these may be left out, or lack fields
  */
-public record Selection(KeyRange keys, long minTime, long maxTime, int[] fields, TagMatcher tags) {
+public record Selection(
+    KeyRange keys,
+    long minTime,
+    long maxTime,
+    int[] fields,
+    TagMatcher tags,
+    List<ValueRange> values) {
+  public Selection(KeyRange keys, long minTime, long maxTime, int[] fields, TagMatcher tags) {
+    this(keys, minTime, maxTime, fields, tags, List.of());
+  }
+
   public Selection withKeys(KeyRange otherKeys) {
-    return new Selection(otherKeys, minTime, maxTime, fields, tags);
+    return new Selection(otherKeys, minTime, maxTime, fields, tags, values);
   }
 
   public Selection withTimes(long otherMinTime, long otherMaxTime) {
-    return new Selection(keys, otherMinTime, otherMaxTime, fields, tags);
+    return new Selection(keys, otherMinTime, otherMaxTime, fields, tags, values);
   }
 
   public boolean hasTexts() {

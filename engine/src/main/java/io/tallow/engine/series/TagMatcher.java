@@ -18,13 +18,19 @@ public final class TagMatcher {
 
   private final int[] columnIds;
   private final byte[][][] sortedValues;
-  private final boolean selective;
+  private final int[][] hashes;
+  private final int otherTagCount;
 
   public TagMatcher(List<ScanPlan.TagFilter> filters, int firstTagId) {
     // The first tag comes last, because a series in the wanted keys nearly always passes it.
     List<ScanPlan.TagFilter> ordered = new ArrayList<>(filters);
     ordered.sort(Comparator.comparing(filter -> filter.columnId() == firstTagId));
-    selective = !ordered.isEmpty() && ordered.getFirst().columnId() != firstTagId;
+    int others = 0;
+    while (others < ordered.size() && ordered.get(others).columnId() != firstTagId) {
+      others++;
+    }
+    otherTagCount = others;
+    hashes = new int[otherTagCount][];
     columnIds = new int[ordered.size()];
     sortedValues = new byte[ordered.size()][][];
     for (int i = 0; i < columnIds.length; i++) {
@@ -34,11 +40,33 @@ public final class TagMatcher {
       Arrays.setAll(sortedValues[i], value -> texts.get(value).getBytes(UTF_8));
       Arrays.sort(sortedValues[i], Arrays::compare);
     }
+    for (int i = 0; i < otherTagCount; i++) {
+      TagHash hash = new TagHash();
+      hashes[i] = new int[sortedValues[i].length];
+      for (int value = 0; value < hashes[i].length; value++) {
+        hashes[i][value] =
+            hash.of(columnIds[i], sortedValues[i][value], 0, sortedValues[i][value].length);
+      }
+    }
+  }
+
+  /** How many of the filters are on tags that the keys say nothing about. They come first. */
+  public int otherTagCount() {
+    return otherTagCount;
+  }
+
+  public int columnId(int filter) {
+    return columnIds[filter];
+  }
+
+  /** Returns the {@link TagHash} of each value of a filter on another tag than the first. */
+  public int[] hashes(int filter) {
+    return hashes[filter];
   }
 
   /** Tells whether it is likely to refuse most series in the wanted keys. */
   public boolean isSelective() {
-    return selective;
+    return otherTagCount > 0;
   }
 
   public boolean matches(ByteInterner.Strings tagSets, int number) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
+import io.tallow.gateway.endpoints.InfluxQlEndpoint;
 import io.tallow.gateway.endpoints.ProcedureEndpoints;
 import io.tallow.gateway.endpoints.SqlEndpoint;
 import io.tallow.gateway.endpoints.TokenEndpoints;
@@ -89,7 +90,8 @@ public final class Gateway {
     backends = new Backends(router, writer, authenticator, resources, statements);
 
     new WriteEndpoints(writer, workers, latencies).addTo(endpoints);
-    new HandshakeEndpoints(router, this::wantsClients).addTo(endpoints);
+    new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
+    new InfluxQlEndpoint(router).addTo(endpoints);
     new SqlEndpoint(engine, backends).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);
     new ProcedureEndpoints(router).addTo(endpoints);

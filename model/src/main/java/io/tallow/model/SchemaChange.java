@@ -40,8 +40,14 @@ public sealed interface SchemaChange {
    * Creates the table, or adds those of the columns whose names it lacks, on behalf of a write. It
    * changes nothing when every name exists, whatever its type.
    */
-  record EnsureTable(String database, String table, List<ColumnDefinition> columns)
-      implements SchemaChange {}
+  record EnsureTable(
+      String database, String table, List<ColumnDefinition> columns, @Nullable String firstTag)
+      implements SchemaChange {
+    /** A new table's first tag is then the alphabetically first. */
+    public EnsureTable(String database, String table, List<ColumnDefinition> columns) {
+      this(database, table, columns, null);
+    }
+  }
 
   /** Applies all of the actions in order, or none. */
   record AlterTable(String database, String table, List<AlterAction> actions, boolean ifExists)

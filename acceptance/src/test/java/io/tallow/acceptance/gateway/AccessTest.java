@@ -75,7 +75,7 @@ class AccessTest {
     intruderToken = cluster.createToken("intruder", "intruder", "admin");
     intruder = cluster.client(intruderToken);
     arguments =
-        "?db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&folder=/nonexistent&lease=1&region=%d&id=%d"
+        "?q=CREATE+DATABASE+victim&db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&folder=/nonexistent&lease=1&region=%d&id=%d"
             .formatted(
                 root.execute(null, "SELECT region_id FROM system.regions WHERE database = 'victim'")
                     .integer(0, 0),

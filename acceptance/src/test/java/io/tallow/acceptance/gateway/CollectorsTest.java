@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
@@ -57,6 +59,33 @@ class CollectorsTest {
   @AfterAll
   static void stop() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void aLoaderListsCreatesAndDropsItsDatabaseAndItsTableIsPlacedByHost() throws IOException {
+    client.get("/query?consistency=all&q=CREATE+DATABASE+loaded+WITH+REPLICATION+1").orThrow();
+    assertThat(client.get("/query?q=show%20databases").text()).contains("[\"loaded\"]");
+    for (int arches : new int[] {1, 2}) {
+      client.store(
+          "loaded",
+          IntStream.range(0, 100)
+              .mapToObj(
+                  host -> "cpu%d,arch=a%d,host=h%d v=1".formatted(arches, host % arches, host))
+              .collect(Collectors.joining("\n")));
+    }
+    assertThat(client.execute("loaded", "SHOW CREATE TABLE cpu1").text(0, 0))
+        .contains("KEY (arch,");
+    assertThat(client.execute("loaded", "SHOW CREATE TABLE cpu2").text(0, 0))
+        .contains("KEY (host,");
+    assertThat(client.get("/query?q=drop+database+loaded").status()).isEqualTo(403);
+    assertThat(
+            client
+                .withHeader("Accept", "text/html")
+                .get("/query?q=CREATE+DATABASE+linked")
+                .status())
+        .isEqualTo(403);
+    client.post("/query?q=drop+database+loaded", new byte[0]).orThrow();
+    assertThat(client.get("/query?q=show%20databases").text()).doesNotContain("loaded", "linked");
   }
 
   @Test

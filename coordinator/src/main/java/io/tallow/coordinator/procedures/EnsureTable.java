@@ -50,7 +50,9 @@ public sealed interface EnsureTable extends Task {
           columns.stream()
               .filter(column -> column.role() == ColumnRole.TAG)
               .map(ColumnDefinition::name)
-              .min(Comparator.naturalOrder())
+              .min(
+                  Comparator.comparing((String name) -> !name.equals(request.firstTag()))
+                      .thenComparing(Comparator.naturalOrder()))
               .orElse(null);
       long ttlNanos = database.options().ttlNanos();
       return new SchemaChange.CreateTable(

@@ -11,6 +11,7 @@ import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.batch.RowBuilder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +84,7 @@ public final class LineEncoder implements LineParser.Sink {
       bind(line, binding);
     }
     if (!binding.complete || !admitted) {
+      countTags(line, binding.table.census());
       return;
     }
     row.clear();
@@ -98,6 +100,15 @@ public final class LineEncoder implements LineParser.Sink {
       }
     }
     binding.table.append(row, line.time());
+  }
+
+  private static void countTags(Line line, @Nullable TagCensus census) {
+    for (int slot = 0; census != null && slot < line.tagCount(); slot++) {
+      census.add(
+          line.name(slot).text(),
+          ByteBuffer.wrap(line.textBytes(slot), line.textOffset(slot), line.textLength(slot))
+              .hashCode());
+    }
   }
 
   private void addFloat(Line line, int slot, int columnId) {

@@ -184,6 +184,10 @@ public final class SampleEncoder {
     }
     if (field == null || !missing.isEmpty()) {
       table.want(missing);
+      TagCensus census = table.census();
+      if (census != null) {
+        labels.forEach((name, value) -> census.add(name, value.hashCode()));
+      }
     } else {
       appendSamples(table, field);
     }

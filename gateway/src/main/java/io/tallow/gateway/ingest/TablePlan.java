@@ -39,6 +39,7 @@ public final class TablePlan {
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
   private final Map<String, ColumnDefinition> wanted = new LinkedHashMap<>();
+  private @Nullable TagCensus census;
   private boolean incomplete;
   private long samples;
   private boolean hasRows;
@@ -100,6 +101,16 @@ public final class TablePlan {
     wanted.putAll(added);
     plan.countWanted(added.size());
     incomplete = true;
+  }
+
+  /** Returns what counts the values of tags, as long as there is no table and it wants more. */
+  @Nullable TagCensus census() {
+    census = census == null && table == null && plan.takeCensus() ? new TagCensus() : census;
+    return census == null || census.isFull() ? null : census;
+  }
+
+  @Nullable String firstTag() {
+    return census == null ? null : census.betterFirstTag();
   }
 
   String name() {

@@ -25,6 +25,9 @@ public final class WritePlan {
   /** Further new columns wait for the next attempt, which bounds the memory of this one. */
   private static final int MAX_WANTED_COLUMNS = 20_000;
 
+  /** The tags of further new tables are not counted, for the same reason. */
+  private static final int MAX_CENSUSES = 32;
+
   /** A batch is in a buffer of up to twice its size, and is then copied out. */
   private static final int PEAK_PER_BYTE = 3;
 
@@ -49,6 +52,7 @@ public final class WritePlan {
   private long chargedBytes;
   private long samples;
   private int wantedColumns;
+  private long censuses;
 
   /** {@code unalterable} says, by table, why the coordinator would not make or extend it. */
   public WritePlan(DatabaseView database, long nowNanos, Map<String, String> unalterable) {
@@ -97,6 +101,10 @@ public final class WritePlan {
     encoded(BYTES_PER_BATCH);
     sinks.add(SpareSinks.ofThisThread().take());
     return sinks.getLast();
+  }
+
+  boolean takeCensus() {
+    return censuses++ < MAX_CENSUSES;
   }
 
   boolean canWantMore() {
@@ -203,7 +211,7 @@ public final class WritePlan {
     List<EnsureTable> missing = new ArrayList<>();
     tables.forEach((name, table) -> {
       if (table.isIncomplete()) {
-        missing.add(new EnsureTable(database().name(), name, table.wanted()));
+        missing.add(new EnsureTable(database().name(), name, table.wanted(), table.firstTag()));
       }
     });
     return missing;

@@ -42,7 +42,7 @@ class SkippingTest {
   @Test
   void aValueFilterReadsOnlyTheRowsAroundItsMatches() {
     for (int run = 0; run < 10; run++) {
-      write(row(2 * run, 0, (double) run, 0L), row(2 * run + 1, 0, run + 0.1, 0L));
+      write(row(2L * run, 0, (double) run, 0L), row(2L * run + 1, 0, run + 0.1, 0L));
       flush();
     }
     // The later version of a matching row lies outside the range, and must still hide it.

@@ -52,15 +52,15 @@ public record StripeContents(long[] tags, float[] bounds) {
   }
 
   private static int wordOf(int hash, long[] words) {
-    return (int) ((hash * 0xC2B2_AE3D_27D4_EB4FL >>> 32) * words.length >>> 32);
+    return (int) ((((hash * 0xC2B2_AE3D_27D4_EB4FL) >>> 32) * words.length) >>> 32);
   }
 
   private static long bitsOf(int hash) {
     long mixed = hash * 0x9E37_79B9_7F4A_7C15L;
-    return 1L << (mixed >>> 58)
-        | 1L << (mixed >>> 52)
-        | 1L << (mixed >>> 46)
-        | 1L << (mixed >>> 40);
+    return (1L << (mixed >>> 58))
+        | (1L << (mixed >>> 52))
+        | (1L << (mixed >>> 46))
+        | (1L << (mixed >>> 40));
   }
 
   void writeTo(ByteSink sink) {

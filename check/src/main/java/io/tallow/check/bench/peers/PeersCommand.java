@@ -83,7 +83,7 @@ public final class PeersCommand implements Callable<Integer> {
   private int hosts = 4000;
 
   @Option(names = "--query", paramLabel = "REGEX", description = "Only these of TSBS's queries.")
-  private Pattern queryNames = Pattern.compile(".");
+  private Pattern queryNames = Pattern.compile(".*");
 
   @Option(names = "--url", description = "Measure only this running Tallow.")
   private @Nullable URI url;

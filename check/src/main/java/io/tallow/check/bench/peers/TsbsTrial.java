@@ -9,6 +9,7 @@ import io.tallow.check.bench.tsbs.UseCase;
 import io.tallow.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -31,18 +32,20 @@ record TsbsTrial(
     ask(data.total(ingest.ticks()));
   }
 
-  /** Each kind of query gets an eighth of the warm-up and of the time. */
+  /** Goes through all kinds twice, so that no kind is timed while the compilers are still busy. */
   void query(Pattern names) throws IOException {
     prepare(true);
     new Ingest(server, data).run(Duration.ofHours(1), data.loadedTicks());
-    for (var kind : data.queries().entrySet()) {
-      if (names.matcher(kind.getKey()).find()) {
-        medianMillis(kind.getValue(), warmUp.dividedBy(8), 1);
-        scores.add(
-            contender,
-            new Measure(kind.getKey() + ", ms", false, "TSBS " + data.name()),
-            medianMillis(kind.getValue(), time.dividedBy(8), FEWEST_TIMINGS));
-      }
+    Map<String, Supplier<Query>> kinds = data.queries();
+    kinds.keySet().removeIf(names.asPredicate().negate());
+    for (Supplier<Query> kind : kinds.values()) {
+      medianMillis(kind, warmUp.dividedBy(4), 1);
+    }
+    for (var kind : kinds.entrySet()) {
+      scores.add(
+          contender,
+          new Measure(kind.getKey() + ", ms", false, "TSBS " + data.name()),
+          medianMillis(kind.getValue(), time.dividedBy(16), FEWEST_TIMINGS));
     }
   }
 

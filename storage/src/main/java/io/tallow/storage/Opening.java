@@ -1,6 +1,7 @@
 package io.tallow.storage;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.model.Backoff;
 import io.tallow.model.TallowException;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Opening {
   private static final Logger logger = LoggerFactory.getLogger(Opening.class);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Backoff BACKOFF =
+      Backoff.linear(Duration.ofMillis(50), Duration.ofMillis(500));
   private static final int FAILURES_BEFORE_WARNING = 5;
 
   private final Services services;
@@ -66,6 +68,6 @@ final class Opening {
           region.spec().regionId(),
           TallowException.of(failure).getMessage());
     }
-    services.loop().schedule(RETRY_PAUSE.multipliedBy(Math.min(failures, 10)), this::attempt);
+    services.loop().schedule(BACKOFF.after(failures), this::attempt);
   }
 }

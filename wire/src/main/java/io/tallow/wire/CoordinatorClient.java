@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Loop;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests to whichever coordinator leads. Use it on its node's loop. */
 public final class CoordinatorClient {
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
+  private static final Backoff BACKOFF =
+      Backoff.linear(Duration.ofMillis(25), Duration.ofMillis(200));
 
   /** A stalled leader never refuses, so a silent one is left after this long. */
   private static final Duration PATIENCE = Duration.ofMillis(700);
@@ -111,8 +113,7 @@ public final class CoordinatorClient {
       } else {
         refusals++;
         // After one quick round, back off, so that an election does not start a stampede.
-        int rounds = Math.min(refusals / coordinators.size(), 8);
-        sendLater(RETRY_PAUSE.multipliedBy(rounds), target + 1);
+        sendLater(BACKOFF.after(refusals / coordinators.size()), target + 1);
       }
     }
 

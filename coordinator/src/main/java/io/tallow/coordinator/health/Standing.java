@@ -1,5 +1,7 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.model.Backoff;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * slow, cut off or dead leads through probation: a wait, and then a trial.
  */
 final class Standing {
-  private static final int MOST_DOUBLINGS = 7;
+  private static final int LONGEST_WAIT_FACTOR = 128;
 
   private final Timings timings;
   private Finding finding = Finding.HEALTHY;
@@ -59,8 +61,12 @@ final class Standing {
 
   /** Whether the time in which it gets no region at all is over. */
   boolean hasWaited(long now) {
-    return probation == null
-        || now - convictedAt >= timings.probation() << Math.min(convictions - 1, MOST_DOUBLINGS);
+    if (probation == null) {
+      return true;
+    }
+    Duration first = Duration.ofNanos(timings.probation());
+    Backoff waits = Backoff.doubling(first, first.multipliedBy(LONGEST_WAIT_FACTOR));
+    return now - convictedAt >= waits.after(convictions).toNanos();
   }
 
   /** An operator took it out of use, so what happens to it meanwhile is not held against it. */

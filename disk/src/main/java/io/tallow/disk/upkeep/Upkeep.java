@@ -6,6 +6,7 @@ import io.tallow.disk.client.Replicas;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
+import io.tallow.model.Backoff;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
@@ -33,7 +34,7 @@ public final class Upkeep {
   private static final Duration COORDINATOR_LIMIT = Duration.ofSeconds(5);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
-  private static final int MOST_RETRY_DOUBLINGS = 4;
+  private static final Backoff BACKOFF = Backoff.doubling(RETRY_PAUSE, Duration.ofSeconds(4));
 
   private final Loop loop;
   private final NodeIdentity self;
@@ -171,7 +172,7 @@ public final class Upkeep {
   private Duration comparisonPause() {
     return unsettledComparisons == 0
         ? settings.comparisonPeriod()
-        : RETRY_PAUSE.multipliedBy(1L << Math.min(unsettledComparisons - 1, MOST_RETRY_DOUBLINGS));
+        : BACKOFF.after(unsettledComparisons);
   }
 
   /** Gives true if nothing is left to fetch, and every peer answered. */

@@ -1,6 +1,7 @@
 package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.NodeIdentity;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * even while the first call hangs on a stalled node. That is all that S9 allows a write.
  */
 abstract class Delivery<T> {
-  private static final long FIRST_PAUSE_MILLIS = 2;
-  private static final long LONGEST_PAUSE_MILLIS = 64;
+  private static final Backoff BACKOFF =
+      Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
   static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(1);
 
   /** One region's share of the request. */
@@ -63,7 +64,8 @@ abstract class Delivery<T> {
   boolean stale;
 
   private final CatalogMirror mirror;
-  private long pauseMillis = FIRST_PAUSE_MILLIS;
+  private Duration nextPause = BACKOFF.first();
+  private int pauses;
   private boolean pausing;
   private boolean resting;
   private String obstacle = "there was no time left to ask its owner";
@@ -148,14 +150,14 @@ abstract class Delivery<T> {
     obstacle = reason;
     if (!pausing) {
       pausing = true;
-      deadline.loop().schedule(Duration.ofMillis(pauseMillis), this::endPause);
-      pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+      deadline.loop().schedule(nextPause, this::endPause);
+      nextPause = BACKOFF.after(++pauses + 1);
     }
   }
 
   /** Makes the next pause a long one, since asking an overloaded node again adds to its load. */
   void backOff() {
-    pauseMillis = OVERLOAD_PAUSE.toMillis();
+    nextPause = OVERLOAD_PAUSE;
     resting = true;
   }
 

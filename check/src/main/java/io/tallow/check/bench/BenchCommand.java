@@ -1,6 +1,7 @@
 package io.tallow.check.bench;
 
 import io.tallow.check.bench.coordinator.CoordinatorBenchCommand;
+import io.tallow.check.bench.coordinator.Shard;
 import io.tallow.check.bench.features.FeaturesCommand;
 import io.tallow.check.bench.fleet.FleetCommand;
 import io.tallow.check.bench.fleet.ReportCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
       ReportCommand.class,
       PeersCommand.class,
       FeaturesCommand.class,
-      CoordinatorBenchCommand.class
+      CoordinatorBenchCommand.class,
+      Shard.class
     })
 public final class BenchCommand {}

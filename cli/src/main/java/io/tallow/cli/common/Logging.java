@@ -38,6 +38,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
                 : FilterReply.NEUTRAL;
           }
         });
+    console.addFilter(new RepeatedWarnings(System::nanoTime));
     console.start();
 
     var root = logs.getLogger(Logger.ROOT_LOGGER_NAME);

@@ -41,7 +41,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Drives three real coordinators with stand-in nodes that hold no data.",
       "Each host has storage nodes and a disk node, and one in five a gateway. It needs Linux, and"
-          + " may open 20 files for each host."
+          + " a limit of 12 open files for each host."
     })
 public final class CoordinatorBenchCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofSeconds(60);
@@ -81,18 +81,16 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--hosts must be from 10 to 10,000, and the other counts above 0");
     }
+    StandInFleet.checkOpenFileLimit(hosts, storagePerHost);
     int firstPort = port > 0 ? port : Ports.freeRange(Coordinators.PORTS + 2 + storagePerHost);
     try (var scratch = new ScratchFolder("tallow-coordinator");
         var coordinators = new Coordinators(firstPort);
         var fleet =
-            new StandInFleet(
-                coordinators.transport(),
-                coordinators.addresses(),
-                firstPort + Coordinators.PORTS);
+            new StandInFleet(coordinators, firstPort + Coordinators.PORTS, hosts, storagePerHost);
         var traffic = new SchemaTraffic(coordinators, regions)) {
       coordinators.start(folder == null ? scratch.path() : Files.createDirectory(folder));
       say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
-      fleet.start(hosts, storagePerHost);
+      fleet.start();
       say("creating %,d regions", regions);
       long start = System.nanoTime();
       traffic.createTables();
@@ -133,24 +131,21 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   /** Disk nodes on many hosts cannot fail together without stopping some logs for good (S12). */
   private void measureFailures(StandInFleet fleet) throws IOException {
     say("cutting the power of hosts");
-    StandInFleet.Host last = fleet.hosts().getLast();
-    last.disk().losePower();
-    figures.add("one host silent until reassigned, s", secondsToReassign(fleet, List.of(last)));
+    fleet.cutPowerOfDisk(hosts - 1);
+    figures.add("one host silent until reassigned, s", secondsToReassign(fleet, hosts - 1, 1));
     Pause.sleep(Duration.ofSeconds(2));
-    List<StandInFleet.Host> many = fleet.hosts().subList(hosts / 2, hosts / 2 + hosts / 10);
     figures.add(
         "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",
-        secondsToReassign(fleet, many));
+        secondsToReassign(fleet, hosts / 2, hosts / 10));
   }
 
   /** Until every region that they had is open elsewhere, and every gateway knows where. */
-  private static double secondsToReassign(StandInFleet fleet, List<StandInFleet.Host> victims)
+  private static double secondsToReassign(StandInFleet fleet, int firstHost, int count)
       throws IOException {
     long start = System.nanoTime();
     Set<Long> lost = new HashSet<>();
-    for (StandInFleet.Host host : victims) {
-      host.storage().forEach(StandIn::losePower);
-      host.storage().forEach(node -> lost.addAll(node.regions().keySet()));
+    for (int host = firstHost; host < firstHost + count; host++) {
+      lost.addAll(fleet.cutPowerOfStorage(host));
     }
     poll("regions to be reassigned", () -> lost.stream().allMatch(fleet::isServed));
     long index = fleet.routesIndex();
@@ -169,8 +164,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     figures.add("leader killed until a schema change is done, s", secondsSince(start));
     Pause.sleep(Duration.ofSeconds(5));
     long leases = coordinators.nodes().stream().filter(node -> node.lease() != 0).count();
-    long working = fleet.storage().stream().filter(StandIn::isPowered).count();
-    figures.add("false failovers", working - leases);
+    figures.add("false failovers", fleet.workingStorageNodes() - leases);
   }
 
   /** Every region is open where the catalog says, at its table's version. No change is lost. */
@@ -198,7 +192,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
           coordinators.ask(everything).join().routes().stream()
               .filter(route -> ids.contains(route.regionId()))
               .filter(route -> {
-                StandInStorage.Held held = fleet.heldAsRouted(route);
+                StandInFleet.Held held = fleet.heldAsRouted(route);
                 return held == null
                     || !Objects.equals(versions.get(route.tableId()), held.version());
               })

@@ -39,9 +39,14 @@ final class Coordinators implements AutoCloseable {
   private final Thread stopAtExit = new Thread(this::stop);
 
   Coordinators(int firstPort) {
-    addresses =
-        IntStream.range(0, 3).mapToObj(i -> new Address("127.0.0.1", firstPort + 2 * i)).toList();
+    addresses = addressesFrom(firstPort);
     client = new CoordinatorClient(loop, network, addresses);
+  }
+
+  static List<Address> addressesFrom(int firstPort) {
+    return IntStream.range(0, 3)
+        .mapToObj(i -> new Address("127.0.0.1", firstPort + 2 * i))
+        .toList();
   }
 
   void start(Path folder) throws IOException {
@@ -98,7 +103,7 @@ final class Coordinators implements AutoCloseable {
   }
 
   /** Empty until the first coordinator has founded the cluster. */
-  private String clusterId() {
+  String clusterId() {
     return CompletableFuture.completedFuture(addresses.getFirst())
         .thenComposeAsync(network::greet, loop)
         .thenApply(Hello::clusterId)

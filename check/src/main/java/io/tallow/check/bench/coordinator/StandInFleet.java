@@ -1,84 +1,117 @@
 package io.tallow.check.bench.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tallow.client.Pause;
-import io.tallow.wire.Address;
+import io.tallow.client.Programs;
 import io.tallow.wire.CatalogDelta;
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Route;
 import io.tallow.wire.netty.NettyLoop;
-import io.tallow.wire.netty.NettyNetwork;
-import io.tallow.wire.netty.Transport;
-import io.tallow.wire.peers.PeerService;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Many hosts of stand-ins. Each host has a loopback address, and one link to each coordinator. */
+/** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
 final class StandInFleet implements AutoCloseable {
-  private static final int LOOPS = 4;
-
-  /** Hosts join in waves, as they would in a rolling deployment. */
-  private static final int HOSTS_A_WAVE = 50;
-
   private static final int GATEWAYS_A_WAVE = 20;
 
-  record Host(StandInDisk disk, List<StandInStorage> storage) {}
+  /**
+   * A node's port, a connection from each coordinator, and as many again for the witnesses of
+   * failures.
+   */
+  private static final int FILES_A_NODE = 8;
 
-  private final Transport transport;
-  private final List<Address> coordinators;
-  private final int firstPort;
-  private final List<NettyLoop> loops = newLoops("stand-ins");
+  /** A host's own connections to the coordinators, in two lanes. */
+  private static final int FILES_A_HOST = 6;
 
-  /** Decoding every gateway's copy of the catalog takes long, and must not delay heartbeats. */
-  private final List<NettyLoop> gatewayLoops = newLoops("gateways");
+  private static final int FILES_A_PROCESS = 300;
+
+  /** What a storage node has said of a region. */
+  record Held(long epoch, long version) {}
+
+  private final Coordinators coordinators;
+  private final Loopback loopback;
+  private final int hosts;
+  private final int storagePerHost;
+  private final int hostsAShard;
+  private final List<Process> shards = new ArrayList<>();
+
+  private final List<NettyLoop> gatewayLoops = Loopback.newLoops("gateways");
 
   private final List<StandInGateway> gateways = new ArrayList<>();
-  private final List<Host> hosts = new ArrayList<>();
-  private final Map<String, StandInStorage> storageByName = new LinkedHashMap<>();
+  private final Set<String> working = ConcurrentHashMap.newKeySet();
+  private final Map<String, Map<Long, Held>> heldByNode = new ConcurrentHashMap<>();
 
   /** The routes, as the first gateway knows them. */
   private final Map<Long, Route> routes = new ConcurrentHashMap<>();
 
-  StandInFleet(Transport transport, List<Address> coordinators, int firstPort) {
-    this.transport = transport;
+  StandInFleet(Coordinators coordinators, int firstPort, int hosts, int storagePerHost) {
     this.coordinators = coordinators;
-    this.firstPort = firstPort;
+    this.hosts = hosts;
+    this.storagePerHost = storagePerHost;
+    loopback = new Loopback(coordinators.transport(), coordinators.addresses(), firstPort);
+    long filesAHost = FILES_A_HOST + FILES_A_NODE * (storagePerHost + 1L);
+    int most = Math.clamp((openFileLimit() - FILES_A_PROCESS) / filesAHost, 1, hosts);
+    hostsAShard = Math.ceilDiv(hosts, Math.ceilDiv(hosts, most));
   }
 
-  void start(int hostCount, int storagePerHost) throws IOException {
-    for (int number = 0; number < hostCount; number++) {
-      hosts.add(build(number, storagePerHost));
+  /** The leader has a connection to each node and some from each host, and cannot be split. */
+  static void checkOpenFileLimit(int hosts, int storagePerHost) throws IOException {
+    long needed = FILES_A_PROCESS + hosts * (storagePerHost + 2L + FILES_A_HOST);
+    if (openFileLimit() < needed) {
+      throw new IOException(
+          "%d hosts need `ulimit -n %d`, and the limit is %d; raise it, or lower --hosts"
+              .formatted(hosts, needed, openFileLimit()));
     }
-    inWaves(host -> List.of(host.disk()));
-    inWaves(host -> List.copyOf(host.storage()));
+  }
+
+  private static long openFileLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
+  }
+
+  void start() throws IOException {
+    for (int first = 0; first < hosts; first += hostsAShard) {
+      Process shard = launch(first, Math.min(first + hostsAShard, hosts));
+      shards.add(shard);
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> shard.inputReader(UTF_8).lines().forEach(this::hear));
+    }
     Pause.until(
         "every stand-in to hold a lease",
         Duration.ofMinutes(2),
-        () -> storageByName.values().stream().allMatch(StandInStorage::isReady));
+        () -> {
+          if (!shards.stream().allMatch(Process::isAlive)) {
+            throw new IOException("a process of stand-ins has ended");
+          }
+          return working.size() == hosts * storagePerHost;
+        });
   }
 
   /** Starts gateways on the first hosts, a few at a time, each fetching the whole catalog. */
   void startGateways(int count) throws IOException {
     for (int number = 0; number < count; number++) {
-      NettyLoop loop = gatewayLoops.get(number % LOOPS);
+      NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
       Consumer<CatalogDelta> listener = number == 0 ? this::follow : _ -> {};
       var gateway =
           new StandInGateway(
-              identity(Role.GATEWAY, number, 1), loop, clientOf(number, loop), listener);
-      listen(gateway, loop);
+              loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT),
+              loop,
+              loopback.clientOf(number, loop),
+              listener);
+      loopback.listen(gateway, loop);
       loop.execute(gateway::start);
       gateways.add(gateway);
       if (gateways.size() % GATEWAYS_A_WAVE == 0 || gateways.size() == count) {
@@ -92,12 +125,23 @@ final class StandInFleet implements AutoCloseable {
     return gateways.getFirst().index();
   }
 
-  List<Host> hosts() {
-    return hosts;
+  int workingStorageNodes() {
+    return working.size();
   }
 
-  Collection<StandInStorage> storage() {
-    return storageByName.values();
+  void cutPowerOfDisk(int host) throws IOException {
+    cutPower(host, Loopback.nameOf(Role.DISK, host, Loopback.DISK_SLOT));
+  }
+
+  /** Gives the regions that the host's storage nodes had. */
+  List<Long> cutPowerOfStorage(int host) throws IOException {
+    List<Long> lost = new ArrayList<>();
+    for (int i = 0; i < storagePerHost; i++) {
+      String node = Loopback.nameOf(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + i);
+      cutPower(host, node);
+      lost.addAll(heldBy(node).keySet());
+    }
+    return lost;
   }
 
   /** Whether the region is gone, or routed to a working stand-in that has opened it. */
@@ -106,10 +150,12 @@ final class StandInFleet implements AutoCloseable {
     return route == null || heldAsRouted(route) != null;
   }
 
-  StandInStorage.@Nullable Held heldAsRouted(Route route) {
-    StandInStorage owner = route.owner() == null ? null : storageByName.get(route.owner().name());
-    StandInStorage.Held held =
-        owner == null || !owner.isPowered() ? null : owner.regions().get(route.regionId());
+  @Nullable Held heldAsRouted(Route route) {
+    NodeIdentity owner = route.owner();
+    Held held =
+        owner == null || !working.contains(owner.name())
+            ? null
+            : heldBy(owner.name()).get(route.regionId());
     return held != null && held.epoch() == route.epoch() ? held : null;
   }
 
@@ -120,65 +166,55 @@ final class StandInFleet implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.forEach(NettyLoop::close);
+    // Through the handle, which leaves the pipe open for its reader to finish.
+    shards.forEach(shard -> shard.toHandle().destroyForcibly());
+    shards.forEach(shard -> shard.onExit().join());
     gatewayLoops.forEach(NettyLoop::close);
   }
 
-  private Host build(int number, int storageCount) throws IOException {
-    NettyLoop loop = loops.get(number % LOOPS);
-    CoordinatorClient client = clientOf(number, loop);
-    var disk = new StandInDisk(identity(Role.DISK, number, 0), loop, client);
+  private Process launch(int firstHost, int endHost) throws IOException {
+    List<String> arguments =
+        List.of(
+            "bench",
+            "stand-ins",
+            "--cluster-id=" + coordinators.clusterId(),
+            "--port=" + loopback.firstPort(),
+            "--first-host=" + firstHost,
+            "--end-host=" + endHost,
+            "--storage-per-host=" + storagePerHost,
+            "--coordinator-port=" + coordinators.addresses().getFirst().port());
+    return new ProcessBuilder(Programs.tallow(arguments))
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
 
-    listen(disk, loop);
-    List<StandInStorage> storage = new ArrayList<>();
-    for (int i = 0; i < storageCount; i++) {
-      var node = new StandInStorage(identity(Role.STORAGE, number, 2 + i), loop, client);
-      listen(node, loop);
-      storage.add(node);
-      storageByName.put(node.identity.name(), node);
+  private void hear(String line) {
+    String[] words = line.split(" ", -1);
+    switch (words[0]) {
+      case "ready" -> working.add(words[1]);
+      case "opened" ->
+          heldBy(words[1])
+              .put(
+                  Long.valueOf(words[2]),
+                  new Held(Long.parseLong(words[3]), Long.parseLong(words[4])));
+      case "closed" -> heldBy(words[1]).remove(Long.valueOf(words[2]));
+      default -> System.err.println(line);
     }
-    return new Host(disk, storage);
   }
 
-  private CoordinatorClient clientOf(int host, NettyLoop loop) {
-    var outgoing = transport.network(loop, new Address(addressOf(host), 0));
-    return new CoordinatorClient(loop, outgoing, coordinators);
+  private Map<Long, Held> heldBy(String node) {
+    return heldByNode.computeIfAbsent(node, _ -> new ConcurrentHashMap<>());
   }
 
-  private static List<NettyLoop> newLoops(String name) {
-    return IntStream.range(0, LOOPS).mapToObj(i -> new NettyLoop(name + "-" + i)).toList();
-  }
-
-  private void listen(StandIn node, NettyLoop loop) throws IOException {
-    NettyNetwork network = transport.network(loop, node.identity.address());
-    var service = new PeerService(network, node::handle);
-    loop.execute(() ->
-        network.serve(
-            request -> node.isPowered() ? service.handle(request) : new CompletableFuture<>()));
-    network.listen(node.identity.address().host());
-  }
-
-  private void inWaves(Function<Host, List<StandIn>> nodes) throws IOException {
-    for (int number = 0; number < hosts.size(); number++) {
-      nodes.apply(hosts.get(number)).forEach(node -> node.loop.execute(node::start));
-      if (number % HOSTS_A_WAVE == 0) {
-        Pause.sleep(Duration.ofMillis(250));
-      }
-    }
+  private void cutPower(int host, String node) throws IOException {
+    working.remove(node);
+    var orders = shards.get(host / hostsAShard).outputWriter(UTF_8);
+    orders.write(node + "\n");
+    orders.flush();
   }
 
   private void follow(CatalogDelta delta) {
     delta.routes().forEach(route -> routes.put(route.regionId(), route));
     delta.removed().forEach(routes::remove);
-  }
-
-  private NodeIdentity identity(Role role, int host, int slot) {
-    String name = role.name().toLowerCase(Locale.ROOT) + "-" + host + "-" + slot;
-    return new NodeIdentity(
-        name, role, "host-" + host, new Address(addressOf(host), firstPort + slot), 1);
-  }
-
-  private static String addressOf(int host) {
-    return "127.1." + host / 250 + "." + (1 + host % 250);
   }
 }

@@ -16,11 +16,9 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a lease, opens regions at once, and commits flushes and trims at a real node's pace. */
@@ -29,25 +27,19 @@ final class StandInStorage extends StandIn {
   private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
 
   /** What a stand-in remembers of a region. */
-  record Held(
+  private record Held(
       long epoch, long index, long version, long placement, @Nullable ObjectName manifest) {}
 
-  private final Map<Long, Held> regions = new ConcurrentHashMap<>();
+  private final Map<Long, Held> regions = new HashMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
-  private volatile boolean ready;
+  private final Shard.Events events;
   private long lease;
   private long entries;
 
-  StandInStorage(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
+  StandInStorage(
+      NodeIdentity identity, Loop loop, CoordinatorClient coordinator, Shard.Events events) {
     super(identity, loop, coordinator);
-  }
-
-  boolean isReady() {
-    return ready;
-  }
-
-  Map<Long, Held> regions() {
-    return Collections.unmodifiableMap(regions);
+    this.events = events;
   }
 
   @Override
@@ -62,7 +54,7 @@ final class StandInStorage extends StandIn {
                 new CoordinatorRequest.RollSegment(
                     new Segment(1, lease, 0, Segment.OPEN, chosen.disks()))))
         .thenRun(() -> {
-          ready = true;
+          events.ready(identity.name());
           every(TRIM_PERIOD, this::flushAndTrim);
         });
   }
@@ -91,6 +83,7 @@ final class StandInStorage extends StandIn {
     for (StorageRequest.Closure closure : orders.closures()) {
       if (isNews(closure.regionId(), closure.index())) {
         regions.remove(closure.regionId());
+        events.closed(identity.name(), closure.regionId());
         closedAt.put(closure.regionId(), closure.index());
       }
     }
@@ -102,6 +95,7 @@ final class StandInStorage extends StandIn {
             spec.regionId(),
             new Held(
                 spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
+        events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
         StorageRequest.RegionState state =
             spec.goal() == RegionSpec.Goal.SERVE
                 ? StorageRequest.RegionState.SERVING

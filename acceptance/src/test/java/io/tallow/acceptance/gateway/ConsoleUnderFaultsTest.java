@@ -124,6 +124,17 @@ class ConsoleUnderFaultsTest {
   }
 
   @Test
+  void nothingServesWithoutAQuorumOfDisksEvenIfNobodyAsks() throws IOException {
+    cluster.nodes().pause("disk-1", "disk-2");
+    try {
+      page.awaitText("#status", "72 regions not serving");
+      assertThat(page.count(".region.good")).isZero();
+    } finally {
+      cluster.nodes().resume("disk-1", "disk-2");
+    }
+  }
+
+  @Test
   void saysThatItIsOutOfDateWhileTheGatewayStalls() throws IOException {
     assertThat(page.greenElements()).isPositive();
     cluster.nodes().pause("gateway-1");
@@ -150,6 +161,7 @@ class ConsoleUnderFaultsTest {
     cluster.nodes().pause(COORDINATORS);
     try {
       page.awaitText("#out-of-date", "no coordinator");
+      page.awaitText("#status", "State unknown");
       assertThat(page.greenElements()).isZero();
 
       page.open("SQL");

@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.DiskRequest;
@@ -32,7 +33,7 @@ final class ReplicaStream {
   private static final int WINDOW = 4;
   private static final int REQUEST_BYTES = 2 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final int MOST_TIMEOUT_DOUBLINGS = 3;
+  private static final Backoff TIMEOUTS = Backoff.doubling(TIMEOUT, TIMEOUT.multipliedBy(8));
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   /** A busy disk gets about two seconds of tries: when all are busy, rolling only adds work. */
@@ -188,7 +189,7 @@ final class ReplicaStream {
     int sentInAttempt = attempt;
     long round = owner.round();
     sentLately = true;
-    Duration timeout = TIMEOUT.multipliedBy(1L << Math.min(timeouts, MOST_TIMEOUT_DOUBLINGS));
+    Duration timeout = TIMEOUTS.after(timeouts + 1);
     network
         .call(replica.address(), request, request instanceof ConfirmOpen ? TIMEOUT : timeout)
         .whenComplete((verdict, failure) -> {

@@ -131,8 +131,9 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   /** Disk nodes on many hosts cannot fail together without stopping some logs for good (S12). */
   private void measureFailures(StandInFleet fleet) throws IOException {
     say("cutting the power of hosts");
-    fleet.cutPowerOfDisk(hosts - 1);
-    figures.add("one host silent until reassigned, s", secondsToReassign(fleet, hosts - 1, 1));
+    int victim = fleet.lastHostWithRegions();
+    fleet.cutPowerOfDisk(victim);
+    figures.add("one host silent until reassigned, s", secondsToReassign(fleet, victim, 1));
     Pause.sleep(Duration.ofSeconds(2));
     figures.add(
         "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",

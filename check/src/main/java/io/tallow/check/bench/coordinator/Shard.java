@@ -1,9 +1,9 @@
 package io.tallow.check.bench.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.tallow.client.Pause;
+import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -25,8 +25,8 @@ import picocli.CommandLine.Option;
 
 /**
  * A process with some of the hosts' storage and disk nodes. All of them would need more open files
- * than one process may have. It prints what its nodes hold, and cuts the power of each node whose
- * name it reads.
+ * than one process may have. It prints what its nodes hold, and reads the host and slot of each
+ * node that loses its power.
  */
 @Command(
     name = "stand-ins",
@@ -69,7 +69,7 @@ public final class Shard implements Callable<Integer> {
   @Option(names = "--storage-per-host", description = "Storage nodes on each.")
   int storagePerHost;
 
-  private final Map<String, StandIn> nodes = new LinkedHashMap<>();
+  private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
 
   /** Ends with its input, and so with the benchmark, however that ends. */
   @Override
@@ -85,8 +85,18 @@ public final class Shard implements Callable<Integer> {
     startInWaves(Role.STORAGE, HOSTS_A_WAVE * storagePerHost);
     new BufferedReader(new InputStreamReader(System.in, UTF_8))
         .lines()
-        .forEach(name -> requireNonNull(nodes.get(name)).losePower());
+        .forEach(line -> cutPower(loopback, line.split(" ", -1)));
     return 0;
+  }
+
+  private void cutPower(Loopback loopback, String[] hostAndSlot) {
+    Address address =
+        loopback.addressOf(Integer.parseInt(hostAndSlot[0]), Integer.parseInt(hostAndSlot[1]));
+    loopback.powerless().add(address);
+    StandIn own = nodes.get(address);
+    if (own != null) {
+      own.losePower();
+    }
   }
 
   private void build(Loopback loopback, int host, NettyLoop loop) throws IOException {
@@ -100,7 +110,7 @@ public final class Shard implements Callable<Integer> {
     }
     for (StandIn node : own) {
       loopback.listen(node, loop);
-      nodes.put(node.identity.name(), node);
+      nodes.put(node.identity.address(), node);
     }
   }
 

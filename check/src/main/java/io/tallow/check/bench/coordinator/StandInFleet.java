@@ -19,17 +19,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
 final class StandInFleet implements AutoCloseable {
   private static final int GATEWAYS_A_WAVE = 20;
 
-  /**
-   * A node's port, a connection from each coordinator, and as many again for the witnesses of
-   * failures.
-   */
-  private static final int FILES_A_NODE = 8;
+  /** A node's port, a connection from each coordinator, and two for bulk. */
+  private static final int FILES_A_NODE = 6;
 
   /** A host's own connections to the coordinators, in two lanes. */
   private static final int FILES_A_HOST = 6;
@@ -129,16 +127,26 @@ final class StandInFleet implements AutoCloseable {
     return working.size();
   }
 
+  int lastHostWithRegions() {
+    return IntStream.range(0, hosts)
+        .filter(host ->
+            IntStream.range(0, storagePerHost)
+                .anyMatch(i -> !heldBy(storageName(host, i)).isEmpty()))
+        .max()
+        .orElseThrow();
+  }
+
   void cutPowerOfDisk(int host) throws IOException {
-    cutPower(host, Loopback.nameOf(Role.DISK, host, Loopback.DISK_SLOT));
+    cutPower(host, Loopback.DISK_SLOT);
   }
 
   /** Gives the regions that the host's storage nodes had. */
   List<Long> cutPowerOfStorage(int host) throws IOException {
     List<Long> lost = new ArrayList<>();
     for (int i = 0; i < storagePerHost; i++) {
-      String node = Loopback.nameOf(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + i);
-      cutPower(host, node);
+      String node = storageName(host, i);
+      working.remove(node);
+      cutPower(host, Loopback.FIRST_STORAGE_SLOT + i);
       lost.addAll(heldBy(node).keySet());
     }
     return lost;
@@ -206,11 +214,17 @@ final class StandInFleet implements AutoCloseable {
     return heldByNode.computeIfAbsent(node, _ -> new ConcurrentHashMap<>());
   }
 
-  private void cutPower(int host, String node) throws IOException {
-    working.remove(node);
-    var orders = shards.get(host / hostsAShard).outputWriter(UTF_8);
-    orders.write(node + "\n");
-    orders.flush();
+  private static String storageName(int host, int number) {
+    return Loopback.nameOf(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + number);
+  }
+
+  private void cutPower(int host, int slot) throws IOException {
+    loopback.powerless().add(loopback.addressOf(host, slot));
+    for (Process shard : shards) {
+      var orders = shard.outputWriter(UTF_8);
+      orders.write(host + " " + slot + "\n");
+      orders.flush();
+    }
   }
 
   private void follow(CatalogDelta delta) {

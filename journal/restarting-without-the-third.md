@@ -32,3 +32,23 @@ answer that lets it start.
 | Terms, restarts, extra entries, pacts | States | |
 |---|---|---|
 | 2, 2, 1, 1 (in every test run) | 1,552,152 | Safe |
+| 2, 1, 1, 2 | 9,015,820 | Safe |
+| 3, 2, 0, 1 | 2,511,507 | Safe |
+| 2, 3, 0, 1 | 801,213 | Safe |
+
+Searches with more of several things at once did not finish.
+
+The search found a real fault in the first version: the member that was left out could itself confirm the pact. Five rules were then taken out one
+at a time, and it found each: catching up with the partner's log, catching up with its term, shunning the third, waiting for the promise, and that
+only an admitted member promises. It did not find a sixth, that a member promises to one pact at a time, at bounds 2, 1, 1, 2. That rule
+stands on argument alone.
+
+## A deposed leader froze for five seconds
+
+With hosts failing 5 s apart, one election in about sixteen took 3.5 to 4.1 s where the others took 0.6 s. The first guess was split votes or the
+pre-vote's stickiness, and the second a dropped connection. Neither was right, and eight stalls of a coordinator alone, without load, never showed it.
+
+Ratis's own log did. A leader that wakes steps down while it holds the server's lock, and waits there for up to 5 s for its appenders to end. An appender that has just
+been told of a later term takes the same lock to say so. For those 5 s the member neither votes nor follows, which matters only when a second
+one fails. The transport now reports the later term itself, and gives the appender an ordinary failure. Sixty stalls inside one process did not
+reproduce the race, so its test holds the lock to line the threads up.

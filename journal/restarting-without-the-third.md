@@ -41,7 +41,7 @@ Searches with more of several things at once did not finish.
 The search found a real fault in the first version: the member that was left out could itself confirm the pact. Five rules were then taken out one
 at a time, and it found each: catching up with the partner's log, catching up with its term, shunning the third, waiting for the promise, and that
 only an admitted member promises. It did not find a sixth, that a member promises to one pact at a time, at bounds 2, 1, 1, 2. That rule
-stands on argument alone.
+stands on argument, and a unit test holds it in place.
 
 ## A deposed leader froze for five seconds
 

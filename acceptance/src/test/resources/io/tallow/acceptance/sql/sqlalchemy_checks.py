@@ -37,6 +37,7 @@ frame = pandas.DataFrame({
     "farm": "c", "turbine": "c1", "power": [None] + [n / 8 for n in range(2999)], "status": range(3000)})
 frame[:2000].to_sql("readings", engine, if_exists="append", index=False)
 frame[2000:].to_sql("readings", engine, if_exists="append", index=False, method="multi", chunksize=400)
-pandas.testing.assert_frame_equal(pandas.read_sql("SELECT * FROM readings WHERE farm = 'c' ORDER BY time", engine), frame)
+stored = pandas.read_sql("SELECT * FROM readings WHERE farm = 'c' ORDER BY time", engine)
+pandas.testing.assert_frame_equal(stored, frame)
 expect(pandas.read_sql("assets", engine).to_dict("records"), [{"turbine": "a1", "rated": 3000}])
 print("all checks passed")

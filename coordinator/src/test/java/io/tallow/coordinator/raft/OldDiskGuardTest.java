@@ -2,6 +2,7 @@ package io.tallow.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -38,6 +39,21 @@ class OldDiskGuardTest {
     assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(3, 11)))).isFalse();
     assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(4, 9)))).isFalse();
     assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(2, 99)))).isTrue();
+  }
+
+  @Test
+  void promisesNothingWhileEachPeerWantsTheOtherLeftOut() {
+    var withoutB = new Pact("b", 7, false);
+    guard.reported("a", holding(withoutB), inTerm(1));
+    assertThat(guard.promise(true)).isEqualTo(withoutB);
+
+    guard.reported("b", holding(new Pact("a", 8, false)), inTerm(1));
+
+    assertThat(guard.promise(true)).isNull();
+  }
+
+  private static Standing holding(Pact pact) {
+    return new Standing(0, 1, 1, 1, 0, true, false, false, pact, 0, List.of());
   }
 
   private static Standing inTerm(long term) {

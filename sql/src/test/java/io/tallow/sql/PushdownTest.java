@@ -128,6 +128,21 @@ class PushdownTest {
   }
 
   @Test
+  void rowsAreGroupedBeforeAJoinEvenForAnAverageOfItsOtherSide() {
+    client.backend.add(3, "a", "t01", 1.0);
+    client.backend.add(2, "a", "t01", null);
+    client.backend.add(1, "a", "t02", 5.0);
+    assertThat(
+            client.run(
+                """
+                SELECT avg(power), avg(rated), count(rated) FROM (SELECT * FROM fleet ORDER BY time) f
+                JOIN (VALUES ('t01', 10::float8), ('t02', 40)) v (turbine, rated) USING (turbine)\
+                """))
+        .containsExactly("3|20|3");
+    assertThat(client.backend.scans.getLast().output()).isInstanceOf(ScanPlan.Groups.class);
+  }
+
+  @Test
   void anOrderWithALimitLetsTheScanCutRows() {
     var rows =
         (ScanPlan.RawRows)

@@ -83,14 +83,36 @@ class AgainstPostgresTest {
   void edgeCasesAgree() throws Exception {
     Comparison comparison = new Comparison(tallow, postgres);
     useZone("UTC");
-    try (var text = getClass().getResourceAsStream("edge-cases.sql")) {
-      new String(text.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> !line.isBlank() && !line.startsWith("--"))
-          .forEach(comparison::check);
-    }
+    statementsIn("edge-cases.sql").forEach(comparison::check);
     assertThat(comparison.differences()).isEmpty();
     assertThat(comparison.answeredWithRows()).isGreaterThan(50);
+  }
+
+  @Test
+  void aControlRoomsQuestionsAgree() throws Exception {
+    Comparison comparison = new Comparison(tallow, postgres);
+    useZone("UTC");
+    int queries = 0;
+    for (String statement : statementsIn("control-room.sql")) {
+      if (statement.startsWith("SELECT")) {
+        comparison.check(statement);
+        queries++;
+      } else {
+        Jdbc.execute(tallow, statement);
+        Jdbc.execute(postgres, statement);
+      }
+    }
+    assertThat(comparison.differences()).isEmpty();
+    assertThat(comparison.answeredWithRows()).isEqualTo(queries).isEqualTo(28);
+  }
+
+  private List<String> statementsIn(String resource) throws IOException {
+    try (var text = getClass().getResourceAsStream(resource)) {
+      return new String(text.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("--"))
+          .toList();
+    }
   }
 
   private void compareRandomQueries(String stage) throws SQLException {

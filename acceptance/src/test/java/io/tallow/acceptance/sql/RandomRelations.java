@@ -56,7 +56,7 @@ final class RandomRelations {
                           + ", "
                           + of("a", "{exact}, avg(power)")
                           + ", "
-                          + of(pick("a", "b"), "{exact}")
+                          + of(pick("a", "b"), "{exact}, avg(wind)")
                           + " FROM "
                           + join(depth, false)
                           + " GROUP BY "
@@ -130,8 +130,7 @@ final class RandomRelations {
               + " ORDER BY "
               + expand("time {direction}, ")
               + ALL
-              + " LIMIT "
-              + random.nextInt(30);
+              + pick("", " LIMIT 1", " LIMIT " + random.nextInt(30));
       case 4, 5 -> windowed(depth, small);
       case 6 ->
           "(SELECT *"
@@ -223,6 +222,7 @@ final class RandomRelations {
   private String join(int depth, boolean small) {
     String loose =
         pick(
+            "a.farm = b.farm AND a.turbine = b.turbine",
             "a.farm = b.farm AND a.turbine = b.turbine",
             "a.turbine = b.turbine AND a.status = b.status",
             "a.farm = b.farm AND b.time BETWEEN a.time - INTERVAL '1 day' AND a.time",

@@ -122,3 +122,21 @@ SELECT (1
 SELECT 1 2
 SELEKT 1
 SELECT *
+
+-- Joins, subqueries, set operations and windows
+SELECT status, x || '!', grouping(x) FROM (SELECT status, 'one'::text AS x FROM readings) t GROUP BY GROUPING SETS (status, x)
+SELECT a, b FROM (SELECT farm AS a, farm AS b FROM readings) t GROUP BY GROUPING SETS (a, b)
+SELECT farm, count(*), sum(power) FROM readings WHERE false GROUP BY ROLLUP (farm)
+SELECT * FROM readings a JOIN (SELECT b.time, c.farm FROM events b LEFT JOIN events c USING (note) WHERE b.power > 1e9) e USING (time, farm)
+SELECT * FROM (SELECT farm, max(power) FROM readings GROUP BY 1) a NATURAL FULL JOIN (SELECT upper(farm) AS farm, min(power) FROM events GROUP BY 1) b
+SELECT (SELECT power FROM events) FROM readings
+SELECT (SELECT power FROM events) FROM readings WHERE false
+SELECT count(*) FROM readings WHERE status NOT IN (SELECT NULL::bigint)
+SELECT farm, ARRAY(SELECT DISTINCT status FROM events e WHERE e.farm = r.farm ORDER BY 1)::text FROM readings r GROUP BY 1
+SELECT status FROM events ORDER BY status FETCH FIRST 3 ROWS WITH TIES
+SELECT d, count(time) FROM generate_series(TIMESTAMPTZ '2024-03-28', '2024-04-02', '1 day') d LEFT JOIN events ON time::date = d::date GROUP BY 1
+SELECT * FROM generate_series(10, 1, -4) WITH ORDINALITY AS t (n, place)
+WITH RECURSIVE r (n, f) AS (SELECT 1, 1::bigint UNION ALL SELECT n + 1, f * (n + 1) FROM r WHERE n < 15) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT (n + 3) % 10 FROM r) SELECT * FROM r
+SELECT farm, sum(power) / sum(sum(power)) OVER (), rank() OVER (ORDER BY sum(power)) FROM readings GROUP BY farm
+SELECT 1 UNION SELECT 2.5 UNION ALL SELECT NULL ORDER BY 1

@@ -14,6 +14,7 @@ import io.tallow.sql.plan.Reductions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -102,10 +103,12 @@ record EarlyGrouping(ColumnIds ids) {
 
     /** The reduction's value from those after the join, or null if it cannot be split. */
     @Nullable Expression split(Reduction reduction) {
-      if (!(reduction instanceof Reduction.Plain plain)
-          || plain.distinct()
-          || plain.inputs().stream().anyMatch(each -> Expressions.reads(each, ofTable.negate()))) {
+      if (!(reduction instanceof Reduction.Plain plain) || plain.distinct()) {
         return null;
+      }
+      Set<Column> read = Expressions.columns(plain.inputs());
+      if (!read.stream().allMatch(ofTable)) {
+        return read.stream().noneMatch(ofTable) ? weighted(plain) : null;
       }
       return switch (plain.function()) {
         case MIN, MAX, SUM -> twice(plain, plain.function());
@@ -115,22 +118,67 @@ record EarlyGrouping(ColumnIds ids) {
       };
     }
 
+    /** A value from the other side counts once for each row of the early group that it meets. */
+    private @Nullable Expression weighted(Reduction.Plain plain) {
+      Expression input = plain.inputs().getFirst();
+      boolean ofDoubles = input.type() == ValueType.DOUBLE;
+      return switch (plain.function()) {
+        case MIN, MAX -> after(plain);
+        case COUNT -> Reductions.orOfNoRows(plain, converted(weightedCount(input), plain.type()));
+        case SUM -> ofDoubles ? weightedSum(input) : null;
+        case AVG -> ofDoubles ? mean(weightedSum(input), weightedCount(input)) : null;
+        default -> null;
+      };
+    }
+
+    private Expression weightedCount(Expression input) {
+      Expression rows = before(Reductions.of(Aggregate.Function.COUNT));
+      return after(
+          Reductions.of(
+              Aggregate.Function.SUM, Expressions.onlyIf(Expressions.isPresent(input), rows)));
+    }
+
+    private Expression weightedSum(Expression input) {
+      Expression rows = converted(before(Reductions.of(Aggregate.Function.COUNT)), input.type());
+      return after(
+          Reductions.of(
+              Aggregate.Function.SUM,
+              Expression.Call.of(Operation.MULTIPLY, input.type(), input, rows)));
+    }
+
     private Expression mean(Expression input) {
-      Expression sum = twice(Reductions.of(Aggregate.Function.SUM, input), Aggregate.Function.SUM);
-      Expression count =
-          twice(Reductions.of(Aggregate.Function.COUNT, input), Aggregate.Function.SUM);
+      return mean(
+          twice(Reductions.of(Aggregate.Function.SUM, input), Aggregate.Function.SUM),
+          twice(Reductions.of(Aggregate.Function.COUNT, input), Aggregate.Function.SUM));
+    }
+
+    private static Expression mean(Expression sum, Expression count) {
       return Expressions.onlyIf(
           Expressions.isPresent(sum),
           Expression.Call.of(Operation.DIVIDE, sum.type(), sum, converted(count, sum.type())));
     }
 
     private Expression twice(Reduction first, Aggregate.Function then) {
-      Column part = ids.next(first.type());
-      early.put(part, first);
-      Reduction second = Reductions.of(then, part);
-      Column whole = ids.next(second.type());
-      late.put(whole, second);
-      return converted(whole, first.type());
+      return converted(after(Reductions.of(then, before(first))), first.type());
+    }
+
+    private Column before(Reduction reduction) {
+      return columnOf(reduction, early);
+    }
+
+    private Column after(Reduction reduction) {
+      return columnOf(reduction, late);
+    }
+
+    private Column columnOf(Reduction reduction, Map<Column, Reduction> known) {
+      for (var each : known.entrySet()) {
+        if (each.getValue().equals(reduction)) {
+          return each.getKey();
+        }
+      }
+      Column column = ids.next(reduction.type());
+      known.put(column, reduction);
+      return column;
     }
   }
 

@@ -26,7 +26,7 @@ public final class Evacuation {
   private static final int MOVES_AT_ONCE = 32;
 
   /** Relays serve a node that is cut off as well as ever, so there is no hurry. */
-  private static final int MOVES_AT_ONCE_AROUND_A_CUT = 2;
+  private static final int MOVES_AT_ONCE_AROUND_A_CUT = 4;
 
   private final Term term;
   private final ClusterState state;

@@ -16,6 +16,7 @@ final class Review {
   private static final Finding GONE = dead("its process is gone");
   private static final Finding SILENT = dead("it is silent, to witnesses too");
   private static final Finding MUTE = dead("it does not answer the leader");
+  private static final Finding TOO_SLOW = dead("it is too slow to hand its regions over");
   private static final Finding USELESS = dead("it cannot reach its disks");
   private static final Finding LATE = new Finding(Verdict.SUSPECT, "its answer is overdue");
   private static final Finding TROUBLED = new Finding(Verdict.SUSPECT, "it cannot write");
@@ -174,6 +175,9 @@ final class Review {
         return USELESS;
       }
     }
+    if (isTooSlow(node)) {
+      return TOO_SLOW;
+    }
     Finding finding = blame.of(node);
     Probe.Reply reply = node.reply;
     if (reply != null && hasSlowDisk(node.identity.role(), reply)) {
@@ -183,6 +187,14 @@ final class Review {
       finding = finding.orWorse(TROUBLED);
     }
     return health.isUp(node, now) ? finding : finding.orWorse(LATE);
+  }
+
+  /** A node that is only busy is never held to be slow, and keeps the leader's whole patience. */
+  private boolean isTooSlow(NodeWatch node) {
+    return node.identity.role() == Role.STORAGE
+        && now - node.dueAt > timings.slowAnswer()
+        && now >= node.busyUntil
+        && (node.evidence.equals(TOO_SLOW) || health.findingOf(node).verdict() == Verdict.SLOW);
   }
 
   private boolean hasSlowDisk(Role role, Probe.Reply reply) {

@@ -45,7 +45,7 @@ public final class Succession {
     periodsCutOff = own.verdict() == Verdict.CUT_OFF ? periodsCutOff + 1 : 0;
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
-      handOver(Verdict.CUT_OFF, "it is draining");
+      handOver(Verdict.SLOW, "it is draining");
     } else if (own.verdict() == Verdict.SLOW || periodsCutOff > PERIODS_CUT_OFF) {
       handOver(Verdict.PROBATION, own.reason());
     }

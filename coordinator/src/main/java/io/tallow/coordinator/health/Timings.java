@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param suspicion the silence after which a node is given no new work
  * @param hostSilence the silence of all its nodes after which a host is given up
  * @param silence the same for one process, which may only be collecting garbage
+ * @param slowAnswer the wait for a node that was found slow, which may yet hand its regions over
  * @param patience the longest wait for a node that is busy, or for any node of a strained cluster
  * @param strainHalfLife how fast a silence that ended well is forgotten
  * @param busyMemory how long after it was last busy a node is not held to be slow
@@ -23,6 +24,7 @@ public record Timings(
     long suspicion,
     long hostSilence,
     long silence,
+    long slowAnswer,
     long patience,
     long strainHalfLife,
     long busyMemory,
@@ -37,6 +39,7 @@ public record Timings(
         Math.min(nanos / 2, Duration.ofMillis(500).toNanos()),
         nanos / 2,
         nanos,
+        nanos * 3 / 2,
         nanos * 5,
         Duration.ofSeconds(3).toNanos(),
         Duration.ofSeconds(8).toNanos(),

@@ -9,10 +9,12 @@ public enum Verdict {
   PROBATION,
   /** It is given no new work, and keeps what it has. */
   SUSPECT,
-  /** It is much later than its peers, and is emptied by planned moves. */
-  SLOW,
-  /** Several hosts reach it only through others, and it is emptied too. */
+  /** Several hosts reach it only through others, and it is emptied by planned moves. */
   CUT_OFF,
+
+  /** It is much later than its peers, and is emptied too, with more haste. */
+  SLOW,
+
   /** Its regions fail over. */
   DEAD;
 

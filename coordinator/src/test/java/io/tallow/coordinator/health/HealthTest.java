@@ -111,6 +111,14 @@ class HealthTest {
   }
 
   @Test
+  void aSlowNodeThatStopsAnsweringTheLeaderGetsLessPatienceThanABusyOne() {
+    witnessesAnswer = false;
+    complain("s1", false, "s2");
+    silent.add("s2");
+    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(1500, 1600);
+  }
+
+  @Test
   void whenHalfAreSlowNobodyIs() {
     complain("s1", false, "s2", "s3", "s4");
 

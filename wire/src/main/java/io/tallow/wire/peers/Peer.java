@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   private static final PeerRequest.Ping PING = new PeerRequest.Ping();
   private static final Duration PING_LIMIT = Duration.ofSeconds(1);
+
+  /** A peer that takes seconds to answer must still give enough samples. */
+  private static final Duration SAMPLE_LIMIT = Duration.ofSeconds(5);
+
+  private static final int MOST_SAMPLES_OWED = 10;
   private static final long SILENT_NANOS = Duration.ofMillis(100).toNanos();
   private static final long LATELY_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -53,7 +58,7 @@ final class Peer {
   private long silentSince;
   private long neededAt;
   private boolean failing;
-  private boolean sampling;
+  private int samplesOwed;
   private int silentTicks;
   private int relayedTicks;
 
@@ -110,18 +115,18 @@ final class Peer {
     if (needed) {
       neededAt = loop.nanoTime();
     }
-    if (!punctuality.wasJustSampled()) {
+    if (samplesOwed == 0 && !punctuality.wasJustSampled()) {
       sampleNow();
     }
   }
 
   void sampleNow() {
-    if (!sampling) {
-      sampling = true;
-      Call<?> call = new Call<>(PING, loop.nanoTime(), PING_LIMIT);
+    if (samplesOwed < MOST_SAMPLES_OWED) {
+      samplesOwed++;
+      Call<?> call = new Call<>(PING, loop.nanoTime(), SAMPLE_LIMIT);
       calls.add(call);
-      call.reply.whenComplete((_, _) -> sampling = false);
-      call.send(PING_LIMIT);
+      call.reply.whenComplete((_, _) -> samplesOwed--);
+      call.send(SAMPLE_LIMIT);
     }
   }
 
@@ -275,8 +280,9 @@ final class Peer {
       if (!calls.remove(this)) {
         return;
       }
-      if (tries == 1 && isTimed(request)) {
-        punctuality.answeredAfter(heardAt - dueAt, request instanceof PeerRequest.Ping);
+      if (isTimed(request)) {
+        boolean ping = request instanceof PeerRequest.Ping || request instanceof Probe;
+        punctuality.answeredAfter(loop.nanoTime() - dueAt, ping);
       }
       if (cause == null) {
         reply.complete(Objects.requireNonNull(value));

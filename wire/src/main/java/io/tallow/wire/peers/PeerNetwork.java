@@ -128,7 +128,8 @@ public final class PeerNetwork implements Network {
     watched.forEach(address -> peer(address).sample(true));
     int allowance = attentive ? MOST_TENDED_A_TICK : 0;
     boolean troubled = false;
-    List<Peer> late = new ArrayList<>();
+    int late = 0;
+    List<Peer> doubted = new ArrayList<>();
     for (Peer peer : peers.values()) {
       peer.punctuality.tick();
       if (allowance > 0 && peer.tend(now, () -> chooseRelays(peer))) {
@@ -137,18 +138,19 @@ public final class PeerNetwork implements Network {
       if (peer.relay() != null) {
         provenRelay = peer.relay();
       }
-      if (peer.punctuality.wasLateLately()) {
-        late.add(peer);
+      late += peer.punctuality.wasLateLately() ? 1 : 0;
+      if (peer.punctuality.isWorthPinging()) {
+        doubted.add(peer);
       }
       troubled |= peer.relay() != null || peer.punctuality.mayBeSlow();
     }
-    if (late.size() > 1 && late.size() > known().count() / 2) {
+    if (late > 1 && late > known().count() / 2) {
       manyLateUntil = now + MANY_LATE_MEMORY.toNanos();
     }
     complaints = troubled ? complain(now, manyLateUntil - now > 0) : List.of();
-    // Requests alone give too few samples. But when many peers are late, pings only add load.
-    if (late.size() <= Math.clamp(peers.size() / 2, 1, MOST_EXAMINED)) {
-      late.forEach(Peer::sampleNow);
+    // When many peers are late, pings only add load.
+    if (doubted.size() <= Math.clamp(peers.size() / 2, 1, MOST_EXAMINED)) {
+      doubted.forEach(Peer::sampleNow);
     }
   }
 

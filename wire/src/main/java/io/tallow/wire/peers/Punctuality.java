@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * How often one peer has answered late in the last 64 ticks. Only pings and the first request of
- * each tick count, so a peer that gets many requests has no more chances to be late.
+ * How often one peer has answered pings late in the last 64 ticks. Each tick counts once, so one
+ * pause does too. A late request only gives cause to ping, since it may have waited for other work.
  */
 final class Punctuality {
-  private static final long LATE_NANOS = Duration.ofMillis(80).toNanos();
+  private static final long LATE_NANOS = Duration.ofMillis(70).toNanos();
   private static final int FEWEST_SAMPLES = 4;
   private static final int FEWEST_LATE = 5;
   private static final double LEAST_LATE_SHARE = 0.07;
@@ -24,25 +24,32 @@ final class Punctuality {
   private long sampled;
 
   private long late;
-  private boolean requestSampled;
+  private long lateRequests;
   private boolean slow;
 
   void answeredAfter(long nanos, boolean ping) {
-    if (ping || !requestSampled) {
-      requestSampled |= !ping;
+    if (nanos <= LATE_NANOS) {
       sampled |= 1;
-      late |= nanos > LATE_NANOS ? 1 : 0;
+    } else if (ping) {
+      sampled |= 1;
+      late |= 1;
+    } else {
+      lateRequests |= 1;
     }
   }
 
   void tick() {
     sampled <<= 1;
     late <<= 1;
-    requestSampled = false;
+    lateRequests <<= 1;
   }
 
   boolean wasLateLately() {
     return (late & LATELY) != 0;
+  }
+
+  boolean isWorthPinging() {
+    return ((late | lateRequests) & LATELY) != 0;
   }
 
   boolean wasJustSampled() {

@@ -35,6 +35,7 @@ class PeerNetworkTest {
   private final Machine leader = world.machine("leader");
   private final Machine other = world.machine("other");
   private final List<Request<?>> handled = new ArrayList<>();
+  private Duration writeTime = Duration.ZERO;
   private final Map<Machine, Loop> loops = new HashMap<>();
   private final PeerNetwork network = start(caller);
   private final Network fromLeader = start(leader);
@@ -130,6 +131,26 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aPeerThatTakesSecondsToAnswerIsSlowToo() {
+    world.links().allowRelays(false);
+    List.of(caller, other, leader)
+        .forEach(
+            to -> world.links().impair(target.address(), to.address(), Duration.ofMillis(1800), 0));
+    callAllFor(Duration.ofSeconds(6));
+    assertThat(complaints()).extracting(Probe.Complaint::peer).containsExactly(target.address());
+  }
+
+  @Test
+  void aPeerThatIsLateOnlyWithItsWorkIsNotSlow() {
+    writeTime = Duration.ofMillis(400);
+    for (int i = 0; i < 100; i++) {
+      write(i);
+      callAllFor(Duration.ofMillis(100));
+      assertThat(complaints()).isEmpty();
+    }
+  }
+
+  @Test
   void aPulseIsHeardOnlyWhileTheLoopIsStuck() {
     Environment own = world.machine("second thread").boot();
     var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
@@ -155,10 +176,12 @@ class PeerNetworkTest {
         return CompletableFuture.completedFuture(new Probe.Reply(0, 0, true, List.of()));
       }
       handled.add(request);
-      return CompletableFuture.completedFuture(
-          request instanceof StorageRequest.Write
-              ? new StorageRequest.Written(List.of(StorageRequest.Outcome.DONE))
-              : Done.DONE);
+      return request instanceof StorageRequest.Write
+          ? environment
+              .loop()
+              .sleep(writeTime)
+              .thenApply(_ -> new StorageRequest.Written(List.of(StorageRequest.Outcome.DONE)))
+          : CompletableFuture.completedFuture(Done.DONE);
     });
     return peers;
   }

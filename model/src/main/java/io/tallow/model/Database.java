@@ -2,6 +2,7 @@ package io.tallow.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant. */
@@ -13,6 +14,7 @@ public record Database(long id, String name, Options options) {
    * @param regions the region count of tables that do not state one, or 0 for the cluster's default
    * @param maxFutureNanos how far ahead of the clock a row's time may be, or 0 for any time
    * @param statementTimeoutNanos how long a query of its tables may work, or 0 for no such limit
+   * @param undropWindowNanos how long dropped and truncated tables are kept, or null for an hour
    */
   public record Options(
       boolean autoCreate,
@@ -22,8 +24,13 @@ public record Database(long id, String name, Options options) {
       long maxSamplesPerSecond,
       int maxConcurrentQueries,
       long maxFutureNanos,
-      long statementTimeoutNanos) {
-    public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0, 0, 0);
+      long statementTimeoutNanos,
+      @Nullable Long undropWindowNanos) {
+    public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0, 0, 0, null);
+
+    public Duration undropWindow() {
+      return undropWindowNanos == null ? Duration.ofHours(1) : Duration.ofNanos(undropWindowNanos);
+    }
   }
 
   /** The options that a statement names. A null leaves one as the statement finds it. */
@@ -35,7 +42,8 @@ public record Database(long id, String name, Options options) {
       @Nullable Long maxSamplesPerSecond,
       @Nullable Integer maxConcurrentQueries,
       @Nullable Long maxFutureNanos,
-      @Nullable Long statementTimeoutNanos) {
+      @Nullable Long statementTimeoutNanos,
+      @Nullable Long undropWindowNanos) {
     public Options applyTo(Options old) {
       return new Options(
           requireNonNullElse(autoCreate, old.autoCreate()),
@@ -45,7 +53,8 @@ public record Database(long id, String name, Options options) {
           requireNonNullElse(maxSamplesPerSecond, old.maxSamplesPerSecond()),
           requireNonNullElse(maxConcurrentQueries, old.maxConcurrentQueries()),
           requireNonNullElse(maxFutureNanos, old.maxFutureNanos()),
-          requireNonNullElse(statementTimeoutNanos, old.statementTimeoutNanos()));
+          requireNonNullElse(statementTimeoutNanos, old.statementTimeoutNanos()),
+          undropWindowNanos != null ? undropWindowNanos : old.undropWindowNanos());
     }
   }
 }

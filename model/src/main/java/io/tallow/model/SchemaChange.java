@@ -53,13 +53,27 @@ public sealed interface SchemaChange {
   record AlterTable(String database, String table, List<AlterAction> actions, boolean ifExists)
       implements SchemaChange {}
 
-  record TruncateTable(String database, String table) implements SchemaChange {}
+  /** To purge is to keep nothing for UNDROP. */
+  record TruncateTable(String database, String table, boolean purge) implements SchemaChange {
+    public TruncateTable(String database, String table) {
+      this(database, table, false);
+    }
+  }
+
+  /**
+   * Brings back what was last dropped or truncated under a name, under a new one if that is given.
+   */
+  record UndropTable(String database, String table, @Nullable String newName)
+      implements SchemaChange {}
+
+  /** Deletes all that was dropped or truncated under a name. */
+  record PurgeTable(String database, String table) implements SchemaChange {}
 
   /** To cascade is to drop the views that read the table too. */
-  record DropTable(String database, String table, boolean ifExists, boolean cascade)
+  record DropTable(String database, String table, boolean ifExists, boolean cascade, boolean purge)
       implements SchemaChange {
     public DropTable(String database, String table, boolean ifExists) {
-      this(database, table, ifExists, false);
+      this(database, table, ifExists, false, false);
     }
   }
 

@@ -65,7 +65,7 @@ final class CoordinationTest {
     stage.await(
         stage.change(
             new SchemaChange.CreateDatabase(
-                "hot", new Database.Options(true, 0, 1, 0, 0, 0, 0, 0), false)));
+                "hot", new Database.Options(true, 0, 1, 0, 0, 0, 0, 0, null), false)));
     var columns =
         List.of(
             new ColumnDefinition("farm", ColumnType.TEXT, ColumnRole.TAG),
@@ -130,14 +130,14 @@ final class CoordinationTest {
   @Test
   void changesToDifferentOptionsOfADatabaseAllHold() {
     Stream.of(
-            new Database.OptionChanges(false, null, null, null, null, null, null, null),
-            new Database.OptionChanges(null, null, null, 5L, null, null, null, null))
+            new Database.OptionChanges(false, null, null, null, null, null, null, null, null),
+            new Database.OptionChanges(null, null, null, 5L, null, null, null, null, null))
         .map(changes -> stage.change(new SchemaChange.AlterDatabase(DATABASE, changes)))
         .toList()
         .forEach(stage::await);
 
     assertThat(stage.state().catalog().database(DATABASE).options())
-        .isEqualTo(new Database.Options(false, 0, 0, 5, 0, 0, 0, 0));
+        .isEqualTo(new Database.Options(false, 0, 0, 5, 0, 0, 0, 0, null));
   }
 
   @Test

@@ -51,7 +51,8 @@ final class EveryStepTest {
         stage -> stage.state().catalog().findDatabase("south") != null),
     ALTER_DATABASE(
         new SchemaChange.AlterDatabase(
-            DATABASE, new Database.OptionChanges(false, null, null, null, null, null, null, null)),
+            DATABASE,
+            new Database.OptionChanges(false, null, null, null, null, null, null, null, null)),
         "plan",
         stage -> !stage.state().catalog().database(DATABASE).options().autoCreate()),
     DROP_DATABASE(
@@ -312,7 +313,7 @@ final class EveryStepTest {
     return held.get().orElseThrow();
   }
 
-  private static CompletableFuture<?> strike(Stage stage, Fault fault, long id) {
+  static CompletableFuture<?> strike(Stage stage, Fault fault, long id) {
     Machine owner = stage.world.machine(stage.firstOwner);
     switch (fault) {
       case CRASH_LEADER -> stage.killForAWhile(stage.leader(), DOWN_TIME);

@@ -209,7 +209,7 @@ final class Operator {
 
   private static SchemaChange createDatabase(String name) {
     return new SchemaChange.CreateDatabase(
-        name, new Database.Options(true, 0, 2, 0, 0, 0, 0, 0), true);
+        name, new Database.Options(true, 0, 2, 0, 0, 0, 0, 0, null), true);
   }
 
   private static SchemaChange alter(String database, String table, AlterAction... actions) {

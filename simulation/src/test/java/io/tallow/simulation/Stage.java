@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.coordinator.state.Tenure;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.AlterAction;
@@ -264,10 +265,26 @@ final class Stage {
   void settle() {
     until(
         "everything finishes",
-        () -> ledger().unfinished().isEmpty() && state().regions().unconfirmed().isEmpty());
-    assertThat(state().regions().all()).noneMatch(Region::hidden);
-    assertThat(state().catalog().tables())
-        .allMatch(table -> table.visible() && table.mark() == RegionSpec.Mark.NONE);
+        () ->
+            ledger().unfinished().isEmpty()
+                && state().regions().unconfirmed().isEmpty()
+                && state().catalog().tables().stream()
+                    .allMatch(table -> table.dropped() == null || table.dropped().parked()));
+    for (Table table : state().catalog().tables()) {
+      List<Region> regions = state().regions().ofTable(table.id());
+      if (table.dropped() == null) {
+        assertThat(regions).noneMatch(Region::hidden);
+        assertThat(table.visible() && table.mark() == RegionSpec.Mark.NONE)
+            .as("%s", table)
+            .isTrue();
+      } else {
+        assertThat(regions)
+            .allMatch(region ->
+                region.hidden()
+                    && region.lease() == Tenure.NO_OWNER
+                    && region.contents().replay().isEmpty());
+      }
+    }
     awaitService();
   }
 

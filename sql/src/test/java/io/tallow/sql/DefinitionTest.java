@@ -77,7 +77,7 @@ class DefinitionTest {
 
   @Test
   void aTableTakesItsDatabasesTtlOnlyIfItAsks() {
-    var options = new Database.Options(true, Timestamps.DAY, 0, 0, 0, 0, 0, 0);
+    var options = new Database.Options(true, Timestamps.DAY, 0, 0, 0, 0, 0, 0, null);
     client.backend.databases.add(new Database(2, "brief", options));
     String create = "CREATE TABLE brief.t (time TIMESTAMP PRIMARY KEY)";
     client.run(create);
@@ -102,7 +102,8 @@ class DefinitionTest {
     assertThat(changeOf("ALTER DATABASE north SET (max_series = 5)"))
         .isEqualTo(
             new SchemaChange.AlterDatabase(
-                "north", new Database.OptionChanges(null, null, null, 5L, null, null, null, null)));
+                "north",
+                new Database.OptionChanges(null, null, null, 5L, null, null, null, null, null)));
   }
 
   @ParameterizedTest

@@ -64,7 +64,12 @@ final class ProcedureWork {
         .thenCompose(_ -> {
           Placement placement = parent.spec().placement();
           List<ObjectName> objects = parent.store().liveObjects();
-          var reply = new RegionRequest.HandedDown(placement.version(), parent.folder().manifest());
+          ObjectName manifest = parent.folder().manifest();
+          var reply =
+              new RegionRequest.HandedDown(
+                  placement.version(),
+                  manifest,
+                  objects.stream().allMatch(object -> object.equals(manifest)));
           long parentId = request.parent().regionId();
           return CompletableFuture.allOf(
                   request.children().stream()

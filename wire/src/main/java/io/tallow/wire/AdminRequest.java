@@ -26,6 +26,9 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
     }
   }
 
+  record ListDroppedTables(@Nullable String database)
+      implements AdminRequest<Reports.DroppedTables> {}
+
   record ListFailovers() implements AdminRequest<Reports.Failovers> {}
 
   /** Answers once the operation is queued, or at once with the one that has the same key. */

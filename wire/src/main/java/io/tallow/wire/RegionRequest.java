@@ -25,8 +25,8 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   record HandDown(StorageRequest.Target parent, List<Long> children)
       implements RegionRequest<HandedDown> {}
 
-  /** {@code manifest} holds all of the parent's rows. It is null if there are none. */
-  record HandedDown(long placementVersion, @Nullable ObjectName manifest) {}
+  /** {@code manifest} holds all of the parent's rows. It may be null if it is {@code empty}. */
+  record HandedDown(long placementVersion, @Nullable ObjectName manifest, boolean empty) {}
 
   /** Flushes a region, and copies those of its objects that a backup's folder lacks. */
   record Export(StorageRequest.Target region, String folder, String backupId)

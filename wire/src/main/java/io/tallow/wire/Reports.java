@@ -117,4 +117,15 @@ public final class Reports {
       return new Failover(lease, node, host, cause, regions, silentMillis, startedAtMillis, millis);
     }
   }
+
+  public record DroppedTables(List<DroppedTable> tables) {}
+
+  /** What UNDROP can bring back. */
+  public record DroppedTable(
+      String database,
+      String table,
+      boolean truncated,
+      long atNanos,
+      long untilNanos,
+      int regions) {}
 }

@@ -72,6 +72,8 @@ class AccessTest {
     root.execute(null, "CREATE DATABASE intruder");
     root.store("victim", "secrets v=1 1");
     root.store("intruder", "own v=1 1");
+    root.store("victim", "old_secrets v=1 1");
+    root.execute("victim", "DROP TABLE old_secrets");
     intruderToken = cluster.createToken("intruder", "intruder", "admin");
     intruder = cluster.client(intruderToken);
     arguments =
@@ -146,6 +148,8 @@ class AccessTest {
             "INSERT INTO secrets (time, v) VALUES (now(), 2)",
             "ALTER TABLE secrets DROP COLUMN v",
             "TRUNCATE secrets",
+            "UNDROP TABLE secrets AS mine",
+            "PURGE TABLE secrets",
             "DROP TABLE IF EXISTS secrets",
             "CREATE TABLE t (time TIMESTAMP, v BIGINT, PRIMARY KEY (time))",
             "DROP DATABASE victim",
@@ -163,6 +167,7 @@ class AccessTest {
             "system.regions",
             "system.procedures",
             "system.locks",
+            "system.dropped_tables",
             "system.tables",
             "system.tenants",
             "pg_class",

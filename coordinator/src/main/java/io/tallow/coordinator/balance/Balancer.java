@@ -96,7 +96,7 @@ public final class Balancer {
     }
     survey.refresh(leases, PERIOD);
     // New tables fill the emptiest nodes anyway, so moves during a bulk creation would be wasted.
-    int regions = state.regions().all().size();
+    int regions = state.regions().countOwned();
     boolean growing = regions > GROWTH * regionsLastRound;
     regionsLastRound = regions;
     if (rounds++ < ROUNDS_TO_LEARN || growing || !started.isEmpty()) {
@@ -159,7 +159,7 @@ public final class Balancer {
     // Part of a region's weight is its mere presence: memory, flushes and work at a failover.
     boolean busy = totalRate > NEGLIGIBLE_RATE * leases.size();
     double presence = busy ? PRESENCE : 1;
-    double perRate = busy ? (1 - PRESENCE) * state.regions().all().size() / totalRate : 0;
+    double perRate = busy ? (1 - PRESENCE) * state.regions().countOwned() / totalRate : 0;
     Function<Region, MovePlanner.Item> weigh =
         r ->
             new MovePlanner.Item(

@@ -49,7 +49,7 @@ final class LoadSurvey {
   /** Asks every lease once, at moments spread over the period. */
   void refresh(List<Lease> leases, Duration period) {
     summaries.keySet().removeIf(id -> state.leases().findLive(id) == null);
-    if (readings.size() * (1 - STALE_SHARE) > state.regions().all().size()) {
+    if (readings.size() * (1 - STALE_SHARE) > state.regions().countOwned()) {
       readings.keySet().removeIf(id -> state.regions().find(id) == null);
     }
     for (Lease lease : leases) {

@@ -213,6 +213,6 @@ public final class Liveness {
         && config.autoBalance()
         && state.leases().findLive(node.lease()) != null
         && state.regions().countOwnedBy(node.lease()) == 0
-        && state.regions().all().size() > state.leases().all().size();
+        && state.regions().countOwned() > state.leases().all().size();
   }
 }

@@ -51,6 +51,7 @@ final class AdminRequests {
       case AdminRequest.RaiseVersion r -> workspace.version().raise(r.to());
       case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
       case AdminRequest.ListProcedures r -> report(reporter.procedures(r));
+      case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));
       case AdminRequest.ListFailovers _ -> report(reporter.failovers());
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());

@@ -87,7 +87,7 @@ final class HeirNamer {
   }
 
   private int mostRegions() {
-    return 2 * state.regions().all().size() / Math.max(1, state.regions().countOwners()) + SLACK;
+    return 2 * state.regions().countOwned() / Math.max(1, state.regions().countOwners()) + SLACK;
   }
 
   private void name(HeirChooser chooser, Stream<Region> regions) {

@@ -90,6 +90,7 @@ public final class Leader {
             term, workspace.state(), workspace.liveness(), workspace.ledger(), workspace.executor())
         .start();
     new HeirNamer(workspace).start();
+    new DroppedTableKeeper(workspace).start();
     term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
     workspace.executor().start();
     if (workspace.config().autoBalance()) {

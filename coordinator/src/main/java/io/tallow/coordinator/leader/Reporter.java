@@ -1,11 +1,14 @@
 package io.tallow.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Dropped;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
@@ -67,6 +70,28 @@ final class Reporter {
       }
     }
     return new Reports.Regions(rows);
+  }
+
+  Reports.DroppedTables droppedTables(@Nullable String database) {
+    List<Reports.DroppedTable> rows = new ArrayList<>();
+    for (Database candidate : state.catalog().databases()) {
+      if (database == null || database.equals(candidate.name())) {
+        long window = candidate.options().undropWindow().toNanos();
+        for (Table table : state.catalog().droppedOf(candidate.id())) {
+          Dropped dropped = requireNonNull(table.dropped());
+          long until = dropped.atNanos() + Math.min(window, Long.MAX_VALUE - 1 - dropped.atNanos());
+          rows.add(
+              new Reports.DroppedTable(
+                  candidate.name(),
+                  table.schema().name(),
+                  dropped.truncatedFrom() != 0,
+                  dropped.atNanos(),
+                  until,
+                  state.regions().ofTable(table.id()).size()));
+        }
+      }
+    }
+    return new Reports.DroppedTables(rows);
   }
 
   Reports.Failovers failovers() {

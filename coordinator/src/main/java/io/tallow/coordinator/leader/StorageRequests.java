@@ -102,9 +102,12 @@ final class StorageRequests {
       List<TableSchema> changed = new ArrayList<>();
       for (CoordinatorRequest.TableVersion asked : known) {
         Table table = catalog.findTable(asked.tableId());
-        if (table != null && table.schema().version() == asked.version()) {
+        if (table == null || table.dropped() != null) {
+          continue;
+        }
+        if (table.schema().version() == asked.version()) {
           unchanged.add(asked.tableId());
-        } else if (table != null) {
+        } else {
           changed.add(table.schema());
         }
       }

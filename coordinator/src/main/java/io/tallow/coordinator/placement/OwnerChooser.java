@@ -66,7 +66,7 @@ public final class OwnerChooser {
     spread = new TenantSpread(state.regions());
     unseen = state.regions().ownersEmptiestFirst();
     int owners = Math.max(1, state.regions().countOwners());
-    ceiling = TOLERANCE * (state.regions().all().size() + count) / owners + SLACK;
+    ceiling = TOLERANCE * (state.regions().countOwned() + count) / owners + SLACK;
     // No node takes much more than its share, so that many replay a failed node's log at once.
     share = Math.max(SLACK, Math.ceilDiv(2 * count, owners));
   }

@@ -14,6 +14,7 @@ public final class CatalogLimits {
   public static final int COLUMNS = 4096;
   public static final int VIEW_LENGTH = 65_536;
   public static final int REGIONS = 4096;
+  public static final int KEPT_REGIONS = 100_000;
   public static final int TABLES = 20_000;
   public static final int DATABASES = 10_000;
   public static final int TOKENS = 100_000;
@@ -42,7 +43,7 @@ public final class CatalogLimits {
     if (nodes.getCount() > 0) {
       checkCount(
           "regions for the memory of the storage nodes",
-          (long) state.regions().all().size() + newRegions,
+          (long) state.regions().countOwned() + newRegions,
           Math.clamp(room, 0, Integer.MAX_VALUE));
     }
   }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Drops a table. There is nothing to publish: a marked region asks the coordinator before each
- * request until it is closed (S6). Disk nodes delete the data once they find that no region has it.
+ * request until it is closed (S6). Its regions are kept for a while, for {@link UndropTable}.
  */
 sealed interface DropTable extends Task {
   record Plan(SchemaChange.DropTable request) implements DropTable, First {
@@ -26,16 +26,18 @@ sealed interface DropTable extends Task {
         Views views = new Views(context.catalog(), table.schema().databaseId());
         Views.requireNone(views.reading(request.table()), "table \"" + request.table() + "\"");
       }
+      new DroppedTables(context, table.schema().databaseId()).requireRoom(request.purge());
       return context.next(
-          new AwaitMarks(table.id()), new Change.TableMarked(table.id(), RegionSpec.Mark.FULL));
+          new AwaitMarks(table.id(), request.purge()),
+          new Change.TableMarked(table.id(), RegionSpec.Mark.FULL));
     }
   }
 
-  record AwaitMarks(long tableId) implements DropTable, Reversible {
+  record AwaitMarks(long tableId, boolean purge) implements DropTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return context.whenConfirmed(
-          context.regions().ofTable(tableId), () -> context.next(new Commit(tableId)));
+          context.regions().ofTable(tableId), () -> context.next(new Commit(tableId, purge)));
     }
 
     @Override
@@ -44,12 +46,14 @@ sealed interface DropTable extends Task {
     }
   }
 
-  record Commit(long tableId) implements DropTable, Reversible {
+  record Commit(long tableId, boolean purge) implements DropTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
       TableSchema table = context.catalog().table(tableId).schema();
-      return context.done(
-          new Views(context.catalog(), table.databaseId()).removalOf(List.of(table)));
+      List<Change> changes =
+          new DroppedTables(context, table.databaseId()).takeRegions(table, false, purge);
+      changes.addAll(new Views(context.catalog(), table.databaseId()).removalOf(List.of(table)));
+      return context.done(changes);
     }
 
     @Override

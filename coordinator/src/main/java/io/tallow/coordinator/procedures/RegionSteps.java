@@ -8,10 +8,19 @@ import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Address;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What procedures that work on one region have in common. */
@@ -90,5 +99,64 @@ final class RegionSteps {
     }
     OwnerChooser owners = context.owners(1);
     return owners == null ? null : owners.choose(group);
+  }
+
+  /**
+   * Has regions released (S8) and flushed, and yields {@code then} while their manifests hold all
+   * their rows. Until then it goes on at the step {@code again}, since a failover, a move or a
+   * split may open one meanwhile.
+   */
+  static Outcome<Task, Change> whenAtRest(
+      Context context,
+      Supplier<List<Region>> wanted,
+      Task again,
+      Function<List<RegionRequest.HandedDown>, Outcome<Task, Change>> then) {
+    List<Region> regions = wanted.get();
+    return context.whenConfirmed(
+        regions,
+        () -> {
+          List<Change> releases =
+              regions.stream()
+                  .filter(region -> region.tenure().goal() != RegionSpec.Goal.RELEASE)
+                  .<Change>map(region -> new Change.RegionReleasing(region.id()))
+                  .toList();
+          if (!releases.isEmpty()) {
+            return context.next(again, releases);
+          }
+          for (Region region : regions) {
+            if (region.tenure().releasedAt() == null) {
+              return context.waitOn(region.id(), "release of region " + region.id());
+            }
+          }
+          return askAll(
+              context,
+              regions,
+              "last flush",
+              target -> new RegionRequest.HandDown(target, List.of()),
+              replies ->
+                  epochs(wanted.get()).equals(epochs(regions))
+                      ? then.apply(replies)
+                      : context.next(again));
+        });
+  }
+
+  /** Asks the owners of regions that have opened. */
+  static <R> Outcome<Task, Change> askAll(
+      Context context,
+      List<Region> regions,
+      String what,
+      Function<StorageRequest.Target, StorageRequest<R>> request,
+      Function<List<R>, Outcome<Task, Change>> then) {
+    List<Function<Environment, CompletableFuture<R>>> calls = new ArrayList<>();
+    for (Region region : regions) {
+      Address owner = context.state().leases().get(region.lease()).node().address();
+      StorageRequest<R> message = request.apply(target(context, region));
+      calls.add(io -> io.network().call(owner, message, CALL_TIMEOUT));
+    }
+    return context.callAll(what + " of " + regions.size() + " regions", calls, then);
+  }
+
+  private static Map<Long, Long> epochs(List<Region> regions) {
+    return regions.stream().collect(Collectors.toMap(Region::id, Region::epoch));
   }
 }

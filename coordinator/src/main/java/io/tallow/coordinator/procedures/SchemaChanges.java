@@ -1,5 +1,7 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
@@ -36,6 +38,14 @@ public final class SchemaChanges {
           onTables("truncate_table", c, List.of(c.table()), new TruncateTable.Plan(c));
       case SchemaChange.DropTable c ->
           onTables("drop_table", c, List.of(c.table()), new DropTable.Plan(c));
+      case SchemaChange.UndropTable c ->
+          onTables(
+              "undrop_table",
+              c,
+              List.of(c.table(), requireNonNullElse(c.newName(), c.table())),
+              new UndropTable.Plan(c));
+      case SchemaChange.PurgeTable c ->
+          onTables("purge_table", c, List.of(c.table()), new PurgeTable(c));
       case SchemaChange.CreateView c -> onDatabase("create_view", c, new ChangeView.Plan(c));
       case SchemaChange.DropView c -> onDatabase("drop_view", c, new ChangeView.Plan(c));
     };

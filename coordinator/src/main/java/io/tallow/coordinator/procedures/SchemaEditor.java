@@ -107,6 +107,23 @@ final class SchemaEditor {
         source.view());
   }
 
+  /** The same under another id and name. No request that was planned before suits it. */
+  static TableSchema heirOf(TableSchema old, long id, String name) {
+    CatalogLimits.checkName("table", name);
+    long version = old.version() + 1;
+    return new TableSchema(
+        id,
+        old.databaseId(),
+        name,
+        version,
+        version,
+        old.columns(),
+        old.firstTagId(),
+        old.nextColumnId(),
+        old.ttlNanos(),
+        old.expiredBefore());
+  }
+
   private TableSchema successorOf(TableSchema old, long nowNanos) {
     long version = old.version() + 1;
     return new TableSchema(

@@ -40,7 +40,7 @@ public sealed interface SplitRegion extends Task {
     /** The parent, unless a failover or a schema change has taken it since. */
     @Nullable Region findParent(Context context) {
       Region parent = context.regions().find(parentId);
-      return parent != null && parent.epoch() == epoch ? parent : null;
+      return parent != null && !parent.hidden() && parent.epoch() == epoch ? parent : null;
     }
 
     Region parent(Context context) {

@@ -18,7 +18,7 @@ import java.util.Objects;
  */
 sealed interface TruncateTable extends Task {
   /** The table, and the ids of its new regions. */
-  record Swap(long tableId, long firstId, int count) {
+  record Swap(long tableId, long firstId, int count, boolean purge) {
     boolean isNew(Region region) {
       return firstId <= region.id() && region.id() < firstId + count;
     }
@@ -31,11 +31,9 @@ sealed interface TruncateTable extends Task {
           Objects.requireNonNull(
               SchemaChanges.find(context.catalog(), request.database(), request.table(), false));
       List<KeyRange> ranges =
-          context.regions().ofTable(table.id()).stream()
-              .filter(region -> !region.hidden())
-              .map(Region::range)
-              .toList();
-      Swap swap = new Swap(table.id(), context.state().nextId(), ranges.size());
+          DroppedTables.visibleRegions(context, table.id()).stream().map(Region::range).toList();
+      new DroppedTables(context, table.schema().databaseId()).requireRoom(request.purge());
+      Swap swap = new Swap(table.id(), context.state().nextId(), ranges.size(), request.purge());
       return NewRegions.prepare(
           context,
           table.schema(),
@@ -65,12 +63,17 @@ sealed interface TruncateTable extends Task {
   record Commit(Swap swap) implements TruncateTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      List<Change> changes = new ArrayList<>();
-      for (Region region : context.regions().ofTable(swap.tableId())) {
-        long id = region.id();
-        changes.add(swap.isNew(region) ? new Change.RegionShown(id) : new Change.RegionRemoved(id));
-      }
       TableSchema old = context.catalog().table(swap.tableId()).schema();
+      List<Change> changes =
+          new DroppedTables(context, old.databaseId()).takeRegions(old, true, swap.purge());
+      for (Region region : context.regions().ofTable(swap.tableId())) {
+        if (region.hidden()) {
+          changes.add(
+              swap.isNew(region)
+                  ? new Change.RegionShown(region.id())
+                  : new Change.RegionRemoved(region.id()));
+        }
+      }
       changes.add(new Change.TableTruncated(swap.tableId()));
       changes.add(new Change.TableAltered(SchemaEditor.supersede(old)));
       return context.next(new AlterTable.Publish(swap.tableId()), changes);

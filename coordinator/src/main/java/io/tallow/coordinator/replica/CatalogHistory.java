@@ -118,9 +118,9 @@ public final class CatalogHistory {
     Table table = catalog.findTable(id);
     Database database = catalog.findDatabase(id);
     Token token = catalog.findToken(id);
-    if (region != null) {
+    if (region != null && !region.hidden()) {
       delta.routes().add(state.route(region));
-    } else if (table != null) {
+    } else if (table != null && table.visible()) {
       addTable(delta, table.schema(), since);
     } else if (database != null) {
       delta.databases().add(database);

@@ -26,6 +26,7 @@ public final class Catalog {
   private final Map<Long, Table> tables = new LinkedHashMap<>();
   private final Map<TableName, Table> tablesByName = new HashMap<>();
   private final IdIndex<Long> tablesByDatabase = new IdIndex<>();
+  private final IdIndex<Long> droppedByDatabase = new IdIndex<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
 
   public Collection<Database> databases() {
@@ -56,6 +57,11 @@ public final class Catalog {
   /** Hidden ones included. */
   public Collection<Table> tables() {
     return Collections.unmodifiableCollection(tables.values());
+  }
+
+  /** The oldest first. They are not among the database's other tables. */
+  public List<Table> droppedOf(long databaseId) {
+    return droppedByDatabase.get(databaseId).stream().sorted().map(this::table).toList();
   }
 
   public List<Table> tablesOf(long databaseId) {
@@ -95,6 +101,10 @@ public final class Catalog {
 
   void put(Table table) {
     Table old = tables.put(table.id(), table);
+    if (table.dropped() != null) {
+      droppedByDatabase.add(table.schema().databaseId(), table.id());
+      return;
+    }
     if (old != null) {
       tablesByName.remove(TableName.of(old));
     }
@@ -113,6 +123,10 @@ public final class Catalog {
 
   void remove(Table table) {
     tables.remove(table.id());
+    if (table.dropped() != null) {
+      droppedByDatabase.remove(table.schema().databaseId(), table.id());
+      return;
+    }
     tablesByName.remove(TableName.of(table));
     tablesByDatabase.remove(table.schema().databaseId(), table.id());
   }

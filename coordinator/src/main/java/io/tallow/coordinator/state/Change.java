@@ -71,6 +71,9 @@ public sealed interface Change {
 
   record TableTruncated(long id) implements Change {}
 
+  /** Adds or updates a table that keeps regions for UNDROP. */
+  record TableKept(TableSchema schema, Dropped dropped) implements Change {}
+
   /** Takes the table's regions with it. */
   record TableRemoved(long id) implements Change {}
 
@@ -83,6 +86,12 @@ public sealed interface Change {
       implements Change {}
 
   record RegionShown(long id) implements Change {}
+
+  /** Hides a region, and gives it to another table. */
+  record RegionTransferred(long id, long tableId) implements Change {}
+
+  /** Leaves a region without an owner. It was released, and its manifest holds all its rows. */
+  record RegionParked(long id) implements Change {}
 
   record RegionRemoved(long id) implements Change {}
 

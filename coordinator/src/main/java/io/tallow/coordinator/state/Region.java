@@ -55,6 +55,10 @@ public record Region(
     return new Region(id, databaseId, tableId, range, hidden, tenure, newContents);
   }
 
+  Region hiddenIn(long newTableId) {
+    return new Region(id, databaseId, newTableId, range, true, tenure, contents);
+  }
+
   Region shown() {
     return new Region(id, databaseId, tableId, range, false, tenure, contents);
   }

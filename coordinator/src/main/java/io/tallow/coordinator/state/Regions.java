@@ -46,6 +46,10 @@ public final class Regions {
     return Collections.unmodifiableCollection(byId.values());
   }
 
+  public int countOwned() {
+    return byId.size() - countOwnedBy(Tenure.NO_OWNER);
+  }
+
   /** Hidden ones included. */
   public List<Region> ofTable(long tableId) {
     return resolve(byTable.get(tableId));
@@ -145,11 +149,15 @@ public final class Regions {
     }
     if (old != null) {
       recount(old.lease(), () -> byOwner.remove(old.lease(), id));
+    }
+    if (old != null && old.lease() != Tenure.NO_OWNER) {
       ownersByGroup.remove(old.group(), old.lease());
       ownersByDatabase.remove(old.databaseId(), old.lease());
     }
     if (now != null) {
       recount(now.lease(), () -> byOwner.add(now.lease(), id));
+    }
+    if (now != null && now.lease() != Tenure.NO_OWNER) {
       ownersByGroup.add(now.group(), now.lease());
       ownersByDatabase.add(now.databaseId(), now.lease());
     }

@@ -20,7 +20,10 @@ public record Tenure(
     long confirmedAt,
     @Nullable Long releasedAt,
     long heir) {
-  /** The lease of a hidden region while a split or a restore fills its folder. */
+  /**
+   * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
+   * UNDROP.
+   */
   public static final long NO_OWNER = 0;
 
   static Tenure begin(long lease, long epoch, long index) {

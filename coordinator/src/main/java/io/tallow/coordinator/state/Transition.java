@@ -67,7 +67,7 @@ final class Transition {
       case Change.TokenRemoved c -> removeToken(c.id());
       case Change.TablePrepared c -> {
         state.useId(c.schema().id());
-        catalog.put(new Table(c.schema(), RegionSpec.Mark.NONE, false, 0));
+        catalog.put(new Table(c.schema(), RegionSpec.Mark.NONE, false, 0, null));
       }
       case Change.TableShown c -> {
         Table table = catalog.table(c.id());
@@ -81,7 +81,12 @@ final class Transition {
       }
       case Change.TableTruncated c -> {
         Table table = catalog.table(c.id());
-        catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1));
+        catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1, null));
+      }
+      case Change.TableKept c -> {
+        state.useId(c.schema().id());
+        // While its regions have owners, the mark makes them refuse every request (S6).
+        catalog.put(new Table(c.schema(), RegionSpec.Mark.FULL, false, 0, c.dropped()));
       }
       case Change.TableRemoved c -> remove(catalog.table(c.id()));
       case Change.RegionPrepared c -> prepare(c);
@@ -89,11 +94,26 @@ final class Transition {
         Region region = regions.get(c.id());
         Tenure tenure = Tenure.begin(c.lease(), c.epoch(), state.index());
         put(region.with(region.contents().commit(c.manifest(), null)).with(tenure));
+        leases.removeClosure(c.lease(), c.id());
       }
       case Change.RegionShown c -> {
         Region region = regions.get(c.id()).shown();
         put(region);
         publish(region);
+      }
+      case Change.RegionTransferred c -> {
+        Region region = regions.get(c.id());
+        put(region.hiddenIn(c.tableId()));
+        publish(region);
+      }
+      case Change.RegionParked c -> {
+        Region region = regions.get(c.id());
+        Contents contents = region.contents();
+        put(
+            region
+                .with(contents.commit(contents.manifest(), 0L))
+                .with(Tenure.begin(Tenure.NO_OWNER, region.epoch() + 1, state.index())));
+        letGo(region);
       }
       case Change.RegionRemoved c -> remove(regions.get(c.id()));
       case Change.RegionReleasing c -> order(regions.get(c.id()), RegionSpec.Goal.RELEASE);
@@ -237,6 +257,9 @@ final class Transition {
   }
 
   private void leave(Region region) {
+    if (region.lease() == Tenure.NO_OWNER) {
+      return;
+    }
     leases.put(new Leases.Closure(region.lease(), region.id(), state.index()));
     observer.touched(region.lease());
     // Pruning looks at every region that has left, so a failover does it only after the last.
@@ -247,6 +270,7 @@ final class Transition {
 
   private void remove(Database database) {
     catalog.tablesOf(database.id()).forEach(this::remove);
+    catalog.droppedOf(database.id()).forEach(this::remove);
     for (Token token : List.copyOf(catalog.tokens())) {
       if (token.databaseId() == database.id()) {
         removeToken(token.id());
@@ -266,6 +290,10 @@ final class Transition {
     regions.remove(region);
     observer.touched(region.id());
     publish(region);
+    letGo(region);
+  }
+
+  private void letGo(Region region) {
     leave(region);
     region.contents().replay().forEach(span -> prune(span.lease()));
   }

@@ -51,7 +51,12 @@ final class CatalogState {
       invalidateTable(table.id());
     }
     for (Route route : delta.routes()) {
-      routes.put(route.regionId(), route);
+      Route before = routes.put(route.regionId(), route);
+      if (before != null && before.tableId() != route.tableId()) {
+        // It was dropped and brought back between two deltas.
+        disown(before.tableId(), route.regionId());
+        invalidateTable(before.tableId());
+      }
       childrenOf(route.tableId()).add(route.regionId());
       invalidateTable(route.tableId());
     }

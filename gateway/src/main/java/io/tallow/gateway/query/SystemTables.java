@@ -18,6 +18,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.GatewayRequest.Query;
+import io.tallow.wire.Reports.DroppedTable;
 import io.tallow.wire.Reports.Failover;
 import io.tallow.wire.Reports.Lock;
 import io.tallow.wire.Reports.Node;
@@ -106,6 +107,15 @@ final class SystemTables {
           new Field<>("unflushed_bytes", BIGINT, TableSize::unflushedBytes),
           new Field<>("series", BIGINT, TableSize::series));
 
+  private static final List<Field<DroppedTable>> DROPPED_TABLES =
+      List.of(
+          new Field<>("database", TEXT, DroppedTable::database),
+          new Field<>("table_name", TEXT, DroppedTable::table),
+          new Field<>("cause", TEXT, table -> table.truncated() ? "truncate" : "drop"),
+          new Field<>("dropped_at", TIMESTAMP, DroppedTable::atNanos),
+          new Field<>("kept_until", TIMESTAMP, DroppedTable::untilNanos),
+          new Field<>("regions", BIGINT, DroppedTable::regions));
+
   private static final List<Field<Moment>> TRAFFIC =
       List.of(
           new Field<>("time", TIMESTAMP, Moment::nanos),
@@ -145,6 +155,8 @@ final class SystemTables {
     return switch (name) {
       case "nodes" -> reports.nodes().thenApply(rows -> tabulate(NODES, rows));
       case "regions" -> reports.regions().thenApply(rows -> tabulate(REGIONS, rows));
+      case "dropped_tables" ->
+          reports.droppedTables().thenApply(rows -> tabulate(DROPPED_TABLES, rows));
       case "procedures" ->
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
@@ -166,7 +178,7 @@ final class SystemTables {
                   "system."
                       + name
                       + " does not exist; there are nodes, regions, tables, procedures, locks,"
-                      + " failovers, queries, traffic and tenants"));
+                      + " dropped_tables, failovers, queries, traffic and tenants"));
     };
   }
 

@@ -72,4 +72,13 @@ public record VisibleReports(Router router, Principal principal) {
         ? principal.mayEverywhere(Access.READ)
         : principal.may(database, Access.READ);
   }
+
+  CompletableFuture<List<Reports.DroppedTable>> droppedTables() {
+    return router
+        .ask(new AdminRequest.ListDroppedTables(principal.ownDatabase()), Router.PATIENCE)
+        .thenApply(all ->
+            all.tables().stream()
+                .filter(table -> principal.may(table.database(), Access.READ))
+                .toList());
+  }
 }

@@ -98,7 +98,8 @@ class WriterTest {
   @Test
   void anUnknownNameIsConfirmedBeforeItIsReported() {
     cluster.coordinator.stopFeed();
-    cluster.coordinator.addDatabase("fixed", new Database.Options(false, 0, 0, 0, 0, 0, 0, 0));
+    cluster.coordinator.addDatabase(
+        "fixed", new Database.Options(false, 0, 0, 0, 0, 0, 0, 0, null));
     addColumn("fixed", "m", "v");
     assertThat(cluster.world.await(cluster.send("fixed", "m v=1 1")).refusals().count()).isZero();
 
@@ -124,7 +125,7 @@ class WriterTest {
   @Test
   void aRowPastTheTtlIsABadLine() {
     cluster.coordinator.addDatabase(
-        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0));
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0, null));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2"));
 
     assertThat(outcome.refusals().describe()).contains("line 1", "TTL");
@@ -134,7 +135,7 @@ class WriterTest {
   @Test
   void aRowPastTheTtlMakesNoTable() {
     cluster.coordinator.addDatabase(
-        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0));
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0, null));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1"));
 
     assertThat(outcome.refusals().describe()).contains("line 1", "TTL");
@@ -144,7 +145,7 @@ class WriterTest {
   @Test
   void aGatewayWhoseClockIsAheadRefusesNoLiveRow() {
     cluster.coordinator.addDatabase(
-        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0));
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0, null));
     long now = cluster.probe().wallNanos();
     cluster.gatewayMachine.shiftWallClock(Duration.ofDays(365));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2 " + now));
@@ -155,7 +156,8 @@ class WriterTest {
 
   @Test
   void aTenantOverItsRateWaitsAndOthersDoNot() {
-    cluster.coordinator.addDatabase("metered", new Database.Options(true, 0, 0, 0, 10, 0, 0, 0));
+    cluster.coordinator.addDatabase(
+        "metered", new Database.Options(true, 0, 0, 0, 10, 0, 0, 0, null));
     cluster.world.await(cluster.send("metered", "m v=1\n".repeat(150)));
 
     assertThat(cluster.failureOf(cluster.send("metered", "m v=1")).code())
@@ -167,7 +169,7 @@ class WriterTest {
 
   @Test
   void atTheSeriesQuotaKnownSeriesGoOnAndNewOnesAreBadLines() {
-    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 2, 0, 0, 0, 0));
+    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 2, 0, 0, 0, 0, null));
     cluster.world.await(cluster.send("small", "m,t=a v=1 1\nm,t=b v=1 2"));
 
     var overQuota = cluster.send("small", "m,t=c v=1 3\nm,t=a v=1 4");
@@ -185,7 +187,8 @@ class WriterTest {
     long now = cluster.probe().wallNanos();
     long hour = Duration.ofHours(1).toNanos();
     String lines = "m v=1 " + (now + hour / 2) + "\nm v=2 " + (now + 2 * hour);
-    cluster.coordinator.addDatabase("strict", new Database.Options(true, 0, 0, 0, 0, 0, hour, 0));
+    cluster.coordinator.addDatabase(
+        "strict", new Database.Options(true, 0, 0, 0, 0, 0, hour, 0, null));
 
     WriteOutcome outcome = cluster.world.await(cluster.send("strict", lines));
 

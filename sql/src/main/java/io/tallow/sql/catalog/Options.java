@@ -47,9 +47,10 @@ final class Options {
             number("max_samples_per_second", 0, Long.MAX_VALUE),
             count("max_concurrent_queries", 0),
             read("max_future", text -> length("max_future", text)),
-            read("statement_timeout", text -> length("statement_timeout", text)));
+            read("statement_timeout", text -> length("statement_timeout", text)),
+            read("undrop_window", Options::window));
     refuseOthers(
-        "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries, max_future, statement_timeout");
+        "auto_create, ttl, regions, max_series, max_samples_per_second, max_concurrent_queries, max_future, statement_timeout, undrop_window");
     return changes;
   }
 
@@ -79,6 +80,14 @@ final class Options {
   private <T> @Nullable T read(String name, Function<String, T> reader) {
     String text = unread.remove(name);
     return text == null ? null : reader.apply(text);
+  }
+
+  /** For a TTL "forever" is the same as none. Here it would be the opposite. */
+  private static long window(String text) {
+    if (text.equalsIgnoreCase("forever")) {
+      throw Errors.invalid("undrop_window must be a length of time, or 'none'");
+    }
+    return length("undrop_window", text);
   }
 
   private static boolean truth(String text) {

@@ -69,6 +69,8 @@ public final class SchemaChanges {
       case Definition.AlterTable _ -> "ALTER TABLE";
       case Definition.TruncateTable _ -> "TRUNCATE TABLE";
       case Definition.DropTable _ -> "DROP TABLE";
+      case Definition.UndropTable _ -> "UNDROP TABLE";
+      case Definition.PurgeTable _ -> "PURGE TABLE";
       case Definition.CreateView _ -> "CREATE VIEW";
       case Definition.DropView _ -> "DROP VIEW";
     };
@@ -90,13 +92,25 @@ public final class SchemaChanges {
       case Definition.AlterTable alter -> alterTable(destroys(alter) ? exactly(alter) : alter);
       case Definition.TruncateTable truncate ->
           new SchemaChange.TruncateTable(
-              administered(exactly(truncate.name())), truncate.name().name().text());
+              administered(exactly(truncate.name())),
+              truncate.name().name().text(),
+              truncate.purge());
+      case Definition.UndropTable(TableName table, Name newName) -> {
+        String database = administered(exactly(table));
+        yield new SchemaChange.UndropTable(
+            database,
+            table.name().text(),
+            newName == null ? null : newTableName(database, newName));
+      }
+      case Definition.PurgeTable(TableName table) ->
+          new SchemaChange.PurgeTable(administered(exactly(table)), table.name().text());
       case Definition.DropTable drop ->
           new SchemaChange.DropTable(
               administered(exactly(drop.name())),
               drop.name().name().text(),
               drop.ifExists(),
-              drop.cascade());
+              drop.cascade(),
+              drop.purge());
       case Definition.CreateView create -> {
         String database = administered(create.name());
         yield new SchemaChange.CreateView(
@@ -119,6 +133,7 @@ public final class SchemaChanges {
       case Definition.DropDatabase _,
           Definition.DropTable _,
           Definition.DropView _,
+          Definition.PurgeTable _,
           Definition.TruncateTable _ ->
           true;
       case Definition.AlterTable alter ->

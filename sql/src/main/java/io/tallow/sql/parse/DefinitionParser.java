@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** CREATE, ALTER, TRUNCATE and DROP. */
+/** CREATE, ALTER, TRUNCATE, DROP, UNDROP and PURGE. */
 final class DefinitionParser {
   private static final Set<String> CONSTRAINTS =
       Keywords.words("default unique check references foreign constraint generated collate");
@@ -49,7 +49,8 @@ final class DefinitionParser {
     }
     if (tokens.accept("drop", "table")) {
       boolean ifExists = tokens.accept("if", "exists");
-      return new Definition.DropTable(onlyTable("DROP TABLE"), ifExists, cascade());
+      return new Definition.DropTable(
+          onlyTable("DROP TABLE"), ifExists, cascade(), tokens.accept("purge"));
     }
     boolean orReplace = tokens.accept("create", "or", "replace", "view");
     if (orReplace || tokens.accept("create", "view")) {
@@ -67,7 +68,14 @@ final class DefinitionParser {
       TableName table = onlyTable("TRUNCATE");
       // No table refers to another's rows, so both rules mean the same.
       var _ = cascade();
-      return new Definition.TruncateTable(table);
+      return new Definition.TruncateTable(table, tokens.accept("purge"));
+    }
+    if (tokens.accept("undrop", "table")) {
+      return new Definition.UndropTable(
+          tokens.tableName(), tokens.accept("as") ? tokens.name() : null);
+    }
+    if (tokens.accept("purge", "table")) {
+      return new Definition.PurgeTable(tokens.tableName());
     }
     if (!tokens.peek(1).isName()) {
       throw tokens.peek(1).unexpected();

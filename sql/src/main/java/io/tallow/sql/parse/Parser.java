@@ -74,7 +74,8 @@ public final class Parser {
           case "copy" -> new CopyParser(tokens).parse();
           case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();
           case "explain" -> explain(tokens);
-          case "create", "alter", "drop", "truncate" -> new DefinitionParser(tokens).parse();
+          case "create", "alter", "drop", "truncate", "undrop", "purge" ->
+              new DefinitionParser(tokens).parse();
           default -> new CommandParser(tokens).parse();
         };
     tokens.expectEnd();

@@ -2,6 +2,7 @@ package io.tallow.sql.syntax;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog. Options are kept as text, by their lower-case names. */
 public sealed interface Definition extends Statement {
@@ -22,9 +23,14 @@ public sealed interface Definition extends Statement {
 
   record AlterTable(TableName name, List<Action> actions, boolean ifExists) implements Definition {}
 
-  record TruncateTable(TableName name) implements Definition {}
+  record TruncateTable(TableName name, boolean purge) implements Definition {}
 
-  record DropTable(TableName name, boolean ifExists, boolean cascade) implements Definition {}
+  record UndropTable(TableName name, @Nullable Name newName) implements Definition {}
+
+  record PurgeTable(TableName name) implements Definition {}
+
+  record DropTable(TableName name, boolean ifExists, boolean cascade, boolean purge)
+      implements Definition {}
 
   /** The text is that of the query. */
   record CreateView(TableName name, List<Name> columns, Query query, String text, boolean orReplace)

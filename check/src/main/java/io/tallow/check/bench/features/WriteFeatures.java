@@ -78,7 +78,7 @@ final class WriteFeatures {
       }
       session.report(feature, send(table, rows, rowsARequest, encoder), rows);
       session.requireRows(table, feature.contains("Prometheus") ? "value" : "watts", rows);
-      session.execute("DROP TABLE " + table);
+      session.execute("DROP TABLE " + table + " PURGE");
     }
   }
 

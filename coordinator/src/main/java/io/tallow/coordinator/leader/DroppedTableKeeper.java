@@ -1,0 +1,61 @@
+package io.tallow.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.coordinator.procedures.ParkTable;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Dropped;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.Database;
+import io.tallow.procedure.Procedure;
+import io.tallow.wire.WitnessedClock;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Has dropped tables parked, and forgets them once their database's window has passed. */
+final class DroppedTableKeeper {
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /** Each parking flushes, so a burst of drops takes its turns. */
+  private static final int PARKINGS_AT_ONCE = 32;
+
+  private final Workspace workspace;
+
+  DroppedTableKeeper(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  void start() {
+    workspace.term().every(PERIOD, this::sweep);
+  }
+
+  private void sweep() {
+    Set<Long> parking = new HashSet<>();
+    for (Procedure<Task> procedure : workspace.ledger().unfinished()) {
+      if (procedure.step() instanceof ParkTable(long tableId)) {
+        parking.add(tableId);
+      }
+    }
+    // One wrong clock must not end a window early.
+    long now = workspace.context().expiryTime();
+    Catalog catalog = workspace.state().catalog();
+    for (Database database : catalog.databases()) {
+      long window = database.options().undropWindow().toNanos();
+      for (Table table : catalog.droppedOf(database.id())) {
+        Dropped dropped = requireNonNull(table.dropped());
+        if (window == 0 || (now != WitnessedClock.UNKNOWN && now - dropped.atNanos() > window)) {
+          if (!workspace.entryIsFull()) {
+            workspace.change(new Change.TableRemoved(table.id()));
+          }
+        } else if (!dropped.parked()
+            && parking.size() < PARKINGS_AT_ONCE
+            && parking.add(table.id())) {
+          workspace.executor().submit(ParkTable.of(table));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Dropped;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The dropped and truncated tables that one database keeps for UNDROP. */
+record DroppedTables(Context context, long databaseId) {
+  List<Table> all() {
+    return context.catalog().droppedOf(databaseId);
+  }
+
+  /**
+   * Those that had this name, or were truncated from the table that has it now. The oldest first.
+   */
+  List<Table> under(String name) {
+    Table live = context.catalog().findTable(databaseId, name);
+    return all().stream()
+        .filter(kept ->
+            kept.schema().name().equals(name) || (live != null && origin(kept) == live.id()))
+        .toList();
+  }
+
+  /** Refuses a change that would keep one table too many. */
+  void requireRoom(boolean purge) {
+    if (keeps(purge)) {
+      long regions =
+          all().stream().mapToLong(kept -> context.regions().ofTable(kept.id()).size()).sum();
+      CatalogLimits.checkCount(
+          "regions of dropped tables (free some with PURGE)", regions, CatalogLimits.KEPT_REGIONS);
+    }
+  }
+
+  /** Takes a table's visible regions from it, to be kept or removed. They must be marked (S6). */
+  List<Change> takeRegions(TableSchema table, boolean truncated, boolean purge) {
+    List<Change> changes = new ArrayList<>();
+    long keptId = context.state().nextId();
+    if (keeps(purge)) {
+      // A leader whose clock is behind must not shorten the window.
+      long now = Math.max(context.wallNanos(), context.expiryTime());
+      changes.add(
+          new Change.TableKept(
+              SchemaEditor.heirOf(table, keptId, table.name()),
+              new Dropped(now, truncated ? table.id() : 0, false)));
+      changes.addAll(truncated ? List.of() : follow(table.id(), keptId));
+    }
+    for (Region region : visibleRegions(context, table.id())) {
+      changes.add(
+          keeps(purge)
+              ? new Change.RegionTransferred(region.id(), keptId)
+              : new Change.RegionRemoved(region.id()));
+    }
+    return changes;
+  }
+
+  /** A table's truncations can still be undone when it has come back under another id. */
+  List<Change> follow(long oldId, long newId) {
+    List<Change> changes = new ArrayList<>();
+    for (Table kept : all()) {
+      Dropped dropped = requireNonNull(kept.dropped());
+      if (dropped.truncatedFrom() == oldId) {
+        changes.add(
+            new Change.TableKept(
+                kept.schema(), new Dropped(dropped.atNanos(), newId, dropped.parked())));
+      }
+    }
+    return changes;
+  }
+
+  static long origin(Table kept) {
+    return requireNonNull(kept.dropped()).truncatedFrom();
+  }
+
+  static List<Region> visibleRegions(Context context, long tableId) {
+    return context.regions().ofTable(tableId).stream().filter(region -> !region.hidden()).toList();
+  }
+
+  static TallowException none(String name) {
+    return new TallowException(
+        ErrorCode.UNKNOWN_TABLE,
+        "nothing is kept of a table \"" + name + "\"; see system.dropped_tables");
+  }
+
+  private boolean keeps(boolean purge) {
+    return !purge && !context.catalog().database(databaseId).options().undropWindow().isZero();
+  }
+}

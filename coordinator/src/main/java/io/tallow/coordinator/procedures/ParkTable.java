@@ -1,0 +1,51 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Dropped;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.coordinator.state.Tenure;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Flushes the regions of a dropped table and takes them from their owners, so that keeping them
+ * needs no memory and holds back no log. The drop itself has not waited for this.
+ */
+public record ParkTable(long tableId) implements Task.First {
+  public static final String TYPE = "park_table";
+
+  public static Submission<Task> of(Table kept) {
+    return Submission.system(
+        TYPE, "dropped table " + kept.id(), List.of(), new ParkTable(kept.id()));
+  }
+
+  @Override
+  public Outcome<Task, Change> run(Context context) {
+    return owned(context).isEmpty()
+        ? park(context)
+        : RegionSteps.whenAtRest(context, () -> owned(context), this, _ -> park(context));
+  }
+
+  private List<Region> owned(Context context) {
+    return context.regions().ofTable(tableId).stream()
+        .filter(region -> region.lease() != Tenure.NO_OWNER)
+        .toList();
+  }
+
+  private Outcome<Task, Change> park(Context context) {
+    Table table = context.catalog().findTable(tableId);
+    Dropped dropped = table == null ? null : table.dropped();
+    if (table == null || dropped == null) {
+      return context.done();
+    }
+    List<Change> changes = new ArrayList<>();
+    owned(context).forEach(region -> changes.add(new Change.RegionParked(region.id())));
+    changes.add(
+        new Change.TableKept(
+            table.schema(), new Dropped(dropped.atNanos(), dropped.truncatedFrom(), true)));
+    return context.done(changes);
+  }
+}

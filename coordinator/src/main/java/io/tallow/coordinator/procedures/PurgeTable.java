@@ -1,0 +1,30 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.SchemaChange;
+import io.tallow.procedure.Outcome;
+import java.util.List;
+
+/**
+ * Forgets what is kept under a name. Disk nodes delete the data once they find that no region has
+ * it.
+ */
+record PurgeTable(SchemaChange.PurgeTable request) implements Task.First {
+  @Override
+  public String name() {
+    return "plan";
+  }
+
+  @Override
+  public Outcome<Task, Change> run(Context context) {
+    List<Table> kept =
+        new DroppedTables(context, context.catalog().database(request.database()).id())
+            .under(request.table());
+    if (kept.isEmpty()) {
+      throw DroppedTables.none(request.table());
+    }
+    return context.done(
+        kept.stream().<Change>map(table -> new Change.TableRemoved(table.id())).toList());
+  }
+}

@@ -1,0 +1,186 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives parked regions owners again, in a new table or in the one that was truncated. That one must
+ * still be empty, and only its release can show that it stays so until the commit.
+ */
+sealed interface UndropTable extends Task {
+  /** {@code intoId} is the table that was truncated, or 0 for a new one of that name. */
+  record Job(long keptId, long intoId, String name) {
+    Table kept(Context context) {
+      Table kept = context.catalog().findTable(keptId);
+      if (kept == null) {
+        throw DroppedTables.none(name);
+      }
+      return kept;
+    }
+
+    List<Region> newRegions(Context context) {
+      return DroppedTables.visibleRegions(context, intoId);
+    }
+
+    void requireEmpty(boolean empty) {
+      if (!empty) {
+        throw taken(name, "has new rows");
+      }
+    }
+  }
+
+  record Plan(SchemaChange.UndropTable request) implements UndropTable, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      long databaseId = context.catalog().database(request.database()).id();
+      List<Table> all = new DroppedTables(context, databaseId).under(request.table());
+      if (all.isEmpty()) {
+        throw DroppedTables.none(request.table());
+      }
+      Table kept = all.getLast();
+      String name = requireNonNullElse(request.newName(), request.table());
+      Table live = context.catalog().findTable(databaseId, name);
+      if (live != null && (request.newName() != null || DroppedTables.origin(kept) != live.id())) {
+        throw taken(name, "already exists");
+      }
+      if (!requireNonNull(kept.dropped()).parked()) {
+        return context.waitOn(
+            context.regions().ofTable(kept.id()).getFirst().id(),
+            "the last flush of the dropped table");
+      }
+      Job job = new Job(kept.id(), live == null ? 0 : live.id(), name);
+      return context.next(live == null ? new Commit(job) : new CheckEmpty(job));
+    }
+  }
+
+  /** A table that is in use is found out here, without a pause in its service. */
+  record CheckEmpty(Job job) implements UndropTable, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Region> regions = job.newRegions(context);
+      return context.whenConfirmed(
+          regions,
+          () ->
+              RegionSteps.askAll(
+                  context,
+                  regions,
+                  "keys",
+                  RegionRequest.SampleKeys::new,
+                  samples -> {
+                    job.requireEmpty(samples.stream().allMatch(sample -> sample.keys().isEmpty()));
+                    return context.next(new Swap(job));
+                  }));
+    }
+  }
+
+  record Swap(Job job) implements UndropTable, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return RegionSteps.whenAtRest(
+          context,
+          () -> job.newRegions(context),
+          this,
+          replies -> {
+            job.requireEmpty(replies.stream().allMatch(RegionRequest.HandedDown::empty));
+            return swap(context);
+          });
+    }
+
+    private Outcome<Task, Change> swap(Context context) {
+      TableSchema old = context.catalog().table(job.intoId()).schema();
+      long expiredBefore =
+          Math.max(old.expiredBefore(), job.kept(context).schema().expiredBefore());
+      List<Change> changes = new ArrayList<>();
+      context
+          .regions()
+          .ofTable(old.id())
+          .forEach(region -> changes.add(new Change.RegionRemoved(region.id())));
+      changes.add(new Change.TableTruncated(old.id()));
+      changes.add(
+          new Change.TableAltered(
+              SchemaEditor.supersede(old).withExpiry(old.ttlNanos(), expiredBefore)));
+      return reopen(context, job, old.id(), changes);
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(job.intoId());
+    }
+  }
+
+  record Commit(Job job) implements UndropTable, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      TableSchema kept = job.kept(context).schema();
+      CatalogLimits.checkCount(
+          "tables in a database",
+          context.catalog().countTablesOf(kept.databaseId()) + 1L,
+          CatalogLimits.TABLES);
+      CatalogLimits.checkRoom(context.state(), context.regions().ofTable(kept.id()).size());
+      TableSchema table = SchemaEditor.heirOf(kept, context.state().nextId(), job.name());
+      List<Change> changes =
+          new ArrayList<>(
+              List.of(new Change.TablePrepared(table), new Change.TableShown(table.id())));
+      changes.addAll(new DroppedTables(context, kept.databaseId()).follow(kept.id(), table.id()));
+      return reopen(context, job, table.id(), changes);
+    }
+  }
+
+  /** An order to release cannot be taken back, so the regions open again under new epochs. */
+  record Rollback(long tableId) implements UndropTable, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      for (Region region : DroppedTables.visibleRegions(context, tableId)) {
+        if (region.tenure().goal() == RegionSpec.Goal.RELEASE) {
+          return region.tenure().releasedAt() == null
+              ? context.waitOn(region.id(), "release of region " + region.id())
+              : RegionSteps.reopen(context, region, this);
+        }
+      }
+      return context.done();
+    }
+  }
+
+  /** The commit point, with the changes that make the table ready for the regions. */
+  private static Outcome<Task, Change> reopen(
+      Context context, Job job, long tableId, List<Change> changes) {
+    List<Region> regions = context.regions().ofTable(job.keptId());
+    OwnerChooser owners = context.owners(regions.size());
+    if (owners == null) {
+      return context.waitForNodes("a storage node");
+    }
+    for (Region region : regions) {
+      changes.add(new Change.RegionTransferred(region.id(), tableId));
+      changes.add(
+          new Change.RegionFilled(
+              region.id(),
+              region.contents().manifest(),
+              owners.choose(region.group()),
+              region.epoch() + 1));
+      changes.add(new Change.RegionShown(region.id()));
+    }
+    changes.add(new Change.TableRemoved(job.keptId()));
+    return context.next(new AlterTable.Publish(tableId), changes);
+  }
+
+  private static TallowException taken(String name, String why) {
+    return new TallowException(
+        ErrorCode.DUPLICATE_TABLE,
+        "table \"%s\" %s; bring the old rows back beside it, with UNDROP TABLE ... AS another_name"
+            .formatted(name, why));
+  }
+}

@@ -20,6 +20,8 @@ final class EntropyTable {
   private static final int FIELD_WIDTH_BITS = 6;
   private static final int AS_ESCAPE = 0xFF;
   private static final int ESCAPED = 1 << 30;
+  private static final int RAW_BITS = 63 << 6;
+  private static final int WHOLE_TOKENS = 16;
   private static final AtomicReferenceArray<@Nullable EntropyTable> BUILT =
       new AtomicReferenceArray<>(Distribution.COUNT);
 
@@ -35,6 +37,9 @@ final class EntropyTable {
   /** By state, from the lowest bit: state bits (6), raw bits (6), top bits (4), next state (10). */
   private final int[] steps = new int[SLOTS];
 
+  /** Whether nearly all residuals are so small that their tokens say all of them. */
+  private final boolean isNarrow;
+
   private EntropyTable(int id) {
     int[] slotCounts = Distribution.slotCounts(id);
     int[] firstSlots = new int[Distribution.TOKENS];
@@ -47,6 +52,7 @@ final class EntropyTable {
       int rawBits = coded == Distribution.ESCAPE ? AS_ESCAPE : Distribution.rawBits(coded);
       encodings[token] = (long) toStateBits << 32 | (long) toNextState << 8 | rawBits;
     }
+    isNarrow = Arrays.stream(slotCounts, 0, WHOLE_TOKENS).sum() >= SLOTS - SLOTS / 64;
     int[] seen = new int[Distribution.TOKENS];
     for (int state = 0; state < SLOTS; state++) {
       int token = tokenOfState[state];
@@ -145,11 +151,29 @@ final class EntropyTable {
     long chainMask = reconstruction.chainMask();
     int position = SLOT_BITS;
     int state = (int) Bits.peek(bytes, start, 0);
+    boolean smallSteps = isNarrow && chainMask != 0 && factor == 1 && center == 0;
     for (int i = to - 1; i >= from; i--) {
+      // Small steps need only their states' bits, and one read has those of four.
+      while (smallSteps && i - 4 >= from) {
+        long bits = Bits.peek(bytes, start, position);
+        int first = table[state & (table.length - 1)];
+        int second = table[after(first, bits) & (table.length - 1)];
+        int third = table[after(second, bits >>>= first) & (table.length - 1)];
+        int fourth = table[after(third, bits >>>= second) & (table.length - 1)];
+        if (((first | second | third | fourth) & (ESCAPED | RAW_BITS)) != 0) {
+          break;
+        }
+        state = after(fourth, bits >>> third);
+        position += (first + second + third + fourth) & 63;
+        values[i] = base -= smallValue(first);
+        values[i - 1] = base -= smallValue(second);
+        values[i - 2] = base -= smallValue(third);
+        values[i - 3] = base -= smallValue(fourth);
+        i -= 4;
+      }
       int step = table[state & (table.length - 1)];
       long window = Bits.peek(bytes, start, position);
-      // Shifts use only the low six bits of their count, which is how the fields are laid out.
-      state = (step >>> 16) + (int) (window & ~(-1L << step));
+      state = after(step, window);
       int rawBits = (step >>> 6) & 63;
       long zigzag =
           (long) ((step >>> 12) & 15) << rawBits | ((window >>> step) & ~(-1L << rawBits));
@@ -163,5 +187,14 @@ final class EntropyTable {
       values[i] = base - difference;
       base -= difference & chainMask;
     }
+  }
+
+  /** Shifts use only the low six bits of their count, which is how the fields are laid out. */
+  private static int after(int step, long bits) {
+    return (step >>> 16) + (int) (bits & ~(-1L << step));
+  }
+
+  private static int smallValue(int step) {
+    return ((step >>> 13) & 7) ^ ((step << 19) >> 31);
   }
 }

@@ -27,10 +27,22 @@ final class LatestIndex {
   /** Fewer series are read from the objects in a few microseconds. */
   private static final int FEWEST_SERIES = 200;
 
+  /** Unless they lie in so many blocks, as those of many objects or fields do. */
+  private static final int FEWEST_BLOCKS = 128;
+
   private final Cache<Key, Entry> entries;
 
+  /**
+   * Names a slice again in later scans.
+   *
+   * @param cutAt its last time if a later slice goes on from there, or else the greatest long
+   */
   private record Key(
-      long region, KeyRange keys, List<ScanPlan.TagFilter> filters, IntArrayList fields) {}
+      long region,
+      KeyRange keys,
+      long cutAt,
+      List<ScanPlan.TagFilter> filters,
+      IntArrayList fields) {}
 
   /**
    * Never changes once made.
@@ -40,7 +52,13 @@ final class LatestIndex {
    * @param marks how far into each of the first memtables it reaches
    */
   private record Entry(
-      long version, long minTime, long maxTime, int[] marks, LatestRows rows, long heapBytes) {
+      long version,
+      long minTime,
+      long maxTime,
+      int[] marks,
+      LatestRows rows,
+      long heapBytes,
+      boolean isWorthKeeping) {
     boolean isStartFor(Slice slice) {
       List<MemtableView> memtables = slice.view().memtables();
       return version == slice.view().stamp().version()
@@ -57,11 +75,11 @@ final class LatestIndex {
 
   /** One scan's use of the index. It holds on to the entries that it finds. */
   final class Reader {
-    private final List<ScanPlan.TagFilter> filters;
+    private final ScanPlan plan;
     private final Map<Slice, Entry> found = Collections.synchronizedMap(new IdentityHashMap<>());
 
-    private Reader(List<ScanPlan.TagFilter> filters) {
-      this.filters = filters;
+    private Reader(ScanPlan plan) {
+      this.plan = plan;
     }
 
     /** Returns the slice to read in place of this one: without its objects, if they are indexed. */
@@ -83,7 +101,7 @@ final class LatestIndex {
       Key key = keyOf(slice);
       Entry entry = found.remove(slice);
       if (entry == null) {
-        entry = readStored(slice, series);
+        entry = readStored(slice, series, key.cutAt);
         keepIfWhole(key, entry, slice.selection());
       }
       return bringUpToDate(key, entry, slice.view(), slice.selection());
@@ -92,12 +110,14 @@ final class LatestIndex {
     private Key keyOf(Slice slice) {
       Selection selection = slice.selection();
       IntArrayList fields = IntArrayList.wrap(selection.fields());
-      return new Key(slice.view().stamp().region(), selection.keys(), filters, fields);
+      long cutAt = selection.maxTime() < plan.maxTime() ? selection.maxTime() : Long.MAX_VALUE;
+      return new Key(
+          slice.view().stamp().region(), selection.keys(), cutAt, plan.tagFilters(), fields);
     }
   }
 
-  Reader reader(List<ScanPlan.TagFilter> filters) {
-    return new Reader(filters);
+  Reader reader(ScanPlan plan) {
+    return new Reader(plan);
   }
 
   private List<LatestRows> bringUpToDate(
@@ -109,7 +129,7 @@ final class LatestIndex {
       MemtableView memtable = view.memtables().get(i);
       int seen = i < entry.marks.length ? entry.marks[i] : MemtableView.START;
       marks[i] = memtable.mark();
-      maxTime = Math.max(maxTime, memtable.extent().maxTime());
+      maxTime = Math.max(maxTime, Math.min(key.cutAt, memtable.extent().maxTime()));
       if (seen < marks[i]) {
         changes.add(memtable.openWrittenSince(seen, selection));
       }
@@ -122,7 +142,14 @@ final class LatestIndex {
     if (others.size() == 0) {
       keepIfWhole(
           key,
-          new Entry(entry.version, selection.minTime(), maxTime, marks, known, entry.heapBytes),
+          new Entry(
+              entry.version,
+              selection.minTime(),
+              maxTime,
+              marks,
+              known,
+              entry.heapBytes,
+              entry.isWorthKeeping),
           selection);
     }
     return List.of(known, others);
@@ -130,12 +157,12 @@ final class LatestIndex {
 
   /** A scan that ends before the newest row has not seen the last values. */
   private void keepIfWhole(Key key, Entry entry, Selection selection) {
-    if (entry.maxTime <= selection.maxTime() && entry.rows.size() >= FEWEST_SERIES) {
+    if (entry.maxTime <= selection.maxTime() && entry.isWorthKeeping) {
       entries.put(key, entry);
     }
   }
 
-  private static Entry readStored(Slice slice, SeriesMerger series) {
+  private static Entry readStored(Slice slice, SeriesMerger series, long cutAt) {
     LatestRows rows = new LatestRows(slice.selection());
     Samples[] scratch = rows.newScratch();
     series.dropUnflushed();
@@ -144,10 +171,16 @@ final class LatestIndex {
     }
     long maxTime = Long.MIN_VALUE;
     for (StoredObject object : slice.view().manifest().objects()) {
-      maxTime = Math.max(maxTime, object.extent().maxTime());
+      maxTime = Math.max(maxTime, Math.min(cutAt, object.extent().maxTime()));
     }
     long version = slice.view().stamp().version();
     return new Entry(
-        version, slice.selection().minTime(), maxTime, new int[0], rows, rows.heapBytes());
+        version,
+        slice.selection().minTime(),
+        maxTime,
+        new int[0],
+        rows,
+        rows.heapBytes(),
+        rows.size() >= FEWEST_SERIES || series.statistics().blocks() >= FEWEST_BLOCKS);
   }
 }

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,10 +50,16 @@ final class LatestRows {
     Vector decode(int tagId) {
       @Nullable String[] values = new String[keys.size()];
       TextReader reader = new TextReader();
+      // One object for each value keeps a tag with few of them in the processor's cache.
+      Map<String, String> distinct = new HashMap<>();
       for (int i = 0; i < values.length; i++) {
         ByteSource tagSet = new ByteSource(tagSets.array(), starts.getInt(i));
         int length = SeriesKey.findTag(tagSet, starts.getInt(i + 1) - starts.getInt(i), tagId);
-        values[i] = length < 0 ? null : reader.read(tagSet.array(), tagSet.position(), length);
+        values[i] =
+            length < 0
+                ? null
+                : distinct.computeIfAbsent(
+                    reader.read(tagSet.array(), tagSet.position(), length), text -> text);
       }
       return new Vector.Texts(values, values.length);
     }

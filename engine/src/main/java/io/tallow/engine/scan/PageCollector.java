@@ -43,6 +43,9 @@ final class PageCollector extends SeriesCollector {
   @Override
   boolean addWindow(SeriesMerger series) {
     Rows rows = window(series).filtered();
+    if (rows.size() == 0) {
+      return true;
+    }
     int taken = page.add(rows, (int) (pageRows - page.size()), pageBytes);
     account();
     if (taken < rows.size()) {

@@ -51,7 +51,7 @@ final class Scan {
     this.allotment = allotment;
     this.summaries = summaries;
     columns = new ScanColumns(plan);
-    lastValues = latest.reader(plan.tagFilters());
+    lastValues = latest.reader(plan);
     // The slices that its workers hold at once must leave room for the answer.
     this.parallelism =
         Math.clamp(allotment.memory().largest() / (3 * allotment.pieceBytes()), 1, parallelism);

@@ -1,5 +1,6 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -71,7 +72,10 @@ abstract sealed class SeriesCollector extends Collector
   final SliceWalk.Progress addAll(Slice slice, SeriesMerger series, Turn turn) {
     if (!isInSlice) {
       isInSlice = true;
-      series.limitWindows(WINDOW_CELLS / Math.max(1, buffers.length));
+      int rows = WINDOW_CELLS / Math.max(1, buffers.length);
+      // Other fields are decoded only in windows where the filter finds a row.
+      boolean skipsChunks = columns.plan.rowFilter() != null && buffers.length > 2;
+      series.limitWindows(skipsChunks ? Math.min(rows, RunWriter.CHUNK_ROWS) : rows);
       startSlice(slice);
     }
     Expression filter = columns.plan.seriesFilter();

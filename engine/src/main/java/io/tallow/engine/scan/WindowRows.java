@@ -38,8 +38,7 @@ final class WindowRows implements Rows {
     }
     int field = columns.fieldOf(id);
     if (field < 0) {
-      return new Expression.Constant(ValueType.TEXT, null, tags.column(id).values()[0])
-          .repeat(size());
+      return tag(id, size());
     }
     Vector vector = fields[field];
     if (vector == null) {
@@ -48,6 +47,18 @@ final class WindowRows implements Rows {
       fields[field] = vector;
     }
     return vector;
+  }
+
+  private Vector tag(int id, int count) {
+    return new Expression.Constant(ValueType.TEXT, null, tags.column(id).values()[0]).repeat(count);
+  }
+
+  @Override
+  public Rows subset(int[] rows) {
+    return rows.length == size()
+        ? this
+        : Rows.of(
+            rows.length, id -> columns.isTag(id) ? tag(id, rows.length) : column(id).take(rows));
   }
 
   /** Returns the rows that pass the plan's row filter. */

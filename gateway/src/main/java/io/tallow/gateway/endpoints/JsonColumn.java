@@ -12,6 +12,7 @@ import io.tallow.model.expression.Vector;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,7 @@ final class JsonColumn {
 
   private static final int LONGEST_ESCAPE = "\\u0000".length();
   private static final int THOUSAND = 1000;
+  private static final int FEWEST_REPEATS = 4;
 
   /** Below this, two numbers with three decimals are never the same double. */
   private static final double SHORT_DECIMAL_LIMIT = 1e12;
@@ -62,6 +64,9 @@ final class JsonColumn {
   private long day = Long.MIN_VALUE;
   private long dateHead;
   private int dateTail;
+  private @Nullable String lastText;
+  private byte @Nullable [] lastBytes;
+  private int repeats;
 
   JsonColumn(ValueType type, Vector vector) {
     this.isSpelled = !DIRECT.contains(type);
@@ -128,17 +133,30 @@ final class JsonColumn {
       if (text == null) {
         return copy(NULL, out, at);
       }
-      return isSpelled ? copy(text.getBytes(UTF_8), out, at) : writeText(text, out, at);
+      return isSpelled ? copy(text.getBytes(UTF_8), out, at) : writeRepeating(text, out, at);
     }
     long value = ((Vector.Longs) vector).values()[row];
     return type == ValueType.TIMESTAMP ? writeTime(value, out, at) : writeInteger(value, out, at);
+  }
+
+  /** A tag repeats all through its series, so a text is kept encoded once it comes again. */
+  @SuppressWarnings("ReferenceEquality")
+  private int writeRepeating(String text, byte[] out, int at) {
+    if (text == lastText && lastBytes != null) {
+      return copy(lastBytes, out, at);
+    }
+    int end = writeText(text, out, at);
+    repeats = text == lastText ? repeats + 1 : 0;
+    lastBytes = repeats < FEWEST_REPEATS ? null : Arrays.copyOfRange(out, at, end);
+    lastText = text;
+    return end;
   }
 
   private int writeInteger(long value, byte[] out, int at) {
     return switch (type) {
       case BOOLEAN -> copy(value != 0 ? TRUE : FALSE, out, at);
       case UNSIGNED -> copy(Long.toUnsignedString(value).getBytes(US_ASCII), out, at);
-      default -> NumberOutput.outputLong(value, out, at);
+      default -> value >= 0 ? writeWhole(value, out, at) : NumberOutput.outputLong(value, out, at);
     };
   }
 

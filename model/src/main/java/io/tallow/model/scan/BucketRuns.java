@@ -40,9 +40,9 @@ final class BucketRuns {
 
   /** Sampling is regular, so the run is about as long as the one before. */
   private int endOfBucket(long[] times, int from, int guess, long start, long width) {
-    int end = guess < rowCount && within(times[guess], start, width) ? guess + 1 : from + 1;
-    if (guess - 1 > end && guess <= rowCount && within(times[guess - 1], start, width)) {
-      end = guess;
+    int end = Math.min(guess + 1, rowCount);
+    while (end > from + 1 && !within(times[end - 1], start, width)) {
+      end--;
     }
     while (end < rowCount && within(times[end], start, width)) {
       end++;
@@ -78,9 +78,17 @@ final class BucketRuns {
     if (samples.size == rowCount) {
       return ends[run];
     }
-    int end = from;
-    while (end < samples.size && within(samples.times[end], buckets[run], bucket.width())) {
-      end++;
+    // The search starts at whichever end of the run is likely to be nearer.
+    int rows = ends[run] - (run == 0 ? 0 : ends[run - 1]);
+    int end = Math.min(samples.size, from + rows);
+    if (2 * samples.size < rowCount) {
+      for (end = from;
+          end < samples.size && within(samples.times[end], buckets[run], bucket.width()); ) {
+        end++;
+      }
+    }
+    while (end > from && !within(samples.times[end - 1], buckets[run], bucket.width())) {
+      end--;
     }
     return end;
   }

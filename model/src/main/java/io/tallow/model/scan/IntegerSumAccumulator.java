@@ -29,16 +29,33 @@ final class IntegerSumAccumulator extends Accumulator {
   void add(int group, Samples samples, int from, int to) {
     int cell = group * (1 + words);
     cells[cell] += to - from;
+    if (words == 2) {
+      addValues(cell, samples.numbers, from, to);
+    } else {
+      addSquares(cell, samples.numbers, from, to);
+    }
+  }
+
+  /** The halves of the values are summed apart, so that the loop has no carry. */
+  private void addValues(int cell, long[] numbers, int from, int to) {
+    long low = 0;
+    long high = 0;
+    long negatives = 0;
     for (int i = from; i < to; i++) {
-      long value = samples.numbers[i];
-      long sign = (value >> 63) & signMask;
-      if (words == 2) {
-        cells[cell + 1] += sign + addWord(cell + 2, value);
-      } else {
-        long size = (value ^ sign) - sign;
-        long high = Math.unsignedMultiplyHigh(size, size) + addWord(cell + 3, size * size);
-        cells[cell + 1] += addWord(cell + 2, high);
-      }
+      low += numbers[i] & 0xFFFF_FFFFL;
+      high += numbers[i] >>> Integer.SIZE;
+      negatives += numbers[i] >>> 63;
+    }
+    int carries = addWord(cell + 2, low) + addWord(cell + 2, high << Integer.SIZE);
+    cells[cell + 1] += (high >>> Integer.SIZE) + carries - (negatives & signMask);
+  }
+
+  private void addSquares(int cell, long[] numbers, int from, int to) {
+    for (int i = from; i < to; i++) {
+      long sign = (numbers[i] >> 63) & signMask;
+      long size = (numbers[i] ^ sign) - sign;
+      long high = Math.unsignedMultiplyHigh(size, size) + addWord(cell + 3, size * size);
+      cells[cell + 1] += addWord(cell + 2, high);
     }
   }
 

@@ -143,6 +143,23 @@ class PushdownTest {
   }
 
   @Test
+  void aBucketThatAnotherImpliesIsNoKeyOfTheScan() {
+    client.backend.add(1, "a", "t01", 1.0);
+    client.backend.add(2, "a", "t01", 2.0);
+    assertThat(
+            client.run(
+                """
+                SELECT extract(minute FROM hour), count(*) FROM (VALUES ('a'), ('b')) v (f) JOIN
+                (SELECT farm, date_trunc('hour', time) AS hour, date_trunc('minute', time), avg(power) FROM fleet GROUP BY 1, 2, 3 ORDER BY 4) s
+                ON farm = f GROUP BY 1\
+                """))
+        .containsExactly("0|2");
+    ScanPlan scan = client.backend.scans.getLast();
+    assertThat(scan.tagFilters()).hasSize(1);
+    assertThat(((ScanPlan.Groups) scan.output()).keys()).hasSize(2);
+  }
+
+  @Test
   void anOrderWithALimitLetsTheScanCutRows() {
     var rows =
         (ScanPlan.RawRows)

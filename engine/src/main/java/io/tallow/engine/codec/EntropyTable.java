@@ -151,7 +151,7 @@ final class EntropyTable {
     long chainMask = reconstruction.chainMask();
     int position = SLOT_BITS;
     int state = (int) Bits.peek(bytes, start, 0);
-    boolean smallSteps = isNarrow && chainMask != 0 && factor == 1 && center == 0;
+    boolean smallSteps = isNarrow && chainMask != 0;
     for (int i = to - 1; i >= from; i--) {
       // Small steps need only their states' bits, and one read has those of four.
       while (smallSteps && i - 4 >= from) {
@@ -165,10 +165,10 @@ final class EntropyTable {
         }
         state = after(fourth, bits >>> third);
         position += (first + second + third + fourth) & 63;
-        values[i] = base -= smallValue(first);
-        values[i - 1] = base -= smallValue(second);
-        values[i - 2] = base -= smallValue(third);
-        values[i - 3] = base -= smallValue(fourth);
+        values[i] = base -= (smallValue(first) + center) * factor;
+        values[i - 1] = base -= (smallValue(second) + center) * factor;
+        values[i - 2] = base -= (smallValue(third) + center) * factor;
+        values[i - 3] = base -= (smallValue(fourth) + center) * factor;
         i -= 4;
       }
       int step = table[state & (table.length - 1)];

@@ -10,7 +10,7 @@ final class ChunkTimes {
 
   private final Decoders decoders;
   private final ByteSource headers = new ByteSource();
-  private final Samples decoded = new Samples(Samples.Holds.ONLY_TIMES);
+
   private int[] rowCounts = new int[1];
   private int[] timesStarts = new int[1];
   private long[] minTimes = new long[1];
@@ -38,7 +38,6 @@ final class ChunkTimes {
       timesStarts[chunk] = length == 0 ? EVENLY_SPACED : headers.skip(length);
     }
     count = chunkCount;
-    decoded.size = 0;
   }
 
   int count() {
@@ -60,7 +59,7 @@ final class ChunkTimes {
   }
 
   void choose(int chunk) {
-    decoded.size = chunk == chosen ? decoded.size : 0;
+
     chosen = chunk;
   }
 
@@ -127,6 +126,7 @@ final class ChunkTimes {
   }
 
   private Samples decode() {
+    Samples decoded = decoders.rowTimes(headers.array(), timesStarts[chosen]);
     if (decoded.size == 0) {
       int rows = rowCount();
       decoded.reserve(rows);

@@ -182,7 +182,9 @@ final class Scan {
   private List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
     WorkEstimate estimate = WorkEstimate.of(columns, tile.view(), objects, tile.selection());
     List<Slice> slices = new ArrayList<>();
-    for (KeyRange keys : keyRanges(tile.selection().keys())) {
+    List<KeyRange> ranges = keyRanges(tile.selection().keys());
+    boolean asOne = onlyKeys == null && ranges.size() > 1 && tile.areDense(ranges.size());
+    for (KeyRange keys : asOne ? List.of(tile.selection().keys()) : ranges) {
       slices.addAll(
           Slice.cut(tile.view(), objects, tile.selection().withKeys(keys), sliceCutter, estimate));
     }

@@ -89,11 +89,7 @@ final class SeriesFeeder {
     Samples samples = values instanceof Vector.Texts ? texts : numbers;
     samples.size = 0;
     samples.reserve(rowTimes.size);
-    for (int row = 0; row < rowTimes.size; row++) {
-      if (!values.isNull(row)) {
-        samples.add(rowTimes.times[row], values, row);
-      }
-    }
+    samples.addPresent(rowTimes.times, values);
     return samples;
   }
 }

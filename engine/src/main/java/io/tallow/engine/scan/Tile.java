@@ -2,6 +2,7 @@ package io.tallow.engine.scan;
 
 import io.tallow.engine.object.ObjectIndex;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public record Tile(RegionView view, List<StoredObject> objects, Selection selection)
     implements Piece {
+  private static final int SERIES_PER_VISIT = 32;
   private static final int MOST_OBJECTS = 128;
 
   /** An object whose index is at hand. */
@@ -69,5 +71,24 @@ public record Tile(RegionView view, List<StoredObject> objects, Selection select
       found.add(object.index().thenApply(index -> new Indexed(object, index)));
     }
     return Futures.all(found);
+  }
+
+  /**
+   * Tells whether so many ranges of its keys are better read as one, by stepping over the series
+   * between them. Each range costs a visit to every source.
+   */
+  boolean areDense(int ranges) {
+    double series = 0;
+    double visits = 0;
+    List<Extent> sources = new ArrayList<>();
+    objects.forEach(object -> sources.add(object.extent()));
+    view.memtables().forEach(memtable -> sources.add(memtable.extent()));
+    double span = (double) selection.keys().last() - selection.keys().first();
+    for (Extent source : sources) {
+      series += source.seriesCount();
+      visits +=
+          Math.clamp(ranges * ((double) source.lastKey() - source.firstKey()) / span, 0, ranges);
+    }
+    return series <= SERIES_PER_VISIT * visits;
   }
 }

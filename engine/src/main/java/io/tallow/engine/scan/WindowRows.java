@@ -58,7 +58,11 @@ final class WindowRows implements Rows {
     return rows.length == size()
         ? this
         : Rows.of(
-            rows.length, id -> columns.isTag(id) ? tag(id, rows.length) : column(id).take(rows));
+            rows.length,
+            id ->
+                id != columns.timeId() && columns.fieldOf(id) < 0
+                    ? tag(id, rows.length)
+                    : column(id).take(rows));
   }
 
   /** Returns the rows that pass the plan's row filter. */

@@ -27,10 +27,15 @@ final class Comparisons {
   }
 
   static Vector compare(Expression.Call call, Rows rows) {
-    Operands operands = new Operands(call, rows);
-    ValueType type = operands.type(0);
+    ValueType type = call.argument(0).type();
     IntPredicate holds = outcome(call.operation());
     long[] outcomes = {holds.test(-1) ? 1 : 0, holds.test(0) ? 1 : 0, holds.test(1) ? 1 : 0};
+    if (call.argument(1) instanceof Expression.Constant bound
+        && bound.hasValue()
+        && (type == ValueType.BIGINT || type == ValueType.DOUBLE)) {
+      return compare(Evaluator.evaluate(call.argument(0), rows), bound, outcomes);
+    }
+    Operands operands = new Operands(call, rows);
     if (type == ValueType.TEXT) {
       return operands.toLongs(row ->
           outcomes[
@@ -54,6 +59,34 @@ final class Comparisons {
       }
     }
     return new Vector.Longs(truth, operands.nulls(), truth.length);
+  }
+
+  /** Most filters are of this kind. Its loops have no branch, since values come in any order. */
+  private static Vector compare(Vector values, Expression.Constant bound, long[] outcomes) {
+    long[] truth = new long[values.size()];
+    long ifBelow = outcomes[0] ^ outcomes[1];
+    long ifAbove = outcomes[2] ^ outcomes[1];
+    long ifEqual = outcomes[1];
+    if (values instanceof Vector.Doubles doubles) {
+      long limit = ValueOrder.rank(bound.asDouble());
+      for (int row = 0; row < truth.length; row++) {
+        long rank = ValueOrder.rank(doubles.values()[row]);
+        truth[row] = ifEqual ^ (ifBelow & isLess(rank, limit)) ^ (ifAbove & isLess(limit, rank));
+      }
+    } else {
+      long limit = bound.asLong();
+      long[] longs = ((Vector.Longs) values).values();
+      for (int row = 0; row < truth.length; row++) {
+        truth[row] =
+            ifEqual ^ (ifBelow & isLess(longs[row], limit)) ^ (ifAbove & isLess(limit, longs[row]));
+      }
+    }
+    return new Vector.Longs(truth, values.nulls(), truth.length);
+  }
+
+  private static long isLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
   }
 
   static Vector in(Expression.Call call, Rows rows) {

@@ -72,6 +72,32 @@ public final class Samples {
     times[size++] = time;
   }
 
+  /** Appends those of a vector's values that are not null, within the reserved room. */
+  public void addPresent(long[] rowTimes, Vector values) {
+    boolean[] nulls = values.nulls();
+    int count = values.size();
+    int end = size;
+    switch (values) {
+      case Vector.Longs longs -> System.arraycopy(longs.values(), 0, numbers, end, count);
+      case Vector.Doubles doubles -> {
+        for (int row = 0; row < count; row++) {
+          numbers[end + row] = Double.doubleToRawLongBits(doubles.values()[row]);
+        }
+      }
+      case Vector.Texts strings -> System.arraycopy(strings.values(), 0, texts, end, count);
+    }
+    System.arraycopy(rowTimes, 0, times, end, count);
+    if (nulls == null) {
+      size += count;
+      return;
+    }
+    for (int row = 0, first = end; row < count; row++) {
+      set(end, this, first + row);
+      end += nulls[row] ? 0 : 1;
+    }
+    size = end;
+  }
+
   /** Overwrites one sample, within the reserved room. */
   public void set(int index, Samples source, int sourceIndex) {
     times[index] = source.times[sourceIndex];

@@ -60,6 +60,8 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
           value instanceof Column column && group.keys().get(column) instanceof Column key
               ? of(group.input(), key)
               : NONE;
+      case Node.Top top when top.offset() == 0 && top.count() == Node.NO_LIMIT ->
+          passed(top.input(), value);
       case Node.Top top -> passed(top.input(), value).reachedIf(top.partition().contains(value));
       case Node.Window window ->
           passed(window.input(), value).reachedIf(window.partition().contains(value));

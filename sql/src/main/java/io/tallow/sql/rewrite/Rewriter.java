@@ -21,6 +21,7 @@ record Rewriter(ColumnIds ids) {
   Projection rewrite(Projection query) {
     Projection result =
         apply(Inlining.apply(NeedlessSorts.apply(query)), new Decorrelation(ids)::apply);
+    result = apply(result, NestedBuckets::apply);
     result = apply(settle(result), new KnownRows(ids)::apply);
     result = settle(result);
     result = result.over(JoinOrder.apply(result.input()));

@@ -45,7 +45,21 @@ final class MinuteSummaries {
   private final Cache<Key, Reservation> firstScans =
       Caches.weighing(MOST_FIRST_SCANS_BYTES, _ -> FIRST_SCAN_BYTES);
 
-  private record Key(long region, long seriesKey, String aggregates) {}
+  /** The quick compiler does not inline the methods that a record would be given. */
+  private record Key(long region, long seriesKey, String aggregates) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key
+          && seriesKey == key.seriesKey
+          && region == key.region
+          && aggregates.equals(key.aggregates);
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(seriesKey + 31 * region) ^ aggregates.hashCode();
+    }
+  }
 
   /**
    * The times in which a selection can have rows, both included.

@@ -15,9 +15,9 @@ public final class Scanner {
   private final MinuteSummaries summaries;
   private final LatestIndex latest;
 
-  /** Besides the cache, summaries and last values may each take an eighth of its size. */
+  /** Besides the cache, summaries may take a third of its size, and last values an eighth. */
   public Scanner(int parallelism, long cacheBytes) {
-    summaries = new MinuteSummaries(cacheBytes / 8);
+    summaries = new MinuteSummaries(cacheBytes / 3);
     latest = new LatestIndex(cacheBytes / 8);
     this.parallelism = parallelism;
   }

@@ -96,7 +96,7 @@ abstract sealed class Accumulator
    * Adds a range of the groups of another state. Each goes to the group that {@code ownGroups} has
    * at its number.
    */
-  final void mergeAll(int[] ownGroups, ScanResult.State other, int from, int to) {
+  void mergeAll(int[] ownGroups, ScanResult.State other, int from, int to) {
     for (int i = from; i < to; i++) {
       if (other.cells()[i * width] > 0) {
         merge(ownGroups[i], other, i);

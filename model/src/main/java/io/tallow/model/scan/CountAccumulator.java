@@ -19,6 +19,17 @@ final class CountAccumulator extends Accumulator {
   }
 
   @Override
+  void mergeAll(int[] ownGroups, ScanResult.State other, int from, int to) {
+    long[] own = cells;
+    long[] theirs = other.cells();
+    for (int i = from; i < to; i++) {
+      if (theirs[i] > 0) {
+        own[ownGroups[i]] += theirs[i];
+      }
+    }
+  }
+
+  @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
     results.addLong(state.cells()[group]);
   }

@@ -69,6 +69,26 @@ final class DoubleSumAccumulator extends Accumulator {
     add(group, other.cells()[otherGroup * 2], toDouble(other.cells()[otherGroup * 2 + 1]));
   }
 
+  /** A query of a whole tenant merges sixty minutes of each of its series, mostly in this loop. */
+  @Override
+  void mergeAll(int[] ownGroups, ScanResult.State other, int from, int to) {
+    long[] own = cells;
+    long[] theirs = other.cells();
+    for (int i = from; i < to; i++) {
+      long count = theirs[i * 2];
+      if (count > 0) {
+        int cell = ownGroups[i] * 2;
+        double total = toDouble(own[cell + 1]) + toDouble(theirs[i * 2 + 1]);
+        if (own[cell] > 0 && Double.isFinite(total)) {
+          own[cell] += count;
+          own[cell + 1] = toBits(total);
+        } else {
+          merge(ownGroups[i], other, i);
+        }
+      }
+    }
+  }
+
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
     double sum = toDouble(state.cells()[group * 2 + 1]);

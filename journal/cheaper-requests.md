@@ -1,0 +1,74 @@
+# Cheaper requests on nodes that are always cold
+
+## Problem
+
+The reference load should fit in 8 cores. Version 0.1.0 needed 10.4, and with fair queues, memory budgets and witnesses it needed 12.0.
+A storage node wakes about 120 times a second, for 250 to 300 µs each time, and finds its caches empty. Its profile is flat.
+
+| A storage node's time, at scale 0.15 (d274277) | % |
+|---|---|
+| Netty's loop and pipeline, its buffers, our framing | 22 |
+| Sleeping, sending and receiving, in the kernel | 17 |
+| Decoding and encoding columns, for flushes and scans | 12 |
+| The message codec | 7 |
+| Garbage collection | 5 |
+| Fair queues and the memory budget | 2.6 |
+| Witnesses and relays | 1.9, and 3 for the pulse's own thread |
+| Timers | 0.8 |
+
+We had suspected the fair queues, and the five timers of each query. They were not the cost.
+
+## Method
+
+The machine was shared, with a load average of 20 to 80. So the variants ran at the same time, as clusters of scale 0.1 with 8 storage nodes,
+under one seed, and each thread's processor time was read for 40 to 50 s. Each pair ran once. On a calm machine, loops that a change did
+not touch agreed to 2%. On a crowded one they differed by a fifth, and such runs are left out or scaled as stated.
+
+## What was kept
+
+| Change | Before | After |
+|---|---|---|
+| The third replica rests: batches every 400 ms, and no S13 rounds | Disk nodes 0.195 cores, 2,400 wake-ups a second | 0.170 and 1,810. Storage loops did not change. |
+| Generated accessors in place of method handles | The codec takes 7.3% of a storage node | 3.1 to 4.0% |
+| One handler that frames, on eight buffers that the loop keeps | Netty, buffers and framing take 21.7% | 18 to 20% |
+| An index of column names | Binding a query of 1,000 fields takes 6.7% of a gateway, 10 ms at a time | Out of the profile |
+| Less inlining by the optimizing compiler, where nodes outnumber cores | The gateway's compiler 0.080 cores, its loop 0.123 | 0.022 and 0.130 |
+| Storage nodes compile after 40 calls, not 200 | 7.4% of their time is interpreted | Not measured apart from noise |
+| Minute summaries get a third of the cache's size, not an eighth | Storage workers 0.30 cores | 0.23 as measured, and 0.20 when scaled by the gateways' loops |
+
+All but the last together raised three-copy ingest on 4 cores from 19.8 to 28.6 million samples/s for wide rows, and from 3.3 to 3.7 for
+narrow ones, in one run each.
+
+The resting replica has a price. A request that meets a slow replica waits 3 ms, or 8 ms for a write, before the third is asked. For
+400 ms an acknowledged write has only the two copies that S10 promises, so a seal more often has a tail to copy. With one patience of 3 ms,
+writes on the clock's tick would mostly wake the third replica, just when the cores are full.
+
+## A small cluster hid the largest cost
+
+At scale 0.1 the storage nodes used 0.35 cores, which promised 3.5 at full size. They used 6.6 there. We blamed shared caches and
+hyperthreads. The main reason was the benchmark's scaling: a tenth of the queries go to tenants a tenth as large, so whole-tenant queries cost each node a
+tenth of what they cost at full size. With 20 such queries a second and a full hour stored, the small cluster's storage nodes used 0.77 cores.
+
+That load showed that the summaries did not fit. One takes about 4 KB, a node has 750 turbines with 10 fields, and an eighth of its cache
+was 16 MB. Each miss decodes an hour of one series.
+
+## What was not kept
+
+| Tried | Result |
+|---|---|
+| Only the quick compiler, for all roles | 3% less in the second minute. The gateway's loop took 40% more, a disk's 49%, and p99 doubled. |
+| The optimizing compiler for storage nodes too, with less inlining | Second minute: 0.43 cores against 0.36. Sixth minute: 0.37 against 0.33, with the loop no faster. |
+| More inlining by the quick compiler | The loop took 2% less, and compiling 80% more |
+
+Considered and not built:
+
+- **One object and one Raft entry for many flushes.** Objects are 8% of a disk node, and all coordinators together use 0.7 cores. That did not pay for a new layout.
+- **Local sockets between the nodes of a host.** Sending is 6% of each role, much of it the wake-up, and in a real cluster few peers are local.
+- **A pulse and probes that do not wake the loop.** Timers cause about 50 of a storage node's wake-ups a second, and an estimated 0.5 cores in all. They set how soon a fault is found.
+- **Several loops in a gateway.** At the reference load a gateway's loop is busy for a quarter of the time or less, and parsing runs on its workers.
+
+## What is left
+
+Writes on the tick set the tail. At scale 0.25 on ten cores they had a median of 10 ms and a p99 of 23 ms, and all other writes 2 and 10 ms.
+Small queries that met the tick had a p90 of 10 ms, and the others 3 ms. A fair queue cannot help them, since they wait for a core or behind other sockets
+before they reach it.

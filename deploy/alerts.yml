@@ -40,10 +40,15 @@ groups:
         annotations:
           summary: "Some data has fewer copies than it should"
       - alert: RegionHeld
-        expr: tallow_region_held > 0
+        expr: tallow_rewrites_held > 0
         labels: {severity: page}
         annotations:
-          summary: "Region {{ $labels.region }} gets no {{ $labels.work }}, since two owners were lost during one"
+          summary: "A region gets no flushes or no compactions, since two owners were lost during one"
+      - alert: QueryRefused
+        expr: increase(tallow_queries_refused_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A query was running on two storage nodes when they died, and is refused from now on"
       - alert: LinesRefused
         expr: sum(rate(tallow_lines_refused_total[5m])) > 0
         for: 15m

@@ -277,17 +277,20 @@ final class ColumnarRegion implements RegionStore {
     @Override
     public CompletableFuture<ObjectName> write() {
       return work.run()
-          .whenComplete((_, failure) -> learnFrom(failure))
+          .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
           .thenApply(plan::manifestWith)
           .thenCompose(this::writeManifest);
     }
 
-    private void learnFrom(@Nullable Throwable failure) {
-      if (failure != null
-          && TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
-          && plan.end() - plan.start() > 2) {
-        mostRuns = Math.ceilDiv(plan.end() - plan.start(), 2);
+    /** Runs that overlap must fit in memory together, so the next try takes fewer. */
+    private Throwable learnFrom(Throwable failure) {
+      int runs = plan.end() - plan.start();
+      if (TallowException.of(failure).code() != ErrorCode.LIMIT_EXCEEDED || runs <= 2) {
+        return failure;
       }
+      mostRuns = Math.ceilDiv(runs, 2);
+      return new TallowException(
+          ErrorCode.OVERLOADED, runs + " runs are too many to merge at once");
     }
 
     private CompletableFuture<ObjectName> writeManifest(Manifest contents) {

@@ -56,6 +56,7 @@ public final class Gateway {
   private final GatewayConfig config;
   private final Resources resources;
   private final Latencies latencies;
+  private final Statements statements;
   private final Router router;
   private final Writer writer;
   private final Backends backends;
@@ -86,7 +87,7 @@ public final class Gateway {
     var queries =
         new MemoryBudget("a gateway's memory for queries", budget, ErrorCode.LIMIT_EXCEEDED);
     resources = new Resources(turns, workers, bodies, queries);
-    var statements = new Statements(router, latencies, config.slowQuery());
+    statements = new Statements(router, latencies, config.slowQuery());
     backends = new Backends(router, writer, authenticator, resources, statements);
 
     new WriteEndpoints(writer, workers, latencies).addTo(endpoints);
@@ -150,6 +151,7 @@ public final class Gateway {
     List<Metric> metrics = new ArrayList<>(writer.counts().metrics());
     metrics.addAll(latencies.metrics());
     metrics.addAll(resources.metrics());
+    metrics.add(statements.refusals());
     return metrics;
   }
 

@@ -20,7 +20,7 @@ final class ClusterMetrics {
 
   private ClusterMetrics() {}
 
-  static List<Metric> of(Workspace workspace, Reporter reporter, List<FatalRewrites.Work> held) {
+  static List<Metric> of(Workspace workspace, Reporter reporter, int held) {
     List<Metric> metrics = new ArrayList<>();
     Map<String, Integer> regions = new TreeMap<>();
     REGION_STATES.forEach(state -> regions.put(state, 0));
@@ -28,14 +28,11 @@ final class ClusterMetrics {
     regions.forEach((state, count) ->
         metrics.add(new Metric("tallow_regions", "Regions", Map.of("state", state), count)));
 
-    Map<Map<String, String>, Integer> heldWork = new LinkedHashMap<>();
-    held.forEach(work ->
-        heldWork.put(Map.of("region", String.valueOf(work.regionId()), "work", work.kind()), 1));
-    metrics.addAll(
-        counts(
-            "tallow_region_held",
-            "Work that is held back, since owners were lost during it",
-            heldWork));
+    metrics.add(
+        Metric.of(
+            "tallow_rewrites_held",
+            "Flushes and compactions that are held back, since owners were lost during them",
+            held));
 
     Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
     Map<Map<String, String>, Integer> doubted = new LinkedHashMap<>();

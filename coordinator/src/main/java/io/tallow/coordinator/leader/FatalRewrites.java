@@ -3,7 +3,6 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.state.Tenure;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,11 +70,8 @@ final class FatalRewrites {
     attempts.remove(work);
   }
 
-  List<Work> held() {
+  int held() {
     attempts.keySet().removeIf(work -> workspace.state().regions().find(work.regionId) == null);
-    return attempts.entrySet().stream()
-        .filter(each -> isHeld(each.getValue()))
-        .map(Map.Entry::getKey)
-        .toList();
+    return (int) attempts.values().stream().filter(this::isHeld).count();
   }
 }

@@ -70,10 +70,13 @@ public final class TextCodec {
       byte[] stored = Arrays.copyOfRange(source.array(), start, start + storedLength);
       plain.moveTo(Zstd.decompress(stored, plainLength), 0);
     }
+    long unused = plainLength;
     for (int i = 0; i < dictionary.length; i++) {
       int length = plain.getCount();
       dictionary[i] = new String(plain.array(), plain.skip(length), length, UTF_8);
+      unused += dictionary[i].length() == length ? length : 0;
     }
+    Scratch.refund(unused);
     return dictionary;
   }
 }

@@ -59,8 +59,8 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
     boolean hasTexts = selection.hasTexts();
     for (Tile.Indexed each : objects) {
       ObjectSummary summary = each.object().summary();
-      // Texts take their plain size once they are decoded.
-      double growth = hasTexts ? (double) summary.weight() / summary.bytes() : 1;
+      // Texts take up to twice their plain size once they are decoded.
+      double growth = hasTexts ? 1 + 2.0 * summary.textBytes() / summary.bytes() : 1;
       for (Stripe stripe : each.index().stripesOf(selection)) {
         long bytes = each.index().pageBytesOf(stripe, selection.fields());
         loads.add(new Cutter.Load(stripe.extent(), (long) (bytes * growth)));

@@ -5,6 +5,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Caller;
 import io.tallow.wire.GatewayRequest.RefuseQuery;
+import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.CallFailure;
@@ -52,6 +53,8 @@ final class Backstop {
 
   /** By a node's boot id: when the first scan was sent since one last ended there without loss. */
   private final Map<Long, Long> unansweredSince = new HashMap<>();
+
+  private long refusals;
 
   Backstop(Router router, Consumer<RefuseQuery> convict) {
     this.router = router;
@@ -105,7 +108,11 @@ final class Backstop {
             death.dead(),
             (one, other) -> {
               if (one && other) {
-                LOG.error("{}, and is refused from now on: id={}", cause, statement.job().id());
+                LOG.error(
+                    "{}, and is refused from now on: id={} statement={}",
+                    cause,
+                    statement.job().id(),
+                    SlowQueryLog.quoted(statement.origin().beginning()));
                 convict.accept(
                     new RefuseQuery(hash, cause + ", so it is refused until the gateways restart"));
               }
@@ -130,12 +137,20 @@ final class Backstop {
   }
 
   void refuse(RefuseQuery refusal, Collection<RunningStatement> running) {
+    refusals++;
     remember(refused, refusal.hash(), refusal.reason());
     for (RunningStatement statement : running) {
       if (statement.origin().hash().equals(refusal.hash())) {
         statement.job().stop(new TallowException(ErrorCode.LIMIT_EXCEEDED, refusal.reason()));
       }
     }
+  }
+
+  Metric metric() {
+    return Metric.of(
+        "tallow_queries_refused_total",
+        "Queries that are refused since nodes died while they ran",
+        (double) refusals);
   }
 
   private static <V> void remember(SequencedMap<String, V> map, String hash, V value) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +130,7 @@ final class RunningStatement {
     setTimer();
     CompletableFuture<T> done = new CompletableFuture<>();
     CompletableFuture<Done> begun = new CompletableFuture<>();
+    var returned = new AtomicBoolean();
     resume(begun)
         .thenCompose(_ -> {
           hold(0);
@@ -139,10 +141,17 @@ final class RunningStatement {
           failed |= failure != null;
           workedNanos += loop.nanoTime() - stepStart;
           // In a turn of its own, so that what the client does next is not charged to this one.
-          turns.execute(() -> complete(done, value, failure));
+          Runnable answer = () -> turns.execute(() -> complete(done, value, failure));
+          if (returned.get()) {
+            answer.run();
+          } else {
+            // What the caller does with the page must be inside that turn too.
+            loop.execute(answer);
+          }
         });
     // Only now: on a free loop the turn runs at once, and the work must be inside it.
     begun.complete(Done.DONE);
+    returned.set(true);
     return done;
   }
 

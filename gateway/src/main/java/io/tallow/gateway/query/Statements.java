@@ -15,6 +15,7 @@ import io.tallow.wire.GatewayRequest.Queries;
 import io.tallow.wire.GatewayRequest.Query;
 import io.tallow.wire.GatewayRequest.RefuseQuery;
 import io.tallow.wire.GatewayRequest.Traffic;
+import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
 import io.tallow.wire.Token;
@@ -52,6 +53,10 @@ public final class Statements {
     this.backstop = new Backstop(router, this::refuseEverywhere);
     this.firstId = (100_000 + Math.floorMod(self.bootId(), 900_000)) * IDS_PER_GATEWAY;
     router.serveGateways(this::answer);
+  }
+
+  public Metric refusals() {
+    return backstop.metric();
   }
 
   long nextId() {

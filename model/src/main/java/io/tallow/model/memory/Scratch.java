@@ -64,6 +64,13 @@ public final class Scratch {
     }
   }
 
+  /** Lets the turn use again what it had charged for something that it has dropped. */
+  public static void refund(long bytes) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().used -= bytes;
+    }
+  }
+
   /** Charges for a string that is about to be made. */
   public static void chargeText(long characters) {
     work(TEXT_WORK + characters);

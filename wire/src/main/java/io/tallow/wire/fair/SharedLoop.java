@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SharedLoop {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLoop.class);
-  private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Waiting requests may make up for this much of the other work at once. */

@@ -84,7 +84,7 @@ public final class HostileTenant {
     log.accept(describe(shot));
     count(
         dice.oneIn(3)
-            ? exchangeAsPostgres(gateway, shot, waitMillis)
+            ? exchangeAsPostgres(gateway, shot, waitMillis, dice)
             : exchange(gateway, shot, waitMillis),
         1);
   }
@@ -173,7 +173,8 @@ public final class HostileTenant {
   }
 
   /** An internal error counts as a 500. */
-  private String exchangeAsPostgres(URI gateway, Shot shot, int waitMillis) throws IOException {
+  private String exchangeAsPostgres(URI gateway, Shot shot, int waitMillis, Dice dice)
+      throws IOException {
     try (var socket = new Socket(gateway.getHost(), gateway.getPort() + 1)) {
       try {
         DataOutputStream out = beginQuery(socket, Integer.BYTES + shot.body().length + 1);
@@ -188,7 +189,10 @@ public final class HostileTenant {
           if (kind == 'E' && new String(message, UTF_8).contains("\0CXX000")) {
             fault.accept(describe(shot) + " got " + new String(message, UTF_8));
           }
-          if (kind == 'E' || kind == 'C') {
+          if (kind == 'G') {
+            copyIn(out, dice);
+          }
+          if (kind == 'Z') {
             return "postgres";
           }
         }
@@ -197,6 +201,20 @@ public final class HostileTenant {
         return "left";
       }
     }
+  }
+
+  /** Sends rows for the columns (time, farm, unit, s), or one that never ends. */
+  private static void copyIn(DataOutputStream out, Dice dice) throws IOException {
+    String row =
+        "2026-01-01\tf7\tu\t" + "x".repeat(dice.upTo(100_000)) + (dice.oneIn(3) ? "" : "\n");
+    byte[] rows = row.repeat(1 + dice.large(LONGEST_MESSAGE) / row.length()).getBytes(UTF_8);
+    for (int left = dice.upTo(20); left > 0; left--) {
+      out.writeByte('d');
+      out.writeInt(Integer.BYTES + rows.length);
+      out.write(rows);
+    }
+    out.writeByte('c');
+    out.writeInt(Integer.BYTES);
   }
 
   private DataOutputStream beginQuery(Socket socket, int length) throws IOException {

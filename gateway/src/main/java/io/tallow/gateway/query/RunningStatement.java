@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class RunningStatement {
   private boolean monitoring;
   private final Executor turns;
   private final Executor workers;
+  private final AtomicLong keptBytes = new AtomicLong();
   private long heldBytes;
   private long limitNanos;
   private long workedNanos;
@@ -215,7 +217,7 @@ final class RunningStatement {
         CompletableFuture.supplyAsync(
             () -> {
               job.check();
-              return Scratch.during(job.memory(), work);
+              return charged(work);
             },
             workers);
     return resume(
@@ -229,9 +231,21 @@ final class RunningStatement {
         turns.execute(() -> {
           Supplier<Boolean> goOn =
               () -> complete(resumed, value, job.isStopped() ? job.reason() : failure);
-          var _ = timer == null ? goOn.get() : Scratch.during(job.memory(), goOn);
+          var _ = timer == null ? goOn.get() : charged(goOn);
         }));
     return resumed;
+  }
+
+  /** What a turn has built may wait for the next, so the most that any turn took stays charged. */
+  private <T> T charged(Supplier<T> turn) {
+    return Scratch.during(
+        job.memory(),
+        () -> {
+          T result = turn.get();
+          long used = Scratch.used();
+          Scratch.keep(Math.max(0, used - keptBytes.getAndAccumulate(used, Math::max)));
+          return result;
+        });
   }
 
   private static <T> boolean complete(

@@ -13,13 +13,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bytes that tenants share, each piece of work through a {@link Reservation}. No tenant may hold
  * more than is left free, so a busy one gets half and a newcomer always finds room. A tenant's only
- * reservation may take three quarters. It is thread-safe.
+ * reservation may take three quarters. Its small ones have a little room of their own besides, so
+ * that it can still list and cancel its large ones. It is thread-safe.
  */
 public final class MemoryBudget {
+  /** As shares of the capacity: a small reservation, and all those of a tenant. */
+  private static final int SMALL = 256;
+
+  private static final int ALL_SMALL = 32;
+
   private final String what;
   private final long capacity;
   private final ErrorCode pastLargest;
   private final Map<String, Long> heldByTenant = new HashMap<>();
+  private final Map<String, Long> smallByTenant = new HashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private long free;
   private long mostHeld;
@@ -184,20 +191,36 @@ public final class MemoryBudget {
             "the request needs more than its limit of " + largest() + " bytes of " + what);
       }
       long own = heldBy(tenant);
-      if (bytes > 0
-          && (bytes > free || (own > amount && own + bytes + spare > free - bytes - spare))) {
+      boolean pastShare = own > amount && own + bytes + spare > free - bytes - spare;
+      if (bytes > 0 && (bytes > free || (pastShare && !staysSmall(bytes)))) {
         return false;
       }
       add(bytes);
       return true;
     }
 
+    private boolean staysSmall(long bytes) {
+      return ifSmall(amount + bytes) > 0
+          && smallByTenant.getOrDefault(tenant, 0L) + bytes <= capacity / ALL_SMALL;
+    }
+
+    private long ifSmall(long bytes) {
+      return bytes <= capacity / SMALL ? bytes : 0;
+    }
+
     private void add(long bytes) {
       if (bytes != 0) {
+        count(smallByTenant, ifSmall(amount + bytes) - ifSmall(amount));
         amount += bytes;
         free -= bytes;
         mostHeld = Math.max(mostHeld, capacity - free);
-        heldByTenant.merge(tenant, bytes, (own, more) -> own + more == 0 ? null : own + more);
+        count(heldByTenant, bytes);
+      }
+    }
+
+    private void count(Map<String, Long> byTenant, long bytes) {
+      if (bytes != 0) {
+        byTenant.merge(tenant, bytes, (own, more) -> own + more == 0 ? null : own + more);
       }
     }
 

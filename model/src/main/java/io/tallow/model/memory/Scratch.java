@@ -64,6 +64,13 @@ public final class Scratch {
     }
   }
 
+  /** Leaves some of what the turn has used in its reservation, when the turn ends. */
+  public static void keep(long bytes) {
+    Scratch scratch = CURRENT.get();
+    scratch.used -= bytes;
+    scratch.reserved -= bytes;
+  }
+
   /** Lets the turn use again what it had charged for something that it has dropped. */
   public static void refund(long bytes) {
     if (CURRENT.isBound()) {

@@ -32,6 +32,17 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aTenantsLargeRequestLeavesALittleRoomForItsSmallOnes() {
+    var large = new MemoryBudget("memory", 1024, ErrorCode.LIMIT_EXCEEDED);
+    large.open("a").charge(large.largest());
+    assertRefused(ErrorCode.OVERLOADED, () -> large.open("a").charge(5));
+    for (int i = 0; i < 8; i++) {
+      large.open("a").charge(4);
+    }
+    assertRefused(ErrorCode.OVERLOADED, () -> large.open("a").charge(4));
+  }
+
+  @Test
   void theWaiterWhoseTenantHoldsLeastGoesFirst() {
     Reservation large = held("a", 70);
     held("b", 10);

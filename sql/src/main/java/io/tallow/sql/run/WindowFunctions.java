@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 /** Computes window functions over whole partitions. */
 final class WindowFunctions {
   private static final int NO_ROW = -1;
+  private static final int WORK_TO_SORT_A_ROW = 32;
 
   /** The arrays of partitions and frames, and an aggregate's states, for each row. */
   private static final int WORKING_VALUES = 3;
@@ -216,11 +217,11 @@ final class WindowFunctions {
               .anyMatch(part ->
                   part.starts()[own] != part.starts()[own - 1]
                       || part.ends()[own] != part.ends()[own - 1])) {
-        Scratch.check();
         int[] members =
             frame.stream()
                 .flatMapToInt(part -> IntStream.range(part.starts()[own], part.ends()[own]))
                 .toArray();
+        Scratch.work(WORK_TO_SORT_A_ROW * (1L + members.length));
         latest = SortedGroups.reduce(plan, values.take(members)).column(0);
         weight += latest.weight();
         execution.hold(weight);

@@ -1,5 +1,7 @@
 package io.tallow.gateway.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -32,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class Backstop {
   private static final Logger LOG = LoggerFactory.getLogger(Backstop.class);
   private static final Duration PING_LIMIT = Duration.ofSeconds(1);
+  private static final Duration PING_PAUSE = Duration.ofMillis(10);
+  private static final int PINGS = 4;
   private static final long SUSPECT_NANOS = Duration.ofMinutes(10).toNanos();
   private static final int MOST_REMEMBERED = 10_000;
 
@@ -86,7 +90,7 @@ final class Backstop {
     }
     boolean cameLate =
         sentAt - unansweredSince.getOrDefault(node.bootId(), sentAt) > TOGETHER_NANOS;
-    var death = new Death(node.name(), router.loop().nanoTime(), cameLate, isDead(node));
+    var death = new Death(node.name(), router.loop().nanoTime(), cameLate, isDead(node, PINGS));
     remember(suspects, hash, death);
     if (first == null
         || death.at() - first.at() > SUSPECT_NANOS
@@ -119,11 +123,20 @@ final class Backstop {
             });
   }
 
-  private CompletableFuture<Boolean> isDead(NodeIdentity node) {
+  /** Only a refused port shows a death, and a process that is ending may close that last. */
+  private CompletableFuture<Boolean> isDead(NodeIdentity node, int tries) {
     return router
         .call(node.address(), new StorageRequest.Write(List.of(), Caller.NONE), PING_LIMIT)
-        .handle((_, failure) ->
-            failure != null && TallowException.unwrap(failure) instanceof CallFailure);
+        .thenApply(_ -> false)
+        .exceptionallyCompose(failure -> {
+          if (!(TallowException.unwrap(failure) instanceof CallFailure call)) {
+            return completedFuture(false);
+          }
+          boolean refused = call.kind() == CallFailure.Kind.REFUSED;
+          return refused || tries == 1
+              ? completedFuture(refused)
+              : router.loop().sleep(PING_PAUSE).thenCompose(_ -> isDead(node, tries - 1));
+        });
   }
 
   void ended(RunningStatement statement) {

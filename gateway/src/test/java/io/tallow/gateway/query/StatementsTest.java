@@ -140,6 +140,20 @@ class StatementsTest {
   }
 
   @Test
+  void aNodeThatIsLostButNotKnownToBeDeadConvictsNothing() {
+    killTheOwnerAndFailOver();
+    Machine spare = world.machine("spare");
+    answerScans(spare, _ -> new CompletableFuture<>());
+    spare.pause();
+    world.runFor(Duration.ofSeconds(10));
+    spare.resume();
+
+    var again = run(QUERY, Duration.ZERO);
+    world.runFor(MOMENT);
+    assertThat(again).isNotDone();
+  }
+
+  @Test
   void aQueryThatOnlyMetTwoDyingNodesIsNotRefused() {
     String innocent = "SELECT max(v) FROM m";
     answerScans(world.machine("spare"), _ -> new CompletableFuture<>());

@@ -123,7 +123,7 @@ final class Queries {
             : withPlan(
                 context,
                 Binding.of(explain.query()),
-                planned -> planned.tables().confirm(PlanText.lines(planned.plan())));
+                planned -> textOf(planned).thenCompose(planned.tables()::confirm));
     return text.thenApply(lines -> Result.of(SystemTable.ofText(PLAN_COLUMN, lines)));
   }
 
@@ -169,6 +169,11 @@ final class Queries {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  /** A worker writes it, since that plans the parts that would be planned as they run. */
+  private static CompletableFuture<List<String>> textOf(Planned planned) {
+    return planned.context().session().backend().compute(() -> PlanText.lines(planned.plan()));
+  }
+
   private Execution start(Planned planned) {
     return new Execution(
         planned.context().session(), limits, planned.plan(), planned.tables().named());
@@ -182,7 +187,7 @@ final class Queries {
           Context context = first.again();
           ColumnIds ids = new ColumnIds();
           Relation result = binding.bind(context, tables, ids);
-          Plan plan = new Staging(limits, ids).plan(result.projection());
+          Plan plan = new Staging(limits, ids).start(result.projection());
           return () -> use.apply(new Planned(context, tables, plan, result.resultColumns()));
         });
   }

@@ -49,6 +49,11 @@ class LimitsTest {
         "SELECT 'a' ~ '((a{1000}){1000}){1000}'",
         "SELECT time, power FROM fleet ORDER BY power",
         "SELECT median(power) FROM fleet",
+        "SELECT 1"
+            + IntStream.range(0, 2000)
+                .mapToObj(", rank() OVER (ORDER BY power + %d)"::formatted)
+                .collect(Collectors.joining())
+            + " FROM fleet WHERE false",
         "SELECT lag(power) OVER (ORDER BY power) FROM fleet",
         "SELECT count(*) FROM fleet a JOIN fleet b USING (power)",
         "SELECT n FROM generate_series(1, 5000) n GROUP BY n",

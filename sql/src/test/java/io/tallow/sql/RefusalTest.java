@@ -30,6 +30,8 @@ class RefusalTest {
           SELECT lag(power) FROM fleet @ requires an OVER clause
           SELECT 1 FROM fleet WHERE rank() OVER () = 1 @ not allowed in WHERE
           SELECT (SELECT * FROM generate_series(1, 2)) @ more than one row
+          WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT max(n) FROM r) SELECT * FROM r @ recursive reference
+          SELECT locf(max(power), treat_null_as_missing => false) FROM fleet @ keeps nulls
           SELECT * FROM fleet FOR UPDATE @ FOR UPDATE
           SELECT * INTO copy FROM fleet @ SELECT INTO
           SELECT to_number(farm, '99') FROM fleet @ to_number

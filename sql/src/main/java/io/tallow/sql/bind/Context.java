@@ -22,6 +22,9 @@ public final class Context {
   /** Rewrites repeat operands, so a short statement could otherwise grow exponentially. */
   private static final long MOST_WORK = 4_000_000;
 
+  /** Each makes the plan deeper, and plans are walked by recursion. */
+  private static final int MOST_STEPS = 400;
+
   private final Session session;
   private final List<Argument> arguments;
   private final boolean describing;
@@ -29,6 +32,7 @@ public final class Context {
   private final Map<Integer, ValueType> parameterTypes = new HashMap<>();
   private final Set<Integer> arrayParameters = new HashSet<>();
   private long work;
+  private int steps;
   private @Nullable ViewBinder view;
 
   private Context(Session session, List<Argument> arguments, boolean describing, long now) {
@@ -115,6 +119,14 @@ public final class Context {
     parameterTypes.merge(index, type, (known, next) -> known == ValueType.TEXT ? next : known);
     if (isArray) {
       arrayParameters.add(index);
+    }
+  }
+
+  /** Counts a SELECT, a join or a window, those in views too. */
+  void countStep() {
+    if (++steps > MOST_STEPS) {
+      throw Errors.pastLimit(
+          "a statement can have at most " + MOST_STEPS + " SELECTs, joins and different windows");
     }
   }
 

@@ -65,6 +65,7 @@ final class JoinBinder {
   }
 
   Relation bind() {
+    scope.context().countStep();
     Relation joined = clause.scope().relation();
     if (written.on() != null) {
       Expression on = clause.binder("JOIN/ON").bind(written.on(), ValueType.BOOLEAN, "JOIN/ON");

@@ -19,7 +19,7 @@ final class NamedArguments {
           "time_bucket_gapfill",
           List.of("bucket_width", "ts", "timezone", "start", "finish"),
           "locf",
-          List.of("value", "prev"),
+          List.of("value", "prev", "treat_null_as_missing"),
           "date_bin",
           List.of("stride", "source", "origin"),
           "make_date",
@@ -60,6 +60,9 @@ final class NamedArguments {
         || given.containsKey("start") != given.containsKey("finish")
         || (given.containsKey("origin") && given.containsKey("offset"))) {
       throw mistake(call, "cannot take these arguments together");
+    }
+    if (call.name().equals("locf")) {
+      given.putIfAbsent("prev", Syntax.Untyped.NULL);
     }
     List<Syntax> arguments = new ArrayList<>();
     for (String name : names) {

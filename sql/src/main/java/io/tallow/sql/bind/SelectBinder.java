@@ -47,6 +47,7 @@ final class SelectBinder {
   }
 
   Relation bind(Query query) {
+    scope.context().countStep();
     if (written.where() != null) {
       Clause where = new Clause(scope);
       Expression condition =

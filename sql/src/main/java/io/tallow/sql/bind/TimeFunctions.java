@@ -65,9 +65,12 @@ final class TimeFunctions {
 
   /** Every null takes the value before it, so only those before the first value are left. */
   private Expression carriedForward() {
-    Expression filled = fill(Plan.Fill.PREVIOUS, arguments.expect(1, 2).get(0));
+    Expression filled = fill(Plan.Fill.PREVIOUS, arguments.expect(1, 3).get(0));
     if (arguments.count() == 1) {
       return filled;
+    }
+    if (arguments.count() == 3 && !arguments.constant(2, Constant.TRUE).equals(Constant.TRUE)) {
+      throw Errors.unsupported("a locf() that keeps nulls (treat_null_as_missing => false)");
     }
     List<Syntax> choices = List.of(new Syntax.Bound(filled), arguments.call().argument(1));
     return binder.bind(Syntax.Call.of("coalesce", choices));

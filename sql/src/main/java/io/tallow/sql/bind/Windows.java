@@ -30,6 +30,8 @@ final class Windows {
       EnumSet.complementOf(EnumSet.of(WindowCall.Kind.AGGREGATE)).stream()
           .collect(Collectors.toMap(kind -> kind.name().toLowerCase(Locale.ROOT), kind -> kind));
 
+  private static final int MOST_SORTINGS = 64;
+
   private record Sorting(List<Expression> partition, List<RowOrder> order) {}
 
   private final Scope scope;
@@ -147,6 +149,12 @@ final class Windows {
             Node.ONE_ROW, sorting.partition, sorting.order, Map.of(new Column(-1, type), call));
     if (Nodes.readBy(step).stream().anyMatch(this::defines)) {
       throw Errors.windowing("window function calls cannot be nested");
+    }
+    if (!calls.containsKey(sorting)) {
+      if (calls.size() == MOST_SORTINGS) {
+        throw Errors.pastLimit("a SELECT can have at most " + MOST_SORTINGS + " different windows");
+      }
+      scope.context().countStep();
     }
     return calls
         .computeIfAbsent(sorting, _ -> new LinkedHashMap<>())

@@ -55,6 +55,9 @@ final class WithQuery {
     if (uses > 1) {
       throw Errors.syntax("recursive reference to " + name() + " must not appear more than once");
     }
+    if (Nodes.any(step.node(), this::aggregatesItself)) {
+      throw Errors.syntax("aggregates are not allowed over the recursive reference to " + name());
+    }
     if (step.columns().size() != rows.columns().size()) {
       throw Errors.syntax("each UNION query must have the same number of columns");
     }
@@ -65,6 +68,13 @@ final class WithQuery {
       values.add(binder.bind(column.syntax(), type, "a recursive UNION"));
     }
     return new Projection(step.node(), values);
+  }
+
+  /** An aggregate has a row even over no rows, so the recursion would never end. */
+  private boolean aggregatesItself(Node node) {
+    return node instanceof Node.Group group
+        && group.keys().isEmpty()
+        && Nodes.any(group, each -> each instanceof Node.Shared earlier && earlier.slot() == slot);
   }
 
   Name name() {

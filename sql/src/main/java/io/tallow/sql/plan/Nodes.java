@@ -2,6 +2,7 @@ package io.tallow.sql.plan;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks and rebuilds trees of {@link Node}s. */
 public final class Nodes {
+  /** What it costs to rebuild a step, and to look for a column in one, counted in values. */
+  private static final int WORK_FOR_A_STEP = 500;
+
+  private static final int WORK_FOR_A_LOOK = 25;
+
   private Nodes() {}
 
   /** The rows of a step at which all conditions hold. */
@@ -98,10 +104,12 @@ public final class Nodes {
           column.equals(expand.value())
               || column.equals(expand.ordinal())
               || provides(expand.input(), column);
-      case Node.Join join ->
-          column.equals(join.mark())
-              || (join.kind().showsRight() && provides(join.right(), column))
-              || provides(join.left(), column);
+      case Node.Join join -> {
+        Scratch.work(WORK_FOR_A_LOOK);
+        yield column.equals(join.mark())
+            || (join.kind().showsRight() && provides(join.right(), column))
+            || provides(join.left(), column);
+      }
     };
   }
 
@@ -162,6 +170,7 @@ public final class Nodes {
 
   /** The step with other inputs, and with its own expressions changed. */
   public static Node map(Node node, UnaryOperator<Node> inputs, UnaryOperator<Expression> change) {
+    Scratch.work(WORK_FOR_A_STEP);
     return switch (node) {
       case Node.Table _, Node.Values _, Node.Shared _ -> node;
       case Node.Filter filter ->

@@ -63,6 +63,8 @@ public final class PlanText {
         add(join(join, names), join.streamed(), indent);
         add("Hold", join.held(), indent + "  ");
       }
+      case Plan.Concatenate(_, var parts) when parts.size() == 1 ->
+          add(parts.getFirst().get(), indent);
       case Plan.Concatenate union -> {
         lines.add(indent + "Concatenate");
         union.parts().forEach(part -> add(part.get(), indent + "  "));

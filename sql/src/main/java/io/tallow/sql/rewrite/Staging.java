@@ -36,7 +36,14 @@ public final class Staging {
     this.planner = new Planner(limits, ids, this::plan);
   }
 
-  public Plan plan(Projection query) {
+  /** Rewriting many joins takes long, so it is a step of the run, which can move to a worker. */
+  public Plan start(Projection query) {
+    return Rewriter.isSimple(query.input())
+        ? plan(query)
+        : new Plan.Concatenate(query.types(), List.of(() -> plan(query)));
+  }
+
+  private Plan plan(Projection query) {
     if (Rewriter.isSimple(query.input())) {
       return planner.plan(query.over(Filters.pushDown(query.input())));
     }

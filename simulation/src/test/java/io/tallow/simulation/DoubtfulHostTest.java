@@ -236,6 +236,31 @@ final class DoubtfulHostTest {
   }
 
   @Test
+  void aSplitFromMostHostsIsWaitedOutForHalfAMinute() {
+    start(10);
+    Runnable split =
+        () -> {
+          for (String most : List.of("host-4", "host-5", "host-6", "host-7")) {
+            for (String few : List.of("host-1", "host-2", "host-3")) {
+              cut(most, few);
+              cut(few, most);
+            }
+          }
+        };
+    split.run();
+    stage.world.runFor(Duration.ofSeconds(20));
+    stage.world.links().heal();
+    assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
+        .isLessThan(Duration.ofSeconds(3));
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.results("failover")).isEmpty();
+
+    split.run();
+    stage.world.runFor(Duration.ofSeconds(35));
+    assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
   void aRescueAvoidsEveryNodeOfADoubtfulHost() {
     start(6);
     stage.cluster.addNode("storage-8", Role.STORAGE, DOUBTED);

@@ -74,7 +74,10 @@ final class Blame {
         : new Finding(Verdict.SLOW, "it answers " + list(witnesses) + " late");
   }
 
-  /** A host is slow when most of its nodes are, or nodes that have only the host in common. */
+  /**
+   * A host is slow when most of its nodes are, or nodes that have only the host in common. If half
+   * of those are busy, it has too much work instead.
+   */
   Finding of(HostWatch host) {
     Finding cut = hosts.getOrDefault(host.name, Finding.HEALTHY);
     if (slowTo.isEmpty()) {
@@ -83,7 +86,7 @@ final class Blame {
     List<NodeWatch> slow = host.nodes.stream().filter(slowTo::containsKey).toList();
     List<Role> roles = slow.stream().map(node -> node.identity.role()).distinct().toList();
     long idle = slow.stream().filter(node -> !isBusy(node)).count();
-    if (idle == 0 || (roles.size() < 2 && idle * 2 <= host.nodes.size())) {
+    if (idle * 2 <= slow.size() || (roles.size() < 2 && idle * 2 <= host.nodes.size())) {
       return cut;
     }
     Set<String> witnesses = new TreeSet<>();

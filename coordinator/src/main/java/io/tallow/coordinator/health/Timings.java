@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param silence the same for one process, which may only be collecting garbage
  * @param slowAnswer the wait for a node that was found slow, which may yet hand its regions over
  * @param patience the longest wait for a node that is busy, or for any node of a strained cluster
+ * @param split the wait when most hosts are silent at once
  * @param strainHalfLife how fast a silence that ended well is forgotten
  * @param busyMemory how long after it was last busy a node is not held to be slow
  * @param probation the first wait for a trial region, which doubles with each relapse
@@ -26,6 +27,7 @@ public record Timings(
     long silence,
     long slowAnswer,
     long patience,
+    long split,
     long strainHalfLife,
     long busyMemory,
     long probation,
@@ -41,6 +43,7 @@ public record Timings(
         nanos,
         nanos * 3 / 2,
         nanos * 5,
+        Duration.ofSeconds(30).toNanos(),
         Duration.ofSeconds(3).toNanos(),
         Duration.ofSeconds(8).toNanos(),
         Duration.ofSeconds(5).toNanos(),

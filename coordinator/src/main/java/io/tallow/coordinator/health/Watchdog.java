@@ -26,6 +26,7 @@ public final class Watchdog {
   private final BiConsumer<Long, String> revoke;
   private final Map<Standing, Verdict> logged = new HashMap<>();
   private long nowhereToGoAt = NodeWatch.NEVER;
+  private long wholeAt;
 
   public Watchdog(
       Term term,
@@ -38,6 +39,7 @@ public final class Watchdog {
     this.liveness = liveness;
     this.config = config;
     this.revoke = revoke;
+    wholeAt = liveness.clock.now();
     witnesses = new Witnesses(term, state, liveness, config.self());
   }
 
@@ -55,13 +57,30 @@ public final class Watchdog {
     long now = liveness.clock.now();
     // With nowhere to put the regions, fencing could only stop a node that may still be serving.
     // When the first node is heard again, the others get time to follow.
-    if (state.leases().all().stream().noneMatch(liveness::canServe)) {
+    if (state.leases().all().stream().noneMatch(liveness::canServe) || isSplit(now)) {
       nowhereToGoAt = now;
     } else if (now - nowhereToGoAt > 2 * liveness.health.timings.silence()) {
       List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
       doomed.forEach(
           lease -> revoke.accept(lease.id(), liveness.finding(lease.node().name()).reason()));
     }
+  }
+
+  /**
+   * When most hosts fall silent, the network has more likely split. Their regions would swamp the
+   * rest for far longer than such a split tends to last.
+   */
+  private boolean isSplit(long now) {
+    Health health = liveness.health;
+    long silent =
+        health.hosts().stream()
+            .filter(
+                host -> host.nodes.stream().noneMatch(node -> node.gone || health.isUp(node, now)))
+            .count();
+    if (silent * 2 <= health.hosts().size()) {
+      wholeAt = now;
+    }
+    return wholeAt != now && now - wholeAt < health.timings.split();
   }
 
   private boolean isDoomed(Lease lease) {

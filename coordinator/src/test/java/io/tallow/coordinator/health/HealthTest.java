@@ -111,6 +111,13 @@ class HealthTest {
   }
 
   @Test
+  void aHostWhoseWorkDelaysItsOtherNodesIsNotSlow() {
+    busy.add("s2");
+    complain("s1", false, "s2", "d2");
+    assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
+  }
+
+  @Test
   void aSlowNodeThatStopsAnsweringTheLeaderGetsLessPatienceThanABusyOne() {
     witnessesAnswer = false;
     complain("s1", false, "s2");

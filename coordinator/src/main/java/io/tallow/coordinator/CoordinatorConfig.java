@@ -13,7 +13,7 @@ import java.util.List;
  * @param self its name is its name in the consensus group too
  * @param coordinators all of them, this one included
  * @param copies how many hosts hold each log segment and object
- * @param silence how long a process may be silent before it is given up; a whole host gets half
+ * @param silence how long a process may be silent before it is given up; a whole host gets 5/7
  * @param defaultRegions the regions of a table that states no count, or 0 to suit the cluster
  * @param autoBalance whether regions are moved and split without being asked
  */
@@ -28,7 +28,7 @@ public record CoordinatorConfig(
     VersionRange versions) {
 
   /** Longer than a full collection of a busy heap. */
-  private static final Duration DEFAULT_SILENCE = Duration.ofSeconds(1);
+  private static final Duration DEFAULT_SILENCE = Duration.ofMillis(700);
 
   public static CoordinatorConfig of(NodeIdentity self, List<Address> coordinators, int copies) {
     return new CoordinatorConfig(

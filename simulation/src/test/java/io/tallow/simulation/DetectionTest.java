@@ -24,7 +24,7 @@ final class DetectionTest {
     for (int i = 0; i < 40; i++) {
       Machine paused = i % 4 == 0 ? stage.leader() : owner;
       paused.pause();
-      stage.world.runFor(Duration.ofMillis(900));
+      stage.world.runFor(Duration.ofMillis(600));
       paused.resume();
       stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 700)));
     }

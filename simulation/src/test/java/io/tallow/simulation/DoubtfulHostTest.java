@@ -227,7 +227,7 @@ final class DoubtfulHostTest {
       stage.world.machine(node).pause();
       assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
           .as(node)
-          .isLessThan(Duration.ofMillis(1300));
+          .isLessThan(Duration.ofMillis(1000));
       stage.world.runFor(Duration.ofSeconds(3));
       stage.world.machine(node).resume();
       stage.world.runFor(Duration.ofMillis(700));

@@ -67,7 +67,7 @@ public final class SharedOptions {
       paramLabel = "TIME",
       converter = Units.ToDuration.class,
       description =
-          "How long a process may be silent before its regions fail over. A whole host gets half. Default: 1s.")
+          "How long a process may be silent before its regions fail over. A whole host gets five sevenths. Default: 700ms.")
   @Nullable Duration silence;
 
   @Option(

@@ -36,13 +36,13 @@ public record Timings(
   public static Timings of(Duration silence) {
     long nanos = silence.toNanos();
     return new Timings(
-        nanos * 3 / 20,
-        nanos * 3 / 10,
-        Math.min(nanos / 2, Duration.ofMillis(500).toNanos()),
-        nanos / 2,
+        nanos * 3 / 14,
+        nanos * 3 / 7,
+        Math.min(nanos * 5 / 7, Duration.ofMillis(500).toNanos()),
+        nanos * 5 / 7,
         nanos,
-        nanos * 3 / 2,
-        nanos * 5,
+        nanos * 15 / 7,
+        nanos * 50 / 7,
         Duration.ofSeconds(30).toNanos(),
         Duration.ofSeconds(3).toNanos(),
         Duration.ofSeconds(8).toNanos(),

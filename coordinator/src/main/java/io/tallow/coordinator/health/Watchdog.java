@@ -59,7 +59,7 @@ public final class Watchdog {
     // When the first node is heard again, the others get time to follow.
     if (state.leases().all().stream().noneMatch(liveness::canServe) || isSplit(now)) {
       nowhereToGoAt = now;
-    } else if (now - nowhereToGoAt > 2 * liveness.health.timings.silence()) {
+    } else if (now - nowhereToGoAt > 3 * liveness.health.timings.silence()) {
       List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
       doomed.forEach(
           lease -> revoke.accept(lease.id(), liveness.finding(lease.node().name()).reason()));

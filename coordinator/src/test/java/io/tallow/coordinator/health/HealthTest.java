@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class HealthTest {
   private static final int STEP_MILLIS = 50;
 
-  private final Health health = new Health(Timings.of(Duration.ofSeconds(1)));
+  private final Health health = new Health(Timings.of(Duration.ofMillis(700)));
   private final Set<String> silent = new HashSet<>();
   private final Set<String> busy = new HashSet<>();
   private final Set<String> diskless = new HashSet<>();
@@ -42,12 +42,12 @@ class HealthTest {
   }
 
   @Test
-  void aSilentHostIsGivenUpInHalfTheTimeOfASilentProcess() {
+  void aSilentHostIsGivenUpSoonerThanASilentProcess() {
     silent.addAll(List.of("s2", "d2", "s3"));
 
     assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(500, 600);
     assertThat(verdict("s3")).isEqualTo(Verdict.SUSPECT);
-    assertThat(millisUntil("s3", Verdict.DEAD)).isBetween(450, 550);
+    assertThat(millisUntil("s3", Verdict.DEAD)).isBetween(150, 250);
     assertThat(verdict("d3")).isEqualTo(Verdict.HEALTHY);
   }
 
@@ -149,7 +149,7 @@ class HealthTest {
     assertThat(verdict("s2")).isEqualTo(Verdict.SUSPECT);
 
     diskless.retainAll(List.of("s2"));
-    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(1000, 1100);
+    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(700, 800);
   }
 
   @Test

@@ -227,7 +227,7 @@ final class DoubtfulHostTest {
       stage.world.machine(node).pause();
       assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
           .as(node)
-          .isLessThan(Duration.ofMillis(1000));
+          .isLessThan(Duration.ofSeconds(1));
       stage.world.runFor(Duration.ofSeconds(3));
       stage.world.machine(node).resume();
       stage.world.runFor(Duration.ofMillis(700));
@@ -258,6 +258,20 @@ final class DoubtfulHostTest {
     split.run();
     stage.world.runFor(Duration.ofSeconds(35));
     assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void probationIsHeldAgainstAThirdOfTheNodesAtMost() {
+    start(11);
+    List<String> returned = List.of(STORAGE, "storage-6", "storage-7");
+    returned.forEach(
+        node -> stage.killForAWhile(stage.world.machine(node), Duration.ofMillis(500)));
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(returned).allMatch(node -> stage.report(node).health().equals("probation"));
+
+    stage.await(stage.change(Stage.createTable("later", 14)));
+
+    assertThat(stage.owners()).containsAll(returned);
   }
 
   @Test

@@ -197,7 +197,11 @@ public final class Liveness {
     usual.clear();
     verdicts.forEach((role, all) -> {
       Collections.sort(all);
-      usual.put(role, all.get((all.size() - 1) / 2));
+      Verdict median = all.get((all.size() - 1) / 2);
+      // The others could not carry the work of more than a third that only seem unproven.
+      boolean fewProven =
+          median == Verdict.HEALTHY && all.get((2 * all.size() - 1) / 3) != Verdict.HEALTHY;
+      usual.put(role, fewProven ? Verdict.PROBATION : median);
     });
   }
 

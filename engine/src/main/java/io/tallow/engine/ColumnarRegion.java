@@ -189,15 +189,16 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public CompletableFuture<?> warm(long nowNanos) {
+  public CompletableFuture<?> warm(long nowNanos, BitSet fields) {
+    long minTime = nowNanos - CompactionPolicy.HOT_NANOS;
     BooleanSupplier wanted = () -> !closed && !resources.cache().isNearlyFull();
     CompletableFuture<Boolean> previous = completedFuture(true);
-    for (StoredObject object : versions.current().manifest.objects().reversed()) {
-      if (object.extent().maxTime() >= nowNanos - CompactionPolicy.HOT_NANOS) {
-        previous =
-            previous.thenCompose(
-                _ -> wanted.getAsBoolean() ? object.warm(wanted) : completedFuture(false));
-      }
+    for (StoredObject object : hotObjects(minTime)) {
+      previous =
+          previous.thenCompose(_ ->
+              wanted.getAsBoolean()
+                  ? object.warm(minTime, fields, wanted)
+                  : completedFuture(false));
     }
     return previous;
   }
@@ -207,12 +208,7 @@ final class ColumnarRegion implements RegionStore {
     long minTime = nowNanos - CompactionPolicy.HOT_NANOS;
     CompletableFuture<Stream<ObjectPart>> all =
         completedFuture(Stream.ofNullable(manifest).map(ObjectPart::whole));
-    List<StoredObject> hot =
-        versions.current().manifest.objects().reversed().stream()
-            .filter(object -> object.extent().maxTime() >= minTime)
-            .limit(MOST_HOT_OBJECTS)
-            .toList();
-    for (StoredObject object : hot) {
+    for (StoredObject object : hotObjects(minTime)) {
       all =
           all.thenCombine(
               object.index(),
@@ -220,6 +216,13 @@ final class ColumnarRegion implements RegionStore {
                   Stream.concat(newer, object.partsFor(index, minTime, fields).stream()));
     }
     return all.thenApply(Stream::toList);
+  }
+
+  private List<StoredObject> hotObjects(long minTime) {
+    return versions.current().manifest.objects().reversed().stream()
+        .filter(object -> object.extent().maxTime() >= minTime)
+        .limit(MOST_HOT_OBJECTS)
+        .toList();
   }
 
   @Override

@@ -65,8 +65,8 @@ public interface RegionStore {
   /** Returns the installed manifest, the objects that it lists and those that snapshots hold. */
   List<ObjectName> liveObjects();
 
-  /** Loads the last hour into the cache, in the background. */
-  CompletableFuture<?> warm(long nowNanos);
+  /** Loads the {@link #hotParts} into the cache, in the background. */
+  CompletableFuture<?> warm(long nowNanos, BitSet fields);
 
   /**
    * Lists what another node would read to open the region and scan some fields of its last hour,

@@ -7,6 +7,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,7 @@ class RegionModelTest {
       case 0 -> columns.remove(Turbines.PITCH);
       case 1 -> ttl = ttl == 0 ? now / 2 + 1 : ttl;
       case 2 -> split();
-      default -> region.store.warm(now).join();
+      default -> region.store.warm(now, BitSet.valueOf(new long[] {-1})).join();
     }
   }
 

@@ -23,6 +23,7 @@ import io.tallow.model.scan.ScanResult;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -251,7 +252,7 @@ class RegionTest {
     assertThat(region.query(Turbines.plan(newest))).containsOnly(List.of(10 * HOUR - SECOND));
     assertThat(region.folder.bytesRead.get()).isLessThan(stored / 8);
 
-    region.store.warm(10 * HOUR).join();
+    region.store.warm(10 * HOUR, BitSet.valueOf(new long[] {-1, -1, -1, -1})).join();
     long warmed = region.folder.bytesRead.get();
     assertThat(warmed).isLessThan(stored / 4);
     assertThat(region.query(Turbines.rows(POWER).notBefore(9 * HOUR - 60 * SECOND))).hasSize(7320);

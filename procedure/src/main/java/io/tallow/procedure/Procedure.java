@@ -51,10 +51,13 @@ public record Procedure<P extends Step<P>>(
 
   Procedure<P> advance(P next, @Nullable Failure newFailure, long nowMillis) {
     List<StepStart> longer = new ArrayList<>(history);
-    if (longer.size() == HISTORY_LIMIT) {
-      longer.remove(1);
+    // A step that goes round again is still one step.
+    if (!started() || !history.getLast().step().equals(next.name())) {
+      if (longer.size() == HISTORY_LIMIT) {
+        longer.remove(1);
+      }
+      longer.add(new StepStart(next.name(), nowMillis));
     }
-    longer.add(new StepStart(next.name(), nowMillis));
     return new Procedure<>(
         id, parent, type, subject, tenant, key, locks, next, newFailure, suspended, longer);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -106,6 +107,23 @@ final class HeirTest {
 
     assertThat(stage.ownerName(stage.now(region))).isEqualTo(target);
     assertThat(reads).isEmpty();
+  }
+
+  @Test
+  void aChangeThatWaitsForAFailoverLetsTheWaitingRequestsGoFirst() {
+    stage.owner(region).pause();
+    var change = stage.change(Stage.addColumn("pitch"));
+
+    stage.until(
+        "the region opens elsewhere",
+        () ->
+            stage.now(region).epoch() > region.epoch() && stage.now(region).tenure().isConfirmed());
+
+    assertThat(stage.state().catalog().table(region.tableId()).mark())
+        .isEqualTo(RegionSpec.Mark.NONE);
+    assertThat(stage.schema("fleet").column("pitch")).isNull();
+    stage.await(change);
+    assertThat(stage.schema("fleet").column("pitch")).isNotNull();
   }
 
   @Test

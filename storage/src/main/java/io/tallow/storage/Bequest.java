@@ -94,7 +94,7 @@ final class Bequest {
     beginRowsAt(batches.isEmpty() ? Math.min(firstUntold, logEnd) : logEnd);
     Briefing plain = new Briefing(regionId(), flushed, null, rows);
 
-    BitSet fields = (BitSet) region.hotFields().at(services.loop().nanoTime()).clone();
+    BitSet fields = region.hotFields().at(services.loop().nanoTime());
     Basis basis = new Basis(region.folder().manifest(), spec.placement(), fields);
     if (basis.equals(told)) {
       return completedFuture(plain);

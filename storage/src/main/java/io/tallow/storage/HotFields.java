@@ -23,13 +23,12 @@ final class HotFields {
     }
   }
 
-  /** The caller must not keep the set. */
   BitSet at(long now) {
     if (now - generationBegan > GENERATION.toNanos()) {
       generationBegan = now;
       all = recent;
       recent = new BitSet();
     }
-    return all;
+    return (BitSet) all.clone();
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 /** Decides whether the schema version that a request was planned against is current (S5, S6). */
 final class VersionCheck {
   private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final int MOST_UNANSWERED = 2;
   private static final CompletableFuture<Outcome> CURRENT =
       CompletableFuture.completedFuture(Outcome.DONE);
   private static final CompletableFuture<Outcome> STALE =
@@ -23,7 +24,7 @@ final class VersionCheck {
   private final CoordinatorClient coordinator;
   private Map<Long, TableSchema> nextTables = new TreeMap<>();
   private CompletableFuture<Map<Long, TableSchema>> nextAnswer = new CompletableFuture<>();
-  private boolean asking;
+  private int unanswered;
 
   VersionCheck(CoordinatorClient coordinator) {
     this.coordinator = coordinator;
@@ -83,7 +84,7 @@ final class VersionCheck {
   }
 
   private void sendNext() {
-    if (asking || nextTables.isEmpty()) {
+    if (unanswered == MOST_UNANSWERED || nextTables.isEmpty()) {
       return;
     }
     Map<Long, TableSchema> known = nextTables;
@@ -95,11 +96,11 @@ final class VersionCheck {
     CompletableFuture<Map<Long, TableSchema>> answer = nextAnswer;
     nextTables = new TreeMap<>();
     nextAnswer = new CompletableFuture<>();
-    asking = true;
+    unanswered++;
     coordinator
         .call(question, LIMIT)
         .whenComplete((versions, failure) -> {
-          asking = false;
+          unanswered--;
           sendNext();
           if (failure != null) {
             answer.completeExceptionally(failure);

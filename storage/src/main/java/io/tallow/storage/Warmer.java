@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Loads the last hour of regions that have opened, one at a time, so that it never competes much
+ * Loads the hot pages of regions that have opened, one at a time, so that it never competes much
  * with replays and queries.
  */
 final class Warmer {
@@ -33,7 +33,7 @@ final class Warmer {
     while (!isRunning && !waiting.isEmpty() && waiting.getFirst().due <= loop.nanoTime()) {
       Region region = waiting.remove().region;
       if (region.state() == RegionState.SERVING) {
-        await(region.store().warm(loop.wallNanos()));
+        await(region.store().warm(loop.wallNanos(), region.hotFields().at(loop.nanoTime())));
       }
     }
   }

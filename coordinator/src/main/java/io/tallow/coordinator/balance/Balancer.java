@@ -31,8 +31,8 @@ public final class Balancer {
   /** A region that has been moved, or whose split was tried, is left alone for this long. */
   private static final Duration REST = Duration.ofMinutes(5);
 
-  private static final int FEWEST_MOVES_A_ROUND = 16;
-  private static final int MOST_MOVES_A_ROUND = 128;
+  private static final int FEWEST_MOVES_A_ROUND = 64;
+  private static final int MOST_MOVES_A_ROUND = 256;
   private static final int SPLITS_A_ROUND = 4;
 
   /** A new leader knows no rates until it has asked every node twice. */
@@ -174,7 +174,7 @@ public final class Balancer {
               presence * load.regions() + perRate * load.rate(),
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
-    int most = Math.clamp(leases.size() / 2, FEWEST_MOVES_A_ROUND, MOST_MOVES_A_ROUND);
+    int most = Math.clamp(2 * leases.size(), FEWEST_MOVES_A_ROUND, MOST_MOVES_A_ROUND);
     TenantSpread spread = new TenantSpread(state.regions());
     BiPredicate<MovePlanner.Item, String> suits =
         (item, node) -> spread.allows(item.group().databaseId(), state.node(node).lease());

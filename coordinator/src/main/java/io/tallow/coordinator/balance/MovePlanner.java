@@ -18,7 +18,7 @@ final class MovePlanner {
 
   private static final double LIGHT = 0.75;
   private static final double OVERSHOOT = 0.8;
-  private static final int MOVES_PER_NODE = 8;
+  private static final int MOVES_PER_NODE = 16;
 
   /** A region, weighed so that the average one weighs 1. */
   record Item(long regionId, Region.Group group, double weight, boolean movable) {}

@@ -10,26 +10,28 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Sees to it that every region has a standing heir, and that no node is heir to too many. */
 final class HeirNamer {
-  private static final Duration PERIOD = Duration.ofMillis(500);
-  private static final int MOST_A_ROUND = 1500;
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final int MOST_A_ROUND = 500;
+  private static final int ROUNDS_AFTER_FAILOVER = 3;
+  private static final int MOST_ROUNDS_YIELDED = 12;
 
   /**
    * Choices that are no longer good, such as those made while few nodes were up, are made again.
    */
-  private static final int ROUNDS_BETWEEN_REVIEWS = 20;
+  private static final int ROUNDS_BETWEEN_REVIEWS = 40;
 
   private static final int SLACK = 16;
 
   private final Workspace workspace;
   private final ClusterState state;
-  private Set<Long> known = Set.of();
-  private boolean hasYielded;
+  private int troubledRounds;
+  private int calmRounds;
+  private int lostLeases;
   private int rounds;
 
   HeirNamer(Workspace workspace) {
@@ -44,7 +46,7 @@ final class HeirNamer {
   private void round() {
     List<Long> unfit = state.regions().heirs().stream().filter(heir -> !stays(heir)).toList();
     boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0;
-    if (yieldsToFailover(unfit) || (unfit.isEmpty() && !review)) {
+    if (yieldsToFailover() || (unfit.isEmpty() && !review)) {
       return;
     }
     var chooser =
@@ -56,12 +58,17 @@ final class HeirNamer {
     }
   }
 
-  /** Sits one round out after a loss, since new heirs' reads would slow the new owners down. */
-  private boolean yieldsToFailover(List<Long> unfit) {
-    boolean isNews = !known.containsAll(unfit.stream().filter(heir -> heir != 0).toList());
-    known = Set.copyOf(unfit);
-    hasYielded = isNews && !hasYielded;
-    return hasYielded;
+  /** New heirs' reads would slow a failover down, so they wait until it is over, or for a while. */
+  private boolean yieldsToFailover() {
+    int lost = (int) state.leases().all().stream().filter(lease -> !lease.isLive()).count();
+    boolean isNews = lost > lostLeases;
+    lostLeases = lost;
+    if (isNews || state.regions().unconfirmed().stream().anyMatch(state::isFailingOver)) {
+      calmRounds = 0;
+      return ++troubledRounds <= MOST_ROUNDS_YIELDED;
+    }
+    troubledRounds = 0;
+    return ++calmRounds <= ROUNDS_AFTER_FAILOVER;
   }
 
   private boolean stays(long heir) {

@@ -109,7 +109,7 @@ public final class HeirChooser {
 
     private int burden(long lease) {
       return WEIGHT_OF_A_NEIGHBOURS_REGION * hostShares.getOrDefault(lease, 0)
-          + regions.countOwnedBy(lease) / 2
+          + 2 * regions.countOwnedBy(lease)
           + regions.countLeftTo(lease);
     }
   }

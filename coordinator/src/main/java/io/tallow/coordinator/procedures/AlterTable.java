@@ -1,6 +1,7 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
 import io.tallow.model.SchemaChange;
@@ -8,6 +9,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.WitnessedClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +18,9 @@ import java.util.List;
  * from the first step to the last. Regions keep serving throughout, and may fail over or move.
  */
 sealed interface AlterTable extends Task {
+  /** How long the requests that waited for a failover get, before their table changes. */
+  Duration AFTER_FAILOVER = Duration.ofMillis(500);
+
   /** Checks the whole statement, and marks the table. */
   record Plan(SchemaChange.AlterTable request) implements AlterTable, First {
     @Override
@@ -31,8 +36,23 @@ sealed interface AlterTable extends Task {
   record AwaitMarks(long tableId, List<AlterAction> actions) implements AlterTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      List<Region> regions = context.regions().ofTable(tableId);
+      boolean isMarked = context.catalog().table(tableId).mark() != RegionSpec.Mark.NONE;
+      boolean failsOver = regions.stream().anyMatch(context.state()::isFailingOver);
+      if (isMarked && failsOver) {
+        // Marks make requests wait for the coordinator, just when it has most to do.
+        return context.next(this, new Change.TableMarked(tableId, RegionSpec.Mark.NONE));
+      }
       return context.whenConfirmed(
-          context.regions().ofTable(tableId), () -> context.next(new Commit(tableId, actions)));
+          regions,
+          () -> isMarked ? context.next(new Commit(tableId, actions)) : markAgain(context));
+    }
+
+    private Outcome<Task, Change> markAgain(Context context) {
+      return context.call(
+          "the requests that waited for a failover",
+          io -> io.loop().sleep(AFTER_FAILOVER).thenApply(_ -> tableId),
+          _ -> mark(context, context.catalog().table(tableId).schema(), actions));
     }
 
     @Override

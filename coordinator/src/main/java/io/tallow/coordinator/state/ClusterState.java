@@ -165,6 +165,16 @@ public final class ClusterState {
     return node != null && node.draining();
   }
 
+  /** Whether a region's owner is lost, or the next has yet to open it and confirm that. */
+  public boolean isFailingOver(Region region) {
+    if (region.lease() == Tenure.NO_OWNER || region.tenure().isConfirmed()) {
+      return false;
+    }
+    return leases.findLive(region.lease()) == null
+        || (region.isReplaying()
+            && leases.findLive(region.contents().replay().getLast().lease()) == null);
+  }
+
   /** Whether a node holds a lease, or a copy of a region or of a log. */
   public boolean isNeeded(Node node) {
     return leases.findLive(node.lease()) != null

@@ -147,16 +147,19 @@ public final class StoredObject {
         .thenApply(bytes -> Frames.checked(bytes, name, Frames.FIRST_VERSION));
   }
 
-  /** Brings the object into the cache a page at a time, for as long as that is wanted. */
-  public CompletableFuture<Boolean> warm(BooleanSupplier wanted) {
-    return index().thenCompose(index -> warm(index, 0, wanted));
+  /** Caches what a scan would read, a page at a time, for as long as that is wanted. */
+  public CompletableFuture<Boolean> warm(long minTime, BitSet fields, BooleanSupplier wanted) {
+    return index().thenCompose(index -> warm(index, pagesFor(index, minTime, fields), 0, wanted));
   }
 
-  private CompletableFuture<Boolean> warm(ObjectIndex index, int fromPage, BooleanSupplier wanted) {
-    for (int page = fromPage; page < index.pageCount() && wanted.getAsBoolean(); page++) {
+  private CompletableFuture<Boolean> warm(
+      ObjectIndex index, BitSet pages, int fromPage, BooleanSupplier wanted) {
+    for (int page = pages.nextSetBit(fromPage);
+        page >= 0 && wanted.getAsBoolean();
+        page = pages.nextSetBit(page + 1)) {
       if (cache.find(pageKey(page)) == null) {
         int next = page + 1;
-        return read(index, page, true).thenCompose(_ -> warm(index, next, wanted));
+        return read(index, page, true).thenCompose(_ -> warm(index, pages, next, wanted));
       }
     }
     return completedFuture(true);
@@ -169,8 +172,7 @@ public final class StoredObject {
     }
   }
 
-  /** Lists what a scan of some fields from a time on reads: its pages, and then the index. */
-  public List<ObjectPart> partsFor(ObjectIndex index, long minTime, BitSet fields) {
+  private static BitSet pagesFor(ObjectIndex index, long minTime, BitSet fields) {
     BitSet pages = new BitSet();
     for (Stripe stripe : index.stripes()) {
       if (stripe.extent().maxTime() >= minTime) {
@@ -179,8 +181,13 @@ public final class StoredObject {
             .forEach(field -> pages.set(stripe.page(Math.max(0, stripe.blockOf(field)))));
       }
     }
+    return pages;
+  }
+
+  /** Lists what a scan of some fields from a time on reads: its pages, and then the index. */
+  public List<ObjectPart> partsFor(ObjectIndex index, long minTime, BitSet fields) {
     List<ObjectPart> parts = new ArrayList<>();
-    pages.stream()
+    pagesFor(index, minTime, fields).stream()
         .forEach(page ->
             parts.add(new ObjectPart(name, index.pageOffsets()[page], index.pageBytes(page))));
     parts.add(new ObjectPart(name, summary.indexOffset(), summary.bytes() - summary.indexOffset()));

@@ -170,17 +170,23 @@ public final class Balancer {
       carriers.add(
           new MovePlanner.Carrier(
               lease.node().name(),
-              liveness.finding(lease.node().name()).verdict() == Verdict.HEALTHY,
+              mayReceive(lease.node().name()),
               presence * load.regions() + perRate * load.rate(),
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
-    int most = Math.clamp(2 * leases.size(), FEWEST_MOVES_A_ROUND, MOST_MOVES_A_ROUND);
+    int most = Math.clamp(2L * leases.size(), FEWEST_MOVES_A_ROUND, MOST_MOVES_A_ROUND);
     TenantSpread spread = new TenantSpread(state.regions());
     BiPredicate<MovePlanner.Item, String> suits =
         (item, node) -> spread.allows(item.group().databaseId(), state.node(node).lease());
     for (MovePlanner.Move move : MovePlanner.plan(carriers, most, suits)) {
       begin(move.regionId(), MoveRegion.of(move.regionId(), move.target()));
     }
+  }
+
+  /** A node on probation is trusted only when too many are in doubt to do without it. */
+  private boolean mayReceive(String node) {
+    return liveness.isTrusted(node)
+        && !liveness.finding(node).verdict().isWorseThan(Verdict.PROBATION);
   }
 
   private boolean isMovable(Region region) {

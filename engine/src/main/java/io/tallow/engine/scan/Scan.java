@@ -39,7 +39,10 @@ final class Scan {
   private final Cutter sliceCutter;
   private @Nullable SeriesAhead setAside;
   private @Nullable WholeSeriesScan wholeSeries;
-  private long @Nullable [] onlyKeys;
+  private List<KeyRange> ranges;
+
+  /** Whether the tag filters alone would let other series through. */
+  private boolean hasOwnKeys;
 
   Scan(
       ScanPlan plan,
@@ -51,6 +54,7 @@ final class Scan {
     this.allotment = allotment;
     this.summaries = summaries;
     columns = new ScanColumns(plan);
+    ranges = plan.keyRanges(KeyRange.ALL);
     lastValues = latest.reader(plan);
     // The slices that its workers hold at once must leave room for the answer.
     this.parallelism =
@@ -78,17 +82,21 @@ final class Scan {
 
   /** The keys must be ascending, and among the plan's. */
   Scan onlyOver(long[] keys) {
-    onlyKeys = keys;
+    ranges = Arrays.stream(keys).mapToObj(key -> new KeyRange(key, key)).toList();
+    hasOwnKeys = true;
     return this;
   }
 
   private List<KeyRange> keyRanges(KeyRange within) {
-    return onlyKeys == null
-        ? plan.keyRanges(within)
-        : Arrays.stream(onlyKeys)
-            .filter(within::contains)
-            .mapToObj(key -> new KeyRange(key, key))
-            .toList();
+    List<KeyRange> cut = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      if (range.first() <= within.last() && range.last() >= within.first()) {
+        cut.add(
+            new KeyRange(
+                Math.max(range.first(), within.first()), Math.min(range.last(), within.last())));
+      }
+    }
+    return cut;
   }
 
   CompletableFuture<ScanResult> run(List<RegionView> views) {
@@ -98,9 +106,9 @@ final class Scan {
     long indexBytes = 0;
     boolean isDeep = false;
     for (RegionView view : views) {
-      List<KeyRange> ranges = keyRanges(view.range());
-      if (!ranges.isEmpty()) {
-        KeyRange keys = new KeyRange(ranges.getFirst().first(), ranges.getLast().last());
+      List<KeyRange> wanted = keyRanges(view.range());
+      if (!wanted.isEmpty()) {
+        KeyRange keys = new KeyRange(wanted.getFirst().first(), wanted.getLast().last());
         Tile tile =
             tileOf(
                 view,
@@ -182,9 +190,9 @@ final class Scan {
   private List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
     WorkEstimate estimate = WorkEstimate.of(columns, tile.view(), objects, tile.selection());
     List<Slice> slices = new ArrayList<>();
-    List<KeyRange> ranges = keyRanges(tile.selection().keys());
-    boolean asOne = onlyKeys == null && ranges.size() > 1 && tile.areDense(ranges.size());
-    for (KeyRange keys : asOne ? List.of(tile.selection().keys()) : ranges) {
+    List<KeyRange> wanted = keyRanges(tile.selection().keys());
+    boolean asOne = !hasOwnKeys && wanted.size() > 1 && tile.areDense(wanted.size());
+    for (KeyRange keys : asOne ? List.of(tile.selection().keys()) : wanted) {
       slices.addAll(
           Slice.cut(tile.view(), objects, tile.selection().withKeys(keys), sliceCutter, estimate));
     }

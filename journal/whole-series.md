@@ -21,6 +21,9 @@ One process, 15,400 turbines, one hour, p50 on a busy machine:
 | Power by minute, of 924,000 averages | 104 ms | 19 ms |
 | Each turbine's largest step between rows, 1.44 million rows | Refused for memory | 34 ms |
 
+Other windows run on the gateway. It first computed them over all rows at once, which is the refusal above. It now sorts once and takes a few partitions at a time, so a
+rolling mean of those 1.44 million rows fits, and takes 330 ms.
+
 **Ramps between raw rows miss their target of 25 ms** on large farms. They cost about 65 ns a row, so 90 ms of processor time for 400 turbines, on the one node that has the farm. No step
 dominates: reading and buffering take 35%, the expression 25%, the neighbours 18% and the aggregate 10%. Copying neighbours by ranges cut their share to 5%, but the whole
 only from 93 to 90 ms, which is noise; that edit was never committed. Ramps between minutes' means use the [minute summaries](minute-summaries.md), and meet the target.

@@ -114,6 +114,19 @@ class LimitsTest {
   }
 
   @Test
+  void aWindowWorksOnAFewPartitionsAtATime() {
+    Client tight = new Client(new SqlLimits(1 << 20, 32, 500_000, Duration.ofSeconds(60)));
+    assertThat(
+            tight.run(
+                """
+                SELECT count(*), count(step), min(step), max(step), max(place) FROM (
+                  SELECT n - lag(n) OVER w AS step, row_number() OVER w AS place FROM generate_series(1, 100000) n
+                  WINDOW w AS (PARTITION BY n % 100 ORDER BY n)) steps\
+                """))
+        .containsExactly("100000|99900|100|100|1000");
+  }
+
+  @Test
   void aLimitStopsTheScan() {
     assertThat(client.run("SELECT power FROM fleet LIMIT 150")).hasSize(150);
     assertThat(client.backend.scans).hasSize(2);

@@ -31,12 +31,11 @@ final class Partitions {
 
   private final List<Plan.SortKey> order;
 
-  Partitions(Page unsorted, List<Plan.SortKey> partition, List<Plan.SortKey> order) {
+  Partitions(Page rows, List<Plan.SortKey> partition, List<Plan.SortKey> order) {
     List<Plan.SortKey> keys = Expressions.concat(partition, order);
     this.order = order;
-    this.size = unsorted.size();
-    // Scans give each series in the order of time, so the first sort often leaves nothing to do.
-    this.rows = Sorter.sort(Sorter.gather(unsorted, partition), keys, size);
+    this.size = rows.size();
+    this.rows = rows;
     this.start = new int[size];
     this.end = new int[size];
     this.group = new int[size];

@@ -39,11 +39,7 @@ record Steps(Execution execution) {
               GapFiller.mostBuckets(fill),
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group);
-      case Plan.Window window ->
-          whole(
-              window.input(),
-              window.calls().size(),
-              page -> WindowFunctions.apply(execution, window, page));
+      case Plan.Window window -> new WindowPages(execution, pages(window.input()), window);
       case Plan.Join join -> new JoinPages(execution, join);
       case Plan.Expand expand -> new SeriesPages(execution, expand);
       case Plan.Concatenate parts -> new Stages(execution).concatenate(parts);

@@ -40,6 +40,7 @@ final class WindowFunctions {
     this.rows = partitions.rows;
   }
 
+  /** The input is sorted, and holds its partitions whole. */
   static Page apply(Execution execution, Plan.Window plan, Page input) {
     execution.hold((long) input.size() * (plan.calls().size() + WORKING_VALUES));
     var functions =
@@ -49,7 +50,7 @@ final class WindowFunctions {
       Scratch.check();
       columns.add(functions.compute(plan.calls().get(i), plan.callTypes().get(i)));
     }
-    return new Page(columns, input.size(), true);
+    return new Page(columns, input.size(), input.last());
   }
 
   private Vector compute(WindowCall call, ValueType type) {

@@ -25,10 +25,6 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   /** Asks whether the replica would still take the writer's appends (S13). */
   record ConfirmOpen(long lease, long bootId) implements DiskRequest<Verdict> {
-    @Override
-    public boolean brief() {
-      return true;
-    }
 
     /** The answers then arrive while the scan runs, and the loop need not sleep for them. */
     @Override

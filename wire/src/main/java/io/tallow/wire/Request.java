@@ -17,14 +17,6 @@ public sealed interface Request<R>
     return false;
   }
 
-  /**
-   * Says whether its handler takes only a moment of the loop while a client waits. A caller in the
-   * same process then spares it the wait for another thread.
-   */
-  default boolean brief() {
-    return false;
-  }
-
   /** Says whether it leaves at once, and not with the others at the end of the loop's turn. */
   default boolean urgent() {
     return false;

@@ -98,12 +98,6 @@ public sealed interface StorageRequest<R> extends Request<R> {
     public boolean bulk() {
       return plan.tagFilters().isEmpty();
     }
-
-    /** A large scan leaves the loop for the workers. */
-    @Override
-    public boolean brief() {
-      return true;
-    }
   }
 
   /** {@code result} is there only when every region answered DONE. */

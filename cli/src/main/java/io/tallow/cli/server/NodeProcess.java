@@ -121,7 +121,7 @@ final class NodeProcess {
 
   private RunningNode startInProcess(Roles roles, Role role) throws IOException {
     String word = role.name().toLowerCase(Locale.ROOT);
-    var loop = role == Role.GATEWAY ? new NettyLoop(word) : NettyLoop.withoutSockets(word);
+    var loop = new NettyLoop(word);
     NodeIdentity self = identity(word + "-1", role, inProcess(role));
     return roles.start(
         self, loop, transport.network(loop, self.address()), options.folder.resolve(word));

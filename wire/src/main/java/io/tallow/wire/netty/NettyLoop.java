@@ -28,49 +28,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoop eventLoop;
   final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
-  private final @Nullable Lending lending;
 
   public NettyLoop(String name) {
-    this(name, false);
-  }
-
-  /** For a node that only its own process calls. Callers may run its brief tasks themselves. */
-  public static NettyLoop withoutSockets(String name) {
-    return new NettyLoop(name, true);
-  }
-
-  private NettyLoop(String name, boolean lends) {
     var threads = new DefaultThreadFactory(name, true);
     eventLoop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandlers()).next();
     buffers = new LoopBuffers(eventLoop);
-    lending = lends ? new Lending(this::executeOnThread, this::scheduleOnThread) : null;
   }
 
   /** Returns the event loop, on which a gateway also runs its clients' sockets. */
   public EventLoop eventLoop() {
-    if (lending != null) {
-      throw new IllegalStateException("a socket's tasks would run beside those of a borrower");
-    }
     return eventLoop;
   }
 
   @Override
   public void execute(Runnable task) {
-    if (lending == null) {
-      executeOnThread(task);
-    } else {
-      lending.execute(task);
-    }
-  }
-
-  /** As {@link #execute}, but a loop without sockets may run the task on the caller's thread. */
-  void executeHereIfIdle(Runnable task) {
-    if (lending == null || !lending.tryRunHere(task)) {
-      execute(task);
-    }
-  }
-
-  private void executeOnThread(Runnable task) {
     try {
       eventLoop.execute(task);
     } catch (RejectedExecutionException closed) {
@@ -80,10 +51,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    return lending == null ? scheduleOnThread(delay, task) : lending.schedule(delay, task);
-  }
-
-  private Timer scheduleOnThread(Duration delay, Runnable task) {
     Future<?> scheduled =
         eventLoop.schedule(() -> runLogged(task), NANOSECONDS.convert(delay), NANOSECONDS);
     return () -> scheduled.cancel(false);

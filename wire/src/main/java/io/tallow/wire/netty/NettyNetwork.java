@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,8 +142,7 @@ public final class NettyNetwork implements Network {
         loop.schedule(
             timeout,
             () -> reply.completeExceptionally(new CallFailure(Kind.TIMED_OUT, to.address)));
-    Executor receiver = request.brief() ? to.loop::executeHereIfIdle : to.loop;
-    receiver.execute(() -> {
+    to.loop.execute(() -> {
       CompletableFuture<?> answer = to.handle(request);
       if (request.cancellable() && !answer.isDone()) {
         reply.whenComplete((_, failure) -> {

@@ -4,20 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.wire.Caller;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.ApplyRegions;
+import io.tallow.wire.StorageRequest.Batch;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.StorageRequest.Write;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** What is allocated stands for the work, since it does not depend on the machine's load. */
 class HousekeepingTest {
   private static final int REGIONS = 5000;
   private static final Duration WATCHED = Duration.ofHours(1);
 
+  /** What is allocated stands for the work, since it does not depend on the machine's load. */
   @Test
   void idleRegionsCostNextToNothing() {
     long more = allocatedWhileIdle(REGIONS) - allocatedWhileIdle(1);
@@ -25,10 +33,46 @@ class HousekeepingTest {
     assertThat(more / REGIONS).as("bytes for a region").isLessThan(WATCHED.toSeconds());
   }
 
-  private static long allocatedWhileIdle(int regions) {
-    Bench bench = new Bench(1 << 30);
+  @Test
+  void aTenantWithManyRegionsLeavesRoomForAnothersRows() {
+    int regions = 100;
+    Bench bench = new Bench(32 << 20);
+    bench.acceptsCommit = _ -> false;
+    TableSchema flooded = Bench.schema(1);
+    var quiet =
+        new TableSchema(
+            9, 8, "quiet", 1, 1, flooded.columns(), TableSchema.NO_TAG, 2, 0, Long.MIN_VALUE);
+    open(bench, 0, regions, flooded);
+    open(bench, regions, regions + 1, quiet);
+    // It holds more than an even share of the regions would be.
+    assertThat(write(bench, regions, quiet, 30_000)).isEqualTo(Outcome.DONE);
+
+    for (boolean stored = true; stored; bench.world.runFor(Housekeeper.PERIOD)) {
+      stored = false;
+      for (int region = 0; region < regions; region++) {
+        stored |= write(bench, region, flooded, 1000) == Outcome.DONE;
+      }
+    }
+
+    assertThat(write(bench, regions, quiet, 1)).isEqualTo(Outcome.DONE);
+  }
+
+  private static Outcome write(Bench bench, long region, TableSchema table, int count) {
+    RowBuilder row = new RowBuilder();
+    row.integerField(1, 1);
+    RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
+    LongStream.range(0, count).forEach(i -> rows.append(row, bench.world.wallNanos() + i));
+    var batch = new Batch(new Target(region, 1, table.id(), 1), rows.toBytes());
+    return bench
+        .world
+        .await(bench.send(new Write(List.of(batch), Caller.NONE)))
+        .outcomes()
+        .getFirst();
+  }
+
+  private static void open(Bench bench, int from, int to, TableSchema table) {
     List<RegionSpec> specs =
-        LongStream.range(0, regions)
+        LongStream.range(from, to)
             .mapToObj(id ->
                 new RegionSpec(
                     id,
@@ -36,7 +80,7 @@ class HousekeepingTest {
                     1,
                     RegionSpec.Goal.SERVE,
                     KeyRange.ALL,
-                    Bench.schema(1),
+                    table,
                     RegionSpec.Mark.NONE,
                     new Placement(1, List.of()),
                     null,
@@ -45,7 +89,12 @@ class HousekeepingTest {
             .toList();
     var applied =
         bench.world.await(bench.send(new ApplyRegions(bench.lease, specs, List.of(), List.of())));
-    assertThat(applied.regions()).hasSize(regions);
+    assertThat(applied.regions()).hasSize(to - from);
+  }
+
+  private static long allocatedWhileIdle(int regions) {
+    Bench bench = new Bench(1 << 30);
+    open(bench, 0, regions, Bench.schema(1));
     bench.world.runFor(WATCHED.multipliedBy(2));
 
     var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();

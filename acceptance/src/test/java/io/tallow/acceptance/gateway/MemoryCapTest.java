@@ -217,6 +217,14 @@ class MemoryCapTest {
   }
 
   @Test
+  void rowsThatShareOneLongArray() throws IOException {
+    String select = "SELECT ARRAY[repeat('x', 100000)] FROM generate_series(1, 3000)";
+
+    assertThat(TallowClient.retrying(() -> client.sql("greedy", select)).orThrow().body().length)
+        .isGreaterThan(3000 * 100_000);
+  }
+
+  @Test
   void millionsOfNames() throws Exception {
     client.execute(null, "CREATE DATABASE fixed WITH (auto_create = false)");
     String fields =

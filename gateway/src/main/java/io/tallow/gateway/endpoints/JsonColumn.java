@@ -67,26 +67,37 @@ final class JsonColumn {
   private @Nullable String lastText;
   private byte @Nullable [] lastBytes;
   private int repeats;
+  private byte[] spelled = NULL;
 
   JsonColumn(ValueType type, Vector vector) {
     this.isSpelled = !DIRECT.contains(type);
     this.type = type;
-    this.vector = isSpelled ? spelled(type, vector) : vector;
-    this.nulls = this.vector instanceof Vector.Texts ? null : vector.nulls();
+    this.vector = vector;
+    this.nulls = vector instanceof Vector.Texts ? null : vector.nulls();
   }
 
-  /** The JSON of each row, for the types that only expressions have. */
-  private static Vector spelled(ValueType type, Vector values) {
-    @Nullable String[] texts = new String[values.size()];
-    for (int row = 0; row < texts.length; row++) {
-      if (!values.isNull(row)) {
-        texts[row] =
-            type == ValueType.NUMERIC
-                ? number(((Vector.Texts) values).get(row))
-                : spell(type, Values.at(type, values, row));
-      }
+  /**
+   * Whether each row must be {@linkplain #prepare prepared}: the types that only expressions have.
+   */
+  boolean isSpelled() {
+    return isSpelled;
+  }
+
+  /**
+   * Spells one row, and returns its length. A whole page at once could be huge, since its rows may
+   * share one long array.
+   */
+  int prepare(int row) {
+    if (vector.isNull(row)) {
+      spelled = NULL;
+    } else {
+      String json =
+          type == ValueType.NUMERIC
+              ? number(((Vector.Texts) vector).get(row))
+              : spell(type, Values.at(type, vector, row));
+      spelled = json.getBytes(UTF_8);
     }
-    return new Vector.Texts(texts, texts.length);
+    return spelled.length;
   }
 
   private static String spell(ValueType type, @Nullable Object value) {
@@ -115,13 +126,18 @@ final class JsonColumn {
     return Character.isDigit(text.charAt(text.length() - 1)) ? text : '"' + text + '"';
   }
 
-  /** The most that {@link #write} needs for any of the first rows. */
+  /** The most that {@link #write} needs for any row, besides what is prepared. */
   int widest() {
     return LONGEST_OTHER
-        + (vector instanceof Vector.Texts texts ? LONGEST_ESCAPE * texts.longest() : 0);
+        + (!isSpelled && vector instanceof Vector.Texts texts
+            ? LONGEST_ESCAPE * texts.longest()
+            : 0);
   }
 
   int write(int row, byte[] out, int at) {
+    if (isSpelled) {
+      return copy(spelled, out, at);
+    }
     if (nulls != null && nulls[row]) {
       return copy(NULL, out, at);
     }
@@ -133,7 +149,7 @@ final class JsonColumn {
       if (text == null) {
         return copy(NULL, out, at);
       }
-      return isSpelled ? copy(text.getBytes(UTF_8), out, at) : writeRepeating(text, out, at);
+      return writeRepeating(text, out, at);
     }
     long value = ((Vector.Longs) vector).values()[row];
     return type == ValueType.TIMESTAMP ? writeTime(value, out, at) : writeInteger(value, out, at);

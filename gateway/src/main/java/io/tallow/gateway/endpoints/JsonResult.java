@@ -6,6 +6,7 @@ import io.tallow.model.bytes.ByteSink;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -18,6 +19,7 @@ final class JsonResult {
   private ByteSink out = new ByteSink(2048);
   private Page page = new Page(List.of(), 0, false);
   private JsonColumn[] values = new JsonColumn[0];
+  private final List<JsonColumn> spelled = new ArrayList<>();
   private int widestRow;
   private int row;
   private boolean hasRows;
@@ -38,10 +40,14 @@ final class JsonResult {
     page = next;
     row = 0;
     values = new JsonColumn[next.size() == 0 ? 0 : columns.size()];
+    spelled.clear();
     widestRow = ",[]".length();
     for (int i = 0; i < values.length; i++) {
       values[i] = new JsonColumn(columns.get(i).type(), next.columns().get(i));
       widestRow = Math.addExact(widestRow, values[i].widest());
+      if (values[i].isSpelled()) {
+        spelled.add(values[i]);
+      }
     }
   }
 
@@ -54,7 +60,11 @@ final class JsonResult {
         long expected = (long) (out.size() - start) * (page.size() - row) / SAMPLED_ROWS;
         out.reserve(Math.clamp(expected + expected / 8, 0, enoughBytes) + widestRow);
       }
-      out.resize(writeRow(out.reserve(widestRow), out.size()));
+      int room = widestRow;
+      for (int i = 0; i < spelled.size(); i++) {
+        room = Math.addExact(room, spelled.get(i).prepare(row));
+      }
+      out.resize(writeRow(out.reserve(room), out.size()));
     }
     if (isComplete()) {
       put("]}\n");

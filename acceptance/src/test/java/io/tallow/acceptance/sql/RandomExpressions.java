@@ -162,7 +162,7 @@ final class RandomExpressions {
           ({span})::text; to_char({time}, {pattern_of_time}); to_char({reading}, {pattern_of_time});
           to_char({decimal}, {pattern_of_number}); to_char(wind, {pattern_of_number});
           lpad({text}, {digit}, '0-'); (ARRAY[{text}, {text}])[status]; (ARRAY[{date}, {date}])::text;
-          format('%s=%L %1$I', farm, {value}); concat_ws('-', {value}, {value});
+          format('%s=%L %1$I', coalesce(farm, ''), {value}); concat_ws('-', {value}, {value});
           array_to_string(string_to_array({text}, ' '), '/');
           ({real})::text; ({time})::text; concat({text}, '/', {integer}, {condition});
           CASE WHEN {condition} THEN {text} WHEN {condition} THEN 'other' END\

@@ -163,7 +163,7 @@ final class RandomRelations {
               + ofEitherSide()
               + " FROM w a "
               + kind()
-              + " w b ON a.time = b.time AND a.farm = b.farm AND a.status <= b.status";
+              + " w b ON a.time = b.time AND a.power = b.power AND a.status <= b.status";
       default ->
           "SELECT "
               + values(Map.of(5, "status + n")::get)

@@ -4,6 +4,7 @@ import io.tallow.check.bench.BenchCommand;
 import io.tallow.check.demo.DemoCommand;
 import io.tallow.check.scenario.CheckCommand;
 import io.tallow.cli.admin.BackupCommand;
+import io.tallow.cli.admin.BackupsCommand;
 import io.tallow.cli.admin.CoordinatorsCommand;
 import io.tallow.cli.admin.NodesCommand;
 import io.tallow.cli.admin.ProceduresCommand;
@@ -70,6 +71,7 @@ public final class Tallow {
         ImportCommand.class,
         ExportCommand.class,
         BackupCommand.class,
+        BackupsCommand.class,
         RestoreCommand.class,
         ProceduresCommand.class,
         NodesCommand.class,

@@ -44,8 +44,8 @@ class CommandLineTest {
           cluster up --dir D --storage 0                               | 1 | at least one storage node
           cluster up --dir D --disk 2 --copies 3                       | 1 | 3 copies need disk nodes on as many hosts
           cluster up --dir D --memory lots                             | 2 | a size such as 512m
-          backup --db q s3://bucket/q                                  | 2 | not at URLs
-          restore --db q backups@host:/q                               | 2 | not at URLs
+          backup --db q gs://bucket/q                                  | 2 | not at other URLs
+          restore --db q backups@host:/q                               | 2 | not at other URLs
           restore --db q --ttl some D                                  | 2 | 'some'
           cluster status --dir D                                       | 1 | there is no cluster in
           """)

@@ -25,7 +25,8 @@ public record CoordinatorConfig(
     int defaultRegions,
     boolean autoBalance,
     Limits limits,
-    VersionRange versions) {
+    VersionRange versions,
+    String clusterId) {
 
   /** Longer than a full collection of a busy heap. */
   private static final Duration DEFAULT_SILENCE = Duration.ofMillis(700);
@@ -39,33 +40,63 @@ public record CoordinatorConfig(
         0,
         true,
         Limits.DEFAULT,
-        VersionRange.OF_THIS_BUILD);
+        VersionRange.OF_THIS_BUILD,
+        "");
   }
 
   public CoordinatorConfig withSilence(Duration duration) {
     return new CoordinatorConfig(
-        self, coordinators, copies, duration, defaultRegions, autoBalance, limits, versions);
+        self,
+        coordinators,
+        copies,
+        duration,
+        defaultRegions,
+        autoBalance,
+        limits,
+        versions,
+        clusterId);
   }
 
   public CoordinatorConfig withDefaultRegions(int count) {
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, count, autoBalance, limits, versions);
+        self, coordinators, copies, silence, count, autoBalance, limits, versions, clusterId);
   }
 
   public CoordinatorConfig withAutoBalance(boolean on) {
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, defaultRegions, on, limits, versions);
+        self, coordinators, copies, silence, defaultRegions, on, limits, versions, clusterId);
   }
 
   public CoordinatorConfig withKeepResults(Duration duration) {
     Limits changed = limits.withKeepResults(duration);
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, defaultRegions, autoBalance, changed, versions);
+        self,
+        coordinators,
+        copies,
+        silence,
+        defaultRegions,
+        autoBalance,
+        changed,
+        versions,
+        clusterId);
   }
 
   public CoordinatorConfig withVersions(VersionRange spoken) {
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, defaultRegions, autoBalance, limits, spoken);
+        self,
+        coordinators,
+        copies,
+        silence,
+        defaultRegions,
+        autoBalance,
+        limits,
+        spoken,
+        clusterId);
+  }
+
+  public CoordinatorConfig withClusterId(String id) {
+    return new CoordinatorConfig(
+        self, coordinators, copies, silence, defaultRegions, autoBalance, limits, versions, id);
   }
 
   /** The fewest copies that anything is written with (S11). */

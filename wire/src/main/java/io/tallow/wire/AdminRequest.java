@@ -29,6 +29,8 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
   record ListDroppedTables(@Nullable String database)
       implements AdminRequest<Reports.DroppedTables> {}
 
+  record ListBackups(String folder) implements AdminRequest<Reports.Backups> {}
+
   record ListFailovers() implements AdminRequest<Reports.Failovers> {}
 
   /** Answers once the operation is queued, or at once with the one that has the same key. */

@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Work on the cluster that an operator asks for, and that runs as one procedure. */
@@ -18,13 +19,41 @@ public sealed interface Operation {
   /** Lets a drained node, or a drained host's nodes, be used again. */
   record Undrain(String nodeOrHost) implements Operation {}
 
-  /** Copies a database to a new or empty folder, which all coordinators and storage nodes share. */
-  record Backup(String database, String folder) implements Operation {}
+  /**
+   * Copies a database, or for null all of them and the tokens, to a folder that all coordinators
+   * and storage nodes share.
+   *
+   * @param incremental whether the folder may hold earlier backups, whose objects are then not
+   *     copied again
+   * @param keep how many backups the folder is left with, or 0 for all
+   */
+  record Backup(@Nullable String database, String folder, boolean incremental, int keep)
+      implements Operation {
+    public Backup(String database, String folder) {
+      this(database, folder, false, 0);
+    }
+  }
+
+  /**
+   * Makes all databases and tokens of a backup. The names are those in it, so that they can be
+   * locked.
+   */
+  record RestoreAll(List<String> databases, String folder, int number, Restore.@Nullable Ttl ttl)
+      implements Operation {}
 
   /**
    * Makes a new database from such a folder. Without {@code ttl}, it fails if rows would expire.
+   *
+   * @param number which of the folder's backups, or 0 for the latest
+   * @param source the database's name in a backup of the whole cluster, if it differs
    */
-  record Restore(String database, String folder, @Nullable Ttl ttl) implements Operation {
+  record Restore(
+      String database, String folder, @Nullable Ttl ttl, int number, @Nullable String source)
+      implements Operation {
+    public Restore(String database, String folder, @Nullable Ttl ttl) {
+      this(database, folder, ttl, 0, null);
+    }
+
     /** What becomes of the tables' TTLs. */
     public enum Ttl {
       /** They are lifted, so every row comes back. */

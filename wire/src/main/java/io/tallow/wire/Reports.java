@@ -128,4 +128,11 @@ public final class Reports {
       long atNanos,
       long untilNanos,
       int regions) {}
+
+  /** The oldest first. */
+  public record Backups(List<Backup> backups) {}
+
+  /** A complete backup. One of 0.1.0 has the time 0. */
+  public record Backup(
+      int number, long startedAtMillis, boolean wholeCluster, List<String> databases, int tables) {}
 }

@@ -4,15 +4,18 @@ import java.nio.file.Path;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Reads a backup's folder. As a path, {@code s3://bucket/x} would be a local folder "s3:". */
-final class FolderConverter implements ITypeConverter<Path> {
+/** Reads where backups are kept. As a path, {@code gs://bucket/x} would be a local folder "gs:". */
+final class FolderConverter implements ITypeConverter<String> {
   @Override
-  public Path convert(String text) {
+  public String convert(String text) {
+    if (text.startsWith("s3://")) {
+      return text;
+    }
     if (text.matches("(?s)[^/]+:/.*")) {
       throw new TypeConversionException(
-          "backups are kept in folders, not at URLs or on other hosts; mount the storage on every"
+          "backups are kept in folders or at s3://BUCKET/PREFIX, not at other URLs or on other hosts; mount the storage on every"
               + " coordinator and storage node, and give that path");
     }
-    return Path.of(text).toAbsolutePath();
+    return Path.of(text).toAbsolutePath().toString();
   }
 }

@@ -2,10 +2,10 @@ package io.tallow.cli.admin;
 
 import io.tallow.wire.Operation;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,22 +14,18 @@ import picocli.CommandLine.Parameters;
 /** Makes a database from a backup. */
 @Command(
     name = "restore",
-    description = "Make a new database from a backup.",
+    description = "Make a new database, or all that a backup holds.",
     footerHeading = "%nExample:%n",
     footer = "  tallow restore --db north /mnt/backups/north-2027-01-05")
 public final class RestoreCommand implements Callable<Integer> {
-  @Option(
-      names = "--db",
-      required = true,
-      paramLabel = "NAME",
-      description = "The name of the database to make.")
-  String database = "";
+  @ArgGroup(multiplicity = "1")
+  BackupScope scope = new BackupScope();
 
   @Parameters(
       paramLabel = "FOLDER",
       description = BackupCommand.FOLDER,
       converter = FolderConverter.class)
-  Path folder = Path.of("");
+  String folder = "";
 
   @Option(
       names = "--ttl",
@@ -39,12 +35,37 @@ public final class RestoreCommand implements Callable<Integer> {
               + " brings them back, keep leaves them out. Default: stop if there are any.")
   Operation.Restore.@Nullable Ttl ttl;
 
+  @Option(
+      names = "--number",
+      paramLabel = "N",
+      description = "Which of the folder's backups. Default: the latest.")
+  @Nullable Integer number;
+
+  @Option(
+      names = "--from",
+      paramLabel = "NAME",
+      description = "The database's name in a backup of the whole cluster. Default: that of --db.")
+  @Nullable String source;
+
   @Mixin AdminApi api = new AdminApi();
 
   @Override
   public Integer call() throws IOException {
     String choice = ttl == null ? null : ttl.name().toLowerCase(Locale.ROOT);
-    api.run("restore", "db", database, "folder", folder, "ttl", choice);
+    api.run(
+        "restore",
+        "db",
+        scope.database,
+        "all",
+        scope.all,
+        "number",
+        number,
+        "from",
+        source,
+        "folder",
+        folder,
+        "ttl",
+        choice);
     return 0;
   }
 }

@@ -61,7 +61,7 @@ final class NodeProcess {
     transport.join(clusterId);
     HeapTrimmer.start();
 
-    var roles = new Roles(options, transport, coordinators, failure::complete);
+    var roles = new Roles(options, clusterId, transport, coordinators, failure::complete);
     if (whole) {
       List<RunningNode> nodes = new ArrayList<>();
       for (Role role : Role.values()) {

@@ -54,6 +54,7 @@ final class Roles {
 
   private final ServerCommand options;
   private final SharedOptions shared;
+  private final String clusterId;
   private final Transport transport;
   private final List<Address> coordinators;
   private final Consumer<Throwable> onFailure;
@@ -61,10 +62,12 @@ final class Roles {
 
   Roles(
       ServerCommand options,
+      String clusterId,
       Transport transport,
       List<Address> coordinators,
       Consumer<Throwable> onFailure) {
     this.options = options;
+    this.clusterId = clusterId;
     this.shared = options.shared;
     this.transport = transport;
     this.coordinators = coordinators;
@@ -129,6 +132,7 @@ final class Roles {
   private CoordinatorConfig coordinatorConfig(NodeIdentity self) {
     var config =
         CoordinatorConfig.of(self, coordinators, whole ? 1 : shared.copies())
+            .withClusterId(clusterId)
             .withAutoBalance(!shared.noBalance);
     if (shared.silence != null) {
       config = config.withSilence(shared.silence);

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.balance.Balancer;
+import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
@@ -52,6 +53,7 @@ final class AdminRequests {
       case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
       case AdminRequest.ListProcedures r -> report(reporter.procedures(r));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));
+      case AdminRequest.ListBackups r -> Backup.list(workspace.context(), r.folder());
       case AdminRequest.ListFailovers _ -> report(reporter.failovers());
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());

@@ -23,8 +23,9 @@ final class Operations {
       case Operation.Drain o -> Drain.of(o.nodeOrHost());
       case Operation.Undrain o -> Drain.undo(o.nodeOrHost());
       case Operation.RemoveNode o -> RemoveNode.of(o.node());
-      case Operation.Backup o -> Backup.of(o.database(), o.folder());
-      case Operation.Restore o -> Restore.of(o.database(), o.folder(), o.ttl());
+      case Operation.Backup o -> Backup.of(o);
+      case Operation.Restore o -> Restore.of(o);
+      case Operation.RestoreAll o -> Restore.of(o);
     };
   }
 }

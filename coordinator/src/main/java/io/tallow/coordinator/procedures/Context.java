@@ -83,6 +83,10 @@ public final class Context {
     return OwnerChooser.among(state, liveness, wanted, count);
   }
 
+  Environment environment() {
+    return environment;
+  }
+
   public Heirs heirs() {
     return heirs;
   }

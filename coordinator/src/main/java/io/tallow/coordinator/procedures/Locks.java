@@ -21,6 +21,12 @@ public final class Locks {
     return List.copyOf(locks);
   }
 
+  /** A backup may delete earlier ones from its folder, so it is alone there. Restores share it. */
+  static Lock folder(String folder, boolean exclusive) {
+    String name = "folder/" + folder.replaceFirst("/+$", "");
+    return exclusive ? Lock.exclusive(name) : Lock.shared(name);
+  }
+
   public static List<Lock> region(long id) {
     return List.of(Lock.exclusive("region/" + id));
   }

@@ -1,5 +1,8 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
@@ -9,42 +12,88 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Address;
 import io.tallow.wire.Done;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a new database from a backup. The database is there, empty and locked, from the start. Its
- * tables are filled while hidden, and one entry shows them all.
+ * Makes new databases from a backup. They are there, empty and locked, from the start. Their tables
+ * are filled while hidden, and one entry shows them all.
  */
 public sealed interface Restore extends Task {
   int REGIONS_AT_ONCE = 16;
   Duration IMPORT_TIMEOUT = Duration.ofSeconds(30);
 
-  static Submission<Task> of(String database, String folder, @Nullable Ttl ttl) {
-    String subject = database + " from " + folder;
-    Task first = new Plan(database, folder, ttl);
-    return new Submission<>("restore", subject, database, null, Locks.database(database), first);
+  static Submission<Task> of(Operation.Restore request) {
+    String database = request.database();
+    Task first =
+        new Plan(database, request.folder(), request.ttl(), request.number(), request.source());
+    return submission(database, database, List.of(database), request.folder(), first);
   }
 
-  record Job(long databaseId, String folder, String edition, int tables, boolean liftsTtl) {
+  static Submission<Task> of(Operation.RestoreAll request) {
+    return submission(
+        "the cluster", "", request.databases(), request.folder(), new PlanAll(request));
+  }
+
+  private static Submission<Task> submission(
+      String what, String tenant, List<String> databases, String folder, Task first) {
+    List<Lock> locks = new ArrayList<>(List.of(Locks.folder(folder, false)));
+    databases.forEach(database -> locks.addAll(Locks.database(database)));
+    return new Submission<>("restore", what + " from " + folder, tenant, null, locks, first);
+  }
+
+  /**
+   * It makes the backup's tables from {@code firstTable} up to {@code tables}.
+   *
+   * @param databaseId the first of the new databases, whose ids follow each other
+   * @param whole null unless it is all of a backup
+   */
+  record Job(
+      long databaseId,
+      String folder,
+      String edition,
+      int tables,
+      boolean liftsTtl,
+      int firstTable,
+      @Nullable Whole whole) {
     String progress(int number) {
-      return "table " + (number + 1) + " of " + tables;
+      return "table " + (number - firstTable + 1) + " of " + (tables - firstTable);
+    }
+
+    List<Long> databaseIds() {
+      return LongStream.range(databaseId, databaseId + (whole == null ? 1 : whole.databases()))
+          .boxed()
+          .toList();
+    }
+
+    long databaseOf(BackupIndex.TableCopy copy) {
+      return databaseId + (whole == null ? 0 : copy.member());
     }
   }
+
+  /** The backup's number, and how many databases it has. */
+  record Whole(int number, int databases) {}
 
   /** A step after the database was made. */
   sealed interface Filling extends Restore, Reversible {
@@ -52,24 +101,125 @@ public sealed interface Restore extends Task {
 
     @Override
     default Task rollback() {
-      return new Rollback(job().databaseId());
+      return new Rollback(job().databaseId(), job().databaseIds().size() - 1);
     }
   }
 
-  record Plan(String database, String folder, @Nullable Ttl ttl) implements Restore, First {
+  record Plan(
+      String database, String folder, @Nullable Ttl ttl, int number, @Nullable String source)
+      implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return context.call(
           "folder " + folder,
-          io -> new BackupIndex(io, folder).readHeader(),
-          header -> {
-            Database made = CreateDatabase.define(context, database, header.database().options());
-            Job job =
-                new Job(made.id(), folder, header.edition(), header.tables(), ttl == Ttl.NONE);
-            Task next = ttl == null ? new CheckTtl(job, 0) : new PrepareTable(job, 0);
-            return context.next(next, new Change.DatabaseSet(made));
-          });
+          io -> new BackupIndex(io, folder).readHeader(number),
+          header -> begin(context, header));
     }
+
+    private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
+      String wanted = requireNonNullElse(source, database);
+      int place = header.database() != null && source == null ? 0 : header.names().indexOf(wanted);
+      if (place < 0) {
+        throw new TallowException(
+            ErrorCode.UNKNOWN_DATABASE,
+            "the backup has no database \"" + wanted + "\"; name one of its own with --from");
+      }
+      BackupIndex.Member member = header.databases().get(place);
+      int first =
+          header.databases().subList(0, place).stream().mapToInt(BackupIndex.Member::tables).sum();
+      Database made = CreateDatabase.define(context, database, member.database().options());
+      Job job =
+          new Job(
+              made.id(),
+              folder,
+              header.edition(),
+              first + member.tables(),
+              ttl == Ttl.NONE,
+              first,
+              null);
+      return context.next(firstStep(job, ttl), new Change.DatabaseSet(made));
+    }
+  }
+
+  record PlanAll(Operation.RestoreAll request) implements Restore, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.call(
+          "folder " + request.folder(),
+          io -> new BackupIndex(io, request.folder()).readHeader(request.number()),
+          header -> begin(context, header));
+    }
+
+    private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
+      if (!header.names().equals(request.databases())) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE, "the backup has changed since it was listed");
+      }
+      int count = request.databases().size();
+      CatalogLimits.checkCount(
+          "databases",
+          (long) context.catalog().databases().size() + count,
+          CatalogLimits.DATABASES);
+      Job job =
+          new Job(
+              context.state().nextId(),
+              request.folder(),
+              header.edition(),
+              header.tables(),
+              request.ttl() == Ttl.NONE,
+              0,
+              new Whole(request.number(), count));
+      List<Change> changes = new ArrayList<>();
+      for (BackupIndex.Member member : header.databases()) {
+        Database made =
+            CreateDatabase.define(context, member.database().name(), member.database().options());
+        changes.add(
+            new Change.DatabaseSet(
+                new Database(job.databaseId() + changes.size(), made.name(), made.options())));
+      }
+      // A name that is taken is better found now than after the copy.
+      var _ = tokens(context, job, header);
+      return context.next(firstStep(job, request.ttl()), changes);
+    }
+  }
+
+  private static Task firstStep(Job job, @Nullable Ttl ttl) {
+    return ttl == null
+        ? new CheckTtl(job, job.firstTable())
+        : new PrepareTable(job, job.firstTable());
+  }
+
+  /** Adds the backup's tokens, apart from those that the cluster has already. */
+  private static List<Change> tokens(Context context, Job job, BackupIndex.Header header) {
+    Map<Long, Long> databases = new HashMap<>(Map.of(Token.ALL_DATABASES, Token.ALL_DATABASES));
+    header
+        .databases()
+        .forEach(member ->
+            databases.put(member.database().id(), job.databaseId() + databases.size() - 1));
+    Map<String, Token> present =
+        context.catalog().tokens().stream().collect(Collectors.toMap(Token::name, token -> token));
+    List<Change> changes = new ArrayList<>();
+    for (Token token : requireNonNullElse(header.tokens(), List.<Token>of())) {
+      Token namesake = present.get(token.name());
+      if (namesake == null) {
+        long databaseId = requireNonNull(databases.get(token.databaseId()));
+        changes.add(
+            new Change.TokenAdded(
+                new Token(
+                    context.state().nextId() + changes.size(),
+                    token.name(),
+                    databaseId,
+                    token.right(),
+                    token.hash())));
+      } else if (!namesake.hash().equals(token.hash())) {
+        throw new TallowException(
+            ErrorCode.DUPLICATE_OBJECT,
+            "token \""
+                + token.name()
+                + "\" already exists, with another secret than in the backup");
+      }
+    }
+    return changes;
   }
 
   /** Stops, before anything is copied, if a TTL would take rows that the backup holds. */
@@ -77,7 +227,7 @@ public sealed interface Restore extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (number == job.tables()) {
-        return context.next(new PrepareTable(job, 0));
+        return context.next(new PrepareTable(job, job.firstTable()));
       }
       return context.call(
           job.progress(number),
@@ -142,7 +292,7 @@ public sealed interface Restore extends Task {
           SchemaEditor.transplant(
               job.liftsTtl() ? source.withExpiry(0, source.expiredBefore()) : source,
               tableId,
-              job.databaseId());
+              job.databaseOf(copy));
       return NewRegions.prepareUnowned(
           context,
           schema,
@@ -228,24 +378,43 @@ public sealed interface Restore extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return context.whenConfirmed(
-          context.state().regionsOf(job.databaseId()), () -> context.next(new Commit(job)));
+          job.databaseIds().stream().flatMap(id -> context.state().regionsOf(id).stream()).toList(),
+          () -> context.next(new Commit(job)));
     }
   }
 
   record Commit(Job job) implements Filling {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(
-          context.catalog().tablesOf(job.databaseId()).stream()
-              .flatMap(table -> CreateTable.show(context, table.id()).stream())
-              .toList());
+      Whole whole = job.whole();
+      return whole == null
+          ? show(context, List.of())
+          : context.call(
+              "folder " + job.folder(),
+              io -> new BackupIndex(io, job.folder()).readHeader(whole.number()),
+              header -> show(context, tokens(context, job, header)));
+    }
+
+    private Outcome<Task, Change> show(Context context, List<Change> tokens) {
+      List<Change> changes = new ArrayList<>(tokens);
+      for (long id : job.databaseIds()) {
+        context
+            .catalog()
+            .tablesOf(id)
+            .forEach(table -> changes.addAll(CreateTable.show(context, table.id())));
+      }
+      return context.done(changes);
     }
   }
 
-  record Rollback(long databaseId) implements Restore, Final {
+  /** Removes a database, and so many more after it. */
+  record Rollback(long databaseId, int more) implements Restore, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(new Change.DatabaseRemoved(databaseId));
+      return context.done(
+          LongStream.rangeClosed(databaseId, databaseId + more)
+              .<Change>mapToObj(Change.DatabaseRemoved::new)
+              .toList());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.gateway.endpoints;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.http.Endpoint;
@@ -14,6 +15,7 @@ import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Reports.Procedure;
 import java.time.Duration;
 import java.util.List;
@@ -47,11 +49,9 @@ public final class ProcedureEndpoints {
             operation("/admin/nodes/drain", c -> new Operation.Drain(c.required("node"))),
             operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
             operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
-            operation(
-                "/admin/backup", c -> new Operation.Backup(c.required("db"), c.required("folder"))),
-            operation(
-                "/admin/restore",
-                c -> new Operation.Restore(c.required("db"), c.required("folder"), ttlOf(c))),
+            operation("/admin/backup", ProcedureEndpoints::backup),
+            laterOperation("/admin/restore", this::restore),
+            Endpoint.of("GET", "/admin/backups", this::backups),
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",
@@ -82,20 +82,97 @@ public final class ProcedureEndpoints {
   }
 
   private Endpoint operation(String path, Function<HttpCall, Operation> operation) {
+    return laterOperation(path, call -> CompletableFuture.completedFuture(operation.apply(call)));
+  }
+
+  private Endpoint laterOperation(
+      String path, Function<HttpCall, CompletableFuture<Operation>> operation) {
     return Endpoint.of(
         "POST",
         path,
         call -> {
           call.principal().requireClusterAdmin();
           Deadline deadline = deadlineOf(call, DEFAULT_WAIT_SECONDS);
-          Operation wanted = operation.apply(call);
-          String key =
-              Objects.requireNonNullElse(
-                  call.idempotencyKey(wanted.toString()), router.randomKey());
-          return ask(new AdminRequest.StartOperation(wanted, key))
+          return operation
+              .apply(call)
+              .thenCompose(wanted -> {
+                String key =
+                    Objects.requireNonNullElse(
+                        call.idempotencyKey(wanted.toString()), router.randomKey());
+                return ask(new AdminRequest.StartOperation(wanted, key));
+              })
               .thenCompose(started -> follow(started, deadline))
               .thenApply(procedure -> Response.json(statusOf(procedure), procedure));
         });
+  }
+
+  private static Operation backup(HttpCall call) {
+    boolean incremental = flag(call, "incremental");
+    int keep = count(call, "keep");
+    if (keep > 0 && !incremental) {
+      throw new TallowException(ErrorCode.INVALID_VALUE, "keep is for incremental backups");
+    }
+    return new Operation.Backup(databaseOrAll(call), call.required("folder"), incremental, keep);
+  }
+
+  private CompletableFuture<Operation> restore(HttpCall call) {
+    String database = databaseOrAll(call);
+    String folder = call.required("folder");
+    int number = count(call, "number");
+    Operation.Restore.Ttl ttl = ttlOf(call);
+    if (database != null) {
+      return CompletableFuture.completedFuture(
+          new Operation.Restore(database, folder, ttl, number, call.parameter("from")));
+    }
+    return backupsIn(folder)
+        .thenApply(all ->
+            all.backups().reversed().stream()
+                .filter(backup -> number == 0 || backup.number() == number)
+                .findFirst()
+                .<Operation>map(backup ->
+                    new Operation.RestoreAll(backup.databases(), folder, backup.number(), ttl))
+                .orElseThrow(() ->
+                    new TallowException(
+                        ErrorCode.INVALID_VALUE, "there is no such backup in " + folder)));
+  }
+
+  private CompletableFuture<Response> backups(HttpCall call) {
+    call.principal().requireClusterAdmin();
+    return backupsIn(call.required("folder")).thenApply(all -> Response.json(200, all));
+  }
+
+  private CompletableFuture<Reports.Backups> backupsIn(String folder) {
+    // Long enough for a store that does not answer to be named as the cause.
+    return router.ask(new AdminRequest.ListBackups(folder), Duration.ofSeconds(25));
+  }
+
+  /** A forgotten parameter must not mean all databases. */
+  private static @Nullable String databaseOrAll(HttpCall call) {
+    if (!flag(call, "all")) {
+      return call.required("db");
+    }
+    if (call.parameter("db") != null || call.parameter("from") != null) {
+      throw new TallowException(ErrorCode.INVALID_VALUE, "all leaves no database to name");
+    }
+    return null;
+  }
+
+  private static boolean flag(HttpCall call, String name) {
+    return switch (requireNonNullElse(call.parameter(name), "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default ->
+          throw new TallowException(ErrorCode.INVALID_VALUE, name + " must be true or false");
+    };
+  }
+
+  /** Gives 0 if it is absent. */
+  private static int count(HttpCall call, String name) {
+    long value = call.number(name, 0);
+    if (call.parameter(name) != null && (value < 1 || value > Integer.MAX_VALUE)) {
+      throw new TallowException(ErrorCode.INVALID_VALUE, name + " must be at least 1");
+    }
+    return (int) value;
   }
 
   private static Operation.Restore.@Nullable Ttl ttlOf(HttpCall call) {

@@ -1,0 +1,190 @@
+package io.tallow.acceptance.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tallow.check.bench.load.ServerProcess;
+import io.tallow.check.bench.load.SingleServer;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Backups to a real MinIO, from one server to another. */
+class S3BackupTest {
+  private static final String KEY = "archivist";
+  private static final String SECRET = "not-a-real-secret";
+
+  @TempDir static Path folder;
+  private static String endpoint;
+  private static ServerProcess minio;
+  private static S3Client s3;
+
+  @BeforeAll
+  static void startMinio() throws IOException {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":", -1))
+            .anyMatch(bin -> Files.isExecutable(Path.of(bin, "minio"))),
+        "minio is missing: install conda-forge's minio-server");
+    String address = "127.0.0.1:" + Ports.freeRange(1);
+    endpoint = "http://" + address;
+    var program =
+        new ProcessBuilder(
+            "minio",
+            "server",
+            "--address=" + address,
+            "--certs-dir=" + folder.resolve("certs"),
+            folder.resolve("s3").toString());
+    program
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER",
+                KEY,
+                "MINIO_ROOT_PASSWORD",
+                SECRET,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off"));
+    var health = new TallowClient(URI.create(endpoint));
+    minio =
+        new ServerProcess(program, folder.resolve("minio.log"))
+            .await(() -> health.get("/minio/health/cluster").status() == 200);
+    s3 =
+        S3Client.builder()
+            .endpointOverride(URI.create(endpoint))
+            .forcePathStyle(true)
+            .region(Region.US_EAST_1)
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .credentialsProvider(() -> AwsBasicCredentials.create(KEY, SECRET))
+            .build();
+    s3.createBucket(request -> request.bucket("archive"));
+  }
+
+  @AfterAll
+  static void stopMinio() {
+    if (minio != null) {
+      minio.close();
+    }
+  }
+
+  @Test
+  void aClusterIsBackedUpInStepsAndRestoredElsewhere() throws IOException {
+    String place = "s3://archive/plant 1/";
+    try (SingleServer source = start("source", endpoint, SECRET);
+        SingleServer target = start("target", endpoint, SECRET)) {
+      source.client().execute(null, "CREATE DATABASE north");
+      source
+          .client()
+          .post("/admin/tokens/create?name=meters&db=north&right=write", new byte[0])
+          .orThrow();
+      for (int day = 1; day <= 3; day++) {
+        source.client().store("north", "t,farm=a n=1i " + day);
+        tallow(source, "backup", "--all", "--incremental", "--keep=2", place);
+      }
+      assertThat(tallow(target, "backups", place))
+          .containsPattern("(?s)2 .*north.*3 .*north")
+          .doesNotContainPattern("(?m)^\\W*1 ");
+      assertThatThrownBy(() -> tallow(source, "backup", "--db=north", "s3://absent/x"))
+          .hasMessageContaining("bucket does not exist");
+
+      tallow(target, "restore", "--db=earlier", "--from=north", "--number=2", place);
+      tallow(target, "restore", "--all", place);
+      assertThat(
+              target
+                  .client()
+                  .execute("north", "SELECT (SELECT count(*) FROM earlier.t), count(*) FROM t")
+                  .rows())
+          .hasToString("[[2, 3]]");
+      assertThat(tallow(target, "tokens", "list")).contains("meters");
+
+      // Its regions have other contents under the same ids.
+      assertThatThrownBy(() -> tallow(target, "backup", "--all", "--incremental", place))
+          .hasMessageContaining("another cluster");
+
+      for (S3Object object :
+          s3.listObjectsV2(request -> request.bucket("archive").prefix("plant 1/data/regions/"))
+              .contents()) {
+        s3.putObject(
+            request -> request.bucket("archive").key(object.key()),
+            RequestBody.fromString("damaged"));
+      }
+      assertThatThrownBy(() -> tallow(target, "restore", "--db=again", "--from=north", place))
+          .hasMessageContaining("is damaged");
+      assertThat(target.client().execute(null, "SHOW DATABASES").rows())
+          .hasToString("[[earlier], [north]]");
+    }
+  }
+
+  @Test
+  void aWrongKeyOrAddressIsNamed() throws IOException {
+    expectRefusal(
+        start("keyless", endpoint, ""), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    expectRefusal(start("guessing", endpoint, "wrong"), "403");
+    // A server of this test that hangs up on every caller.
+    try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> hangUp(listener));
+      String deaf = "http://127.0.0.1:" + listener.getLocalPort();
+      expectRefusal(start("lost", deaf, SECRET), deaf + " cannot be used");
+    }
+  }
+
+  private static void hangUp(ServerSocket listener) {
+    try {
+      while (true) {
+        listener.accept().close();
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private static void expectRefusal(SingleServer server, String reason) {
+    try (server) {
+      assertThatThrownBy(() -> tallow(server, "backup", "--all", "s3://archive/refused"))
+          .hasMessageContaining(reason);
+      assertThatThrownBy(() -> tallow(server, "restore", "--all", "s3://archive/refused"))
+          .hasMessageContaining(reason);
+    }
+  }
+
+  private static SingleServer start(String name, String address, String secret) throws IOException {
+    List<String> environment =
+        List.of(
+            "env",
+            "AWS_ENDPOINT_URL_S3=" + address,
+            "AWS_ACCESS_KEY_ID=" + KEY,
+            "AWS_SECRET_ACCESS_KEY=" + secret,
+            "AWS_SESSION_TOKEN=",
+            "AWS_SHARED_CREDENTIALS_FILE=" + folder.resolve("none"),
+            "AWS_CONFIG_FILE=" + folder.resolve("none"));
+    return SingleServer.start(Files.createDirectory(folder.resolve(name)), environment, "");
+  }
+
+  private static String tallow(SingleServer server, String... arguments) throws IOException {
+    return Programs.run(
+        Programs.tallow(
+            Stream.concat(Stream.of(arguments), Stream.of("--url=" + server.client().url()))
+                .toList()));
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallow.cli.admin;
+
+import io.tallow.cli.common.Output;
+import io.tallow.wire.Reports;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Lists what can be restored. */
+@Command(
+    name = "backups",
+    description = "List the complete backups in a folder.",
+    footerHeading = "%nExample:%n",
+    footer = "  tallow backups s3://archive/tallow")
+public final class BackupsCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FOLDER",
+      description = BackupCommand.FOLDER,
+      converter = FolderConverter.class)
+  String folder = "";
+
+  @Mixin AdminApi api = new AdminApi();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (Reports.Backup backup :
+        AdminApi.read(api.get("backups", "folder", folder), Reports.Backups.class).backups()) {
+      String started =
+          backup.startedAtMillis() == 0
+              ? ""
+              : Instant.ofEpochMilli(backup.startedAtMillis()).toString();
+      rows.add(
+          List.of(
+              backup.number(),
+              started,
+              backup.wholeCluster(),
+              backup.tables(),
+              String.join(" ", backup.databases())));
+    }
+    output.print(List.of("number", "started", "whole_cluster", "tables", "databases"), rows);
+    return 0;
+  }
+}

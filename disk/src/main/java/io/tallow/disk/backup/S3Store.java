@@ -1,0 +1,200 @@
+package io.tallow.disk.backup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/**
+ * The objects under one prefix of a bucket. The keys and the address come from the node's own
+ * environment, so that no secret is replicated and no request chooses where they are sent.
+ */
+record S3Store(String bucket, String prefix) implements Store {
+  private static final Pattern ADDRESS =
+      Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,62})((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/*");
+  private static final int ATTEMPTS = 6;
+
+  private static @Nullable S3Client shared;
+
+  static S3Store at(String address) throws IOException {
+    Matcher parts = ADDRESS.matcher(address);
+    if (!parts.matches()) {
+      throw new IOException("it must have the form s3://BUCKET/PREFIX");
+    }
+    return new S3Store(parts.group(1), (parts.group(2) + "/").substring(1));
+  }
+
+  @Override
+  public void create() {}
+
+  @Override
+  public void keepPrivate() {}
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    String start = folder.isEmpty() ? prefix : prefix + folder + "/";
+    return call(
+        folder,
+        s3 ->
+            s3
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(start).delimiter("/"))
+                .stream()
+                .flatMap(page ->
+                    Stream.concat(
+                        page.contents().stream().map(S3Object::key),
+                        page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> key.substring(start.length()).replace("/", ""))
+                .filter(name -> !name.isEmpty())
+                .toList());
+  }
+
+  @Override
+  public boolean has(String file) throws IOException {
+    try {
+      call(file, s3 -> s3.headObject(request -> request.bucket(bucket).key(prefix + file)));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public byte[] read(String file) throws IOException {
+    return call(
+        file,
+        s3 ->
+            s3.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + file))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
+  public void write(String file, byte[] bytes) throws IOException {
+    // The server checks the digest, so what it has stored is what was sent.
+    String digest = Md5Utils.md5AsBase64(bytes);
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+    call(
+        file,
+        s3 ->
+            s3.putObject(
+                request -> request.bucket(bucket).key(prefix + file).contentMD5(digest), body));
+  }
+
+  @Override
+  public void deleteFile(String file) throws IOException {
+    call(file, s3 -> s3.deleteObject(request -> request.bucket(bucket).key(prefix + file)));
+  }
+
+  @Override
+  public void deleteFolder(String folder) throws IOException {
+    List<S3Object> objects =
+        call(
+            folder,
+            s3 ->
+                s3
+                    .listObjectsV2Paginator(
+                        request -> request.bucket(bucket).prefix(prefix + folder + "/"))
+                    .contents()
+                    .stream()
+                    .toList());
+    for (S3Object object : objects) {
+      deleteFile(object.key().substring(prefix.length()));
+    }
+  }
+
+  private <T> T call(String file, Function<S3Client, T> request) throws IOException {
+    try {
+      return request.apply(client());
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(file);
+    } catch (S3Exception refused) {
+      String reason =
+          requireNonNullElse(refused.awsErrorDetails().errorMessage(), "no reason was given");
+      throw new IOException("the server answered " + refused.statusCode() + ": " + reason, refused);
+    } catch (SdkException | IllegalArgumentException failure) {
+      throw new IOException(
+          requireNonNullElse(endpoint(), "S3") + " cannot be used: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private static synchronized S3Client client() throws IOException {
+    if (shared != null) {
+      return shared;
+    }
+    var keys =
+        AwsCredentialsProviderChain.of(
+            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
+    try {
+      keys.resolveCredentials();
+    } catch (SdkException missing) {
+      throw new IOException(
+          "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for every coordinator and storage node",
+          missing);
+    }
+    String endpoint = endpoint();
+    shared =
+        S3Client.builder()
+            .credentialsProvider(keys)
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(
+                Region.of(
+                    requireNonNullElse(setting("AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1")))
+            .endpointOverride(endpoint == null ? null : URI.create(endpoint))
+            .forcePathStyle(endpoint != null)
+            // Many servers other than Amazon's lack the newer checksums.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(Duration.ofSeconds(3))
+                    .socketTimeout(Duration.ofSeconds(20)))
+            .overrideConfiguration(all ->
+                all.retryStrategy(
+                    AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                        .maxAttempts(ATTEMPTS)
+                        .build()))
+            .build();
+    return shared;
+  }
+
+  private static @Nullable String endpoint() {
+    return setting("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
+  }
+
+  private static @Nullable String setting(String... names) {
+    return Stream.of(names)
+        .map(System::getenv)
+        .filter(value -> value != null && !value.isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+}

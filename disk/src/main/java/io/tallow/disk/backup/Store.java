@@ -1,0 +1,27 @@
+package io.tallow.disk.backup;
+
+import java.io.IOException;
+import java.util.List;
+
+/** The files under one place. Names have slashes between their parts. Every call may block. */
+interface Store {
+  /** Makes the place if it is missing. */
+  void create() throws IOException;
+
+  /** Lets no other user read it, where that is up to the writer. */
+  void keepPrivate() throws IOException;
+
+  /** The names directly in a folder, or at the top for the empty name. */
+  List<String> list(String folder) throws IOException;
+
+  boolean has(String file) throws IOException;
+
+  byte[] read(String file) throws IOException;
+
+  /** The file appears whole or not at all, and is durable on return. */
+  void write(String file, byte[] bytes) throws IOException;
+
+  void deleteFile(String file) throws IOException;
+
+  void deleteFolder(String folder) throws IOException;
+}

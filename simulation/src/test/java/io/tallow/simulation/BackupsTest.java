@@ -1,0 +1,200 @@
+package io.tallow.simulation;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallow.model.SchemaChange;
+import io.tallow.procedure.Result;
+import io.tallow.simulation.EveryStepTest.Fault;
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups that add to earlier ones, and those of the whole cluster. */
+final class BackupsTest {
+  @TempDir Path folders;
+
+  /** The databases east and west, beside the stage's own. */
+  private static final class Scene {
+    final Stage stage;
+    final TextClient client;
+    final String folder;
+
+    Scene(long seed, Path folder) {
+      this.folder = folder.toString();
+      stage = new Stage(seed);
+      client = new TextClient(stage.world, stage.cluster);
+      ask("CREATE DATABASE east WITH (regions = 2)");
+      ask("CREATE DATABASE west WITH (regions = 2)");
+    }
+
+    void write(String database, String table, int from, int to) {
+      String lines =
+          IntStream.range(from, to)
+              .mapToObj(n -> "%s,farm=f%d n=%di %3$d".formatted(table, n % 8, n))
+              .collect(joining("\n"));
+      assertThat(client.untilDecided(() -> client.write(database, lines)).error()).isEmpty();
+    }
+
+    String ask(String statement) {
+      Answer answer = client.decide("east", statement);
+      return answer.error().isEmpty() ? answer.rows().rows().toString() : answer.error();
+    }
+
+    /** Gives the error, or nothing. */
+    String run(Operation operation) {
+      Result result = stage.run(operation);
+      return result.failure() == null ? "" : result.failure().message();
+    }
+
+    Operation.Backup add(String database, int keep) {
+      return new Operation.Backup(database, folder, true, keep);
+    }
+
+    /** The count of table t in one of the folder's backups, or else the error. */
+    String restore(int number, String source) {
+      String copy = "copy" + stage.state().nextId();
+      String error = run(new Operation.Restore(copy, folder, null, number, source));
+      return error.isEmpty() ? ask("SELECT count(DISTINCT n) FROM " + copy + ".t") : error;
+    }
+
+    List<Integer> numbers() {
+      return stage.await(stage.ask(new AdminRequest.ListBackups(folder))).backups().stream()
+          .map(Reports.Backup::number)
+          .toList();
+    }
+
+    /** Each object with the identity of its file, which changes if it is written again. */
+    Map<Path, Object> objects() throws IOException {
+      Map<Path, Object> objects = new HashMap<>();
+      try (Stream<Path> files = Files.walk(Path.of(folder, "data", "regions"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          objects.put(file, Files.getAttribute(file, "fileKey"));
+        }
+      }
+      return objects;
+    }
+  }
+
+  @Test
+  void aLaterBackupCopiesOnlyWhatIsNewAndEachCanBeRestored() throws IOException {
+    Scene scene = new Scene(1, folders.resolve("new"));
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    Map<Path, Object> first = scene.objects();
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    assertThat(scene.objects()).isEqualTo(first);
+
+    scene.write("east", "t", 100, 150);
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    assertThat(scene.objects()).containsAllEntriesOf(first).hasSizeGreaterThan(first.size());
+    assertThat(scene.restore(1, null)).isEqualTo("[[100]]");
+    assertThat(scene.restore(0, null)).isEqualTo("[[150]]");
+
+    scene.ask("TRUNCATE t");
+    scene.write("east", "t", 0, 10);
+    assertThat(scene.run(scene.add("east", 2))).isEmpty();
+    assertThat(scene.numbers()).containsExactly(3, 4);
+    assertThat(scene.restore(3, null)).isEqualTo("[[150]]");
+    assertThat(scene.restore(1, null)).contains("no backup number 1");
+
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(scene.objects().keySet()).doesNotContainAnyElementsOf(first.keySet());
+    assertThat(scene.restore(0, null)).isEqualTo("[[10]]");
+  }
+
+  @Test
+  void aFolderTakesMoreBackupsOnlyOfWhatItHoldsAndWhenAsked() {
+    Scene scene = new Scene(2, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(new Operation.Backup("east", scene.folder))).isEmpty();
+
+    assertThat(scene.run(new Operation.Backup("east", scene.folder))).contains("--incremental");
+    assertThat(scene.run(scene.add("west", 1))).contains("another cluster or database");
+    assertThat(scene.run(scene.add(null, 1))).contains("another cluster or database");
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+  }
+
+  @Test
+  void aBackupThatIsStruckAfterAnyEntrySpoilsNoEarlierOne() {
+    Stream.of(Fault.CANCEL, Fault.CRASH_LEADER, Fault.KILL_OWNER)
+        .parallel()
+        .forEach(fault -> {
+          int entries = 0;
+          while (strikeAfter(entries, fault)) {
+            entries++;
+          }
+          assertThat(entries).as("entries struck by %s", fault).isGreaterThan(3);
+        });
+  }
+
+  private boolean strikeAfter(int entries, Fault fault) {
+    Scene scene = new Scene(entries, folders.resolve(fault + "-" + entries));
+    Stage stage = scene.stage;
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    scene.write("east", "t", 100, 200);
+    int[] seen = {0};
+    stage.atCommit(
+        () -> stage.running("backup") != null && seen[0]++ == entries,
+        () -> EveryStepTest.strike(stage, fault, stage.running("backup").id()));
+
+    boolean added = scene.run(scene.add("east", 1)).isEmpty();
+    assertThat(added || fault == Fault.CANCEL).isTrue();
+    assertThat(scene.numbers()).containsExactly(added ? 2 : 1);
+    assertThat(scene.restore(0, null)).isEqualTo(added ? "[[200]]" : "[[100]]");
+    return seen[0] > entries;
+  }
+
+  @Test
+  void aWholeClusterComesBackWithItsTokensOrNotAtAll() throws IOException {
+    Scene scene = new Scene(3, folders);
+    scene.write("west", "t", 0, 30);
+    scene.write("east", "t", 0, 20);
+    scene.write("west", "u", 0, 5);
+    scene.stage.await(
+        scene.stage.ask(new AdminRequest.CreateToken("meters", "west", Token.Right.WRITE, "hash")));
+    scene.stage.await(scene.stage.change(new SchemaChange.DropDatabase(Stage.DATABASE, false)));
+    assertThat(scene.run(scene.add(null, 0))).isEmpty();
+    assertThat(scene.restore(0, "west")).isEqualTo("[[30]]");
+    assertThat(scene.restore(0, "south")).contains("no database");
+
+    Scene other = new Scene(4, folders);
+    var all = new Operation.RestoreAll(List.of("east", "west"), other.folder, 1, null);
+    other.ask("DROP DATABASE east");
+    assertThat(other.run(all)).contains("\"west\" already exists");
+    other.ask("DROP DATABASE west");
+
+    Path object = Collections.max(scene.objects().keySet());
+    byte[] whole = Files.readAllBytes(object);
+    Files.write(object, Arrays.copyOf(whole, whole.length - 1));
+    assertThat(other.run(all)).contains("is damaged");
+    assertThat(other.ask("SHOW DATABASES")).isEqualTo("[[north]]");
+    assertThat(other.stage.state().catalog().tokens()).isEmpty();
+
+    Files.write(object, whole);
+    assertThat(other.run(all)).isEmpty();
+    assertThat(
+            other.ask(
+                "SELECT (SELECT count(*) FROM east.t), (SELECT count(*) FROM west.t), (SELECT count(*) FROM west.u)"))
+        .isEqualTo("[[20, 30, 5]]");
+    assertThat(other.stage.state().catalog().tokens())
+        .extracting(Token::hash, Token::databaseId)
+        .containsExactly(tuple("hash", other.stage.state().catalog().database("west").id()));
+  }
+}

@@ -1,5 +1,7 @@
 # Rebuilding regions before the verdict
 
+Standing [heirs](heirs.md) replaced this in 43235e2.
+
 ## Problem
 
 A stalled host was blind for 3.6 to 7 s, against a limit of 5, although the verdict always came after 2 s. We logged each

@@ -99,6 +99,27 @@ class RouterTest {
   }
 
   @Test
+  void aReadGoesOnAtANodeThatLosesOnlySomeOfItsRegions() {
+    cluster.write("other v=0 0");
+    cluster.ownerMachine.pause();
+    cluster.spare.answers.add(Outcome.STALE_SCHEMA);
+    var read =
+        cluster.router.flush(
+            cluster.coordinator.table("m"),
+            cluster.coordinator.routes(),
+            false,
+            Duration.ofMinutes(1));
+    cluster.world.runFor(MOMENT);
+
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+    cluster.ownerMachine.resume();
+
+    assertThat(cluster.world.await(read)).isTrue();
+    assertThat(cluster.spare.answers).hasSize(1);
+  }
+
+  @Test
   void goesOnWithoutACoordinator() {
     cluster.coordinatorMachine.kill();
     cluster.world.runFor(Duration.ofMinutes(1));

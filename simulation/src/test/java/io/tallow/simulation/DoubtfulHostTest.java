@@ -248,6 +248,7 @@ final class DoubtfulHostTest {
           }
         };
     split.run();
+    stage.change(Stage.addColumn("pitch"));
     stage.world.runFor(Duration.ofSeconds(20));
     stage.world.links().heal();
     assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
@@ -286,6 +287,22 @@ final class DoubtfulHostTest {
     stage.world.runFor(Duration.ofSeconds(30));
 
     assertThat(stage.owners()).doesNotContain("storage-4", STORAGE, "storage-8");
+  }
+
+  @Test
+  void aGatewayThatIsCutOffTogetherWithTheLeaderSendsItsClientsAwayAtOnce() {
+    start(12);
+    String host = stage.cluster.hostOf(stage.leader());
+    Machine gateway = stage.cluster.addNode("gateway-3", Role.GATEWAY, host);
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(stage.cluster.router(gateway).isFit()).isTrue();
+
+    stage.cluster.hosts().stream()
+        .filter(other -> !other.equals(host))
+        .forEach(other -> cut(other, host));
+    stage.world.runFor(Duration.ofMillis(1300));
+
+    assertThat(stage.cluster.router(gateway).isFit()).isFalse();
   }
 
   @Test

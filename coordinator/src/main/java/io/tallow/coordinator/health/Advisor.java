@@ -6,12 +6,14 @@ import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Tells nodes, with each probe, whether to stand aside and which others to keep an eye on. */
 final class Advisor {
   private static final int MOST_WATCHED = 8;
+  private static final int MOST_EXAMINED = 2;
   private static final int YARDSTICKS = 3;
   private static final int RELAYS_AT_ONCE = 3;
 
@@ -35,7 +37,8 @@ final class Advisor {
       case STORAGE -> new Probe.Advice(false, List.of(), relays);
       case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
       case GATEWAY ->
-          new Probe.Advice(liveness.shouldStandAside(name) || isUnheard(node), forGateways, relays);
+          new Probe.Advice(
+              liveness.shouldStandAside(name) || isUnheard(node) || isAlone(), forGateways, relays);
       case COORDINATOR ->
           name.equals(self.name())
               ? Probe.Advice.NONE
@@ -57,6 +60,15 @@ final class Advisor {
         .toList();
   }
 
+  /** A leader whose host is cut from all others still probes that host's gateways for a while. */
+  private boolean isAlone() {
+    return liveness.health.hosts().size() > 2
+        && liveness.health.nodes().stream()
+            .allMatch(node ->
+                node.identity.host().equals(self.host())
+                    || (!node.gone && !liveness.isUp(node.identity.name())));
+  }
+
   /** A probe may still reach a node whose answers reach nobody. */
   private boolean isUnheard(NodeIdentity node) {
     return !liveness.isUp(node.name())
@@ -66,7 +78,8 @@ final class Advisor {
 
   /**
    * Every gateway tries the nodes on probation, though no client may lead it there. Followers
-   * measure the leader against a few other hosts, and try the nodes that it is cut from.
+   * measure the leader against a few other hosts, and try the nodes that it complains of, which
+   * nobody else may call.
    */
   void refresh() {
     relays = nextRelays();
@@ -77,10 +90,9 @@ final class Advisor {
             .map(node -> node.identity().address())
             .toList();
     Probe.Reply own = liveness.lastReply(self.name());
+    List<Probe.Complaint> complaints = own == null ? List.of() : own.complaints();
     Stream<Address> cut =
-        own == null
-            ? Stream.of()
-            : own.complaints().stream().filter(Probe.Complaint::cut).map(Probe.Complaint::peer);
+        complaints.stream().filter(Probe.Complaint::cut).map(Probe.Complaint::peer);
     Stream<Address> yardsticks =
         liveness.health.hosts().stream()
             .filter(host -> !host.name.equals(self.host()))
@@ -88,9 +100,26 @@ final class Advisor {
             .limit(YARDSTICKS)
             .map(host -> host.nodes.getFirst().identity.address());
     forFollowers =
-        Stream.of(Stream.of(self.address()), yardsticks, cut.limit(MOST_WATCHED))
+        Stream.of(
+                Stream.of(self.address()),
+                yardsticks,
+                cut.limit(MOST_WATCHED),
+                inNeedOfAWitness(complaints))
             .flatMap(addresses -> addresses)
             .distinct()
             .toList();
+  }
+
+  /** Only a few, or a follower would find most of its peers late. Gateways have no other caller. */
+  private Stream<Address> inNeedOfAWitness(List<Probe.Complaint> complaints) {
+    return complaints.stream()
+        .filter(complaint -> !complaint.cut())
+        .flatMap(complaint -> Stream.ofNullable(liveness.health.byAddress.get(complaint.peer())))
+        .map(node -> node.identity)
+        .sorted(
+            Comparator.comparing((NodeIdentity node) -> node.role() != Role.GATEWAY)
+                .thenComparing(node -> node.role() != Role.STORAGE))
+        .limit(MOST_EXAMINED)
+        .map(NodeIdentity::address);
   }
 }

@@ -7,7 +7,6 @@ import io.tallow.wire.Role;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +33,6 @@ final class Blame {
       long now) {
     this.now = now;
     leaderHost = leader.host();
-    Set<NodeWatch> slowToLeader = new HashSet<>();
     mostImpaired = Math.max(1, hosts / 3);
     Map<String, Set<String>> cuts = new TreeMap<>();
     for (NodeWatch witness : witnesses) {
@@ -50,16 +48,11 @@ final class Blame {
           cuts.computeIfAbsent(accused.identity.host(), _ -> new TreeSet<>()).add(from);
         } else {
           slowTo.computeIfAbsent(accused, _ -> new TreeSet<>()).add(from);
-          if (witness.identity.name().equals(leader.name())) {
-            slowToLeader.add(accused);
-          }
         }
       }
     }
-    // One witness may be wrong. The leader's word is enough, as nobody else calls an idle node.
-    slowTo
-        .entrySet()
-        .removeIf(to -> to.getValue().size() < 2 && !slowToLeader.contains(to.getKey()));
+    // One host may itself be what is late.
+    slowTo.values().removeIf(from -> from.size() < 2);
     if (slowTo.keySet().stream().map(node -> node.identity.host()).distinct().count()
         > mostImpaired) {
       slowTo.clear();

@@ -180,7 +180,8 @@ final class Review {
     }
     Finding finding = blame.of(node);
     Probe.Reply reply = node.reply;
-    if (reply != null && hasSlowDisk(node.identity.role(), reply)) {
+    // A sync is timed on the node's loop.
+    if (reply != null && now >= node.busyUntil && hasSlowDisk(node.identity.role(), reply)) {
       finding = finding.orWorse(SLOW_DISK);
     }
     if (reply != null && !reply.healthy()) {

@@ -164,8 +164,8 @@ final class Reconciler {
     boolean closuresOpen =
         !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
-    long since = answered && !releasing ? term.nanoTime() : firstTry;
-    if (term.nanoTime() - since > DEADLINE.toNanos() && isHeard(lease)) {
+    long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : firstTry;
+    if (term.nanoTime() - since > DEADLINE.toNanos()) {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }

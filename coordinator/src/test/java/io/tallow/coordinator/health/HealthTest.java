@@ -90,22 +90,22 @@ class HealthTest {
   }
 
   @Test
-  void slownessTakesTwoWitnessesOrTheLeader() {
-    complain("s3", false, "d2");
+  void slownessTakesWitnessesOnTwoHosts() {
+    complain("s1", false, "d2");
     assertThat(verdict("d2")).isEqualTo(Verdict.HEALTHY);
 
     complain("s4", false, "d2");
     assertThat(verdict("d2")).isEqualTo(Verdict.SLOW);
     assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
 
-    complain("s1", false, "s5", "d5");
-    assertThat(finding("s5").reason()).isEqualTo("h5 answers h1 late");
+    findSlow("s5", "d5");
+    assertThat(finding("s5").reason()).isEqualTo("h5 answers h1, h6 late");
   }
 
   @Test
   void aNodeThatIsLateForWorkOfItsOwnIsNotSlow() {
     busy.add("s2");
-    complain("s1", false, "s2");
+    findSlow("s2");
 
     assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
   }
@@ -113,21 +113,21 @@ class HealthTest {
   @Test
   void aHostWhoseWorkDelaysItsOtherNodesIsNotSlow() {
     busy.add("s2");
-    complain("s1", false, "s2", "d2");
+    findSlow("s2", "d2");
     assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
   }
 
   @Test
   void aSlowNodeThatStopsAnsweringTheLeaderGetsLessPatienceThanABusyOne() {
     witnessesAnswer = false;
-    complain("s1", false, "s2");
+    findSlow("s2");
     silent.add("s2");
     assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(1500, 1600);
   }
 
   @Test
   void whenHalfAreSlowNobodyIs() {
-    complain("s1", false, "s2", "s3", "s4");
+    findSlow("s2", "s3", "s4");
 
     assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
   }
@@ -174,6 +174,11 @@ class HealthTest {
     }
 
     assertThat(waits).containsExactly(10L, 15L, 25L, 45L, 10L);
+  }
+
+  private void findSlow(String... nodes) {
+    complain("s1", false, nodes);
+    complain("s6", false, nodes);
   }
 
   private void complain(String witness, boolean cut, String... peers) {

@@ -176,7 +176,6 @@ public final class DiskNode {
       return switch (request) {
         case AppendEntries append -> gate.append(append);
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
-        case DiskRequest.MeasureLog log -> CompletableFuture.completedFuture(gate.measure(log));
         case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);
         case ReadEntries read -> logs.read(read);

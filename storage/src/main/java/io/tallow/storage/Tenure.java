@@ -20,7 +20,6 @@ final class Tenure {
   private final Regions regions;
   private final Writes writes;
   private final Scans scans;
-  private final HedgedScans hedgedScans;
   private final Census census;
   private final Housekeeper housekeeper;
   private final Briefer briefer;
@@ -36,7 +35,6 @@ final class Tenure {
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     writes = new Writes(services, log, regions, versions, housekeeper, briefer);
-    hedgedScans = new HedgedScans(services);
     scans = new Scans(services, log, regions, versions);
     census = new Census(services, regions);
     log.ended()
@@ -83,7 +81,6 @@ final class Tenure {
       }
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Measure measure -> census.measure(measure);
-      case StorageRequest.HedgedScan scan -> hedgedScans.scan(scan);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
       case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
       case StorageRequest.Brief brief -> inheritances.brief(brief);

@@ -93,12 +93,6 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /** Asks whether these versions are still their tables' current ones, linearizably (S6). */
   record CheckVersions(List<TableVersion> known) implements CoordinatorRequest<Versions> {}
 
-  /** Asks, linearizably, where the rows of one live lease's regions are (S17). */
-  record Locate(List<StorageRequest.Target> regions) implements CoordinatorRequest<Located> {}
-
-  /** Each spec's last span is its owner's, and is open. There are none if a region has moved. */
-  record Located(List<RegionSpec> specs) {}
-
   record TableVersion(long tableId, long version) {}
 
   /**

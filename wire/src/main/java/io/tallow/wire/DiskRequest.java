@@ -10,7 +10,6 @@ public sealed interface DiskRequest<R> extends Request<R> {
   default boolean bulk() {
     return !(this instanceof AppendEntries
         || this instanceof ConfirmOpen
-        || this instanceof MeasureLog
         || this instanceof FenceLog);
   }
 
@@ -21,20 +20,11 @@ public sealed interface DiskRequest<R> extends Request<R> {
    * @param runStart the entry from which this replica gets every one; it refuses a gap after that
    */
   record AppendEntries(
-      long lease,
-      long bootId,
-      long runStart,
-      long firstEntry,
-      List<byte[]> entries,
-      long acknowledgedEnd)
+      long lease, long bootId, long runStart, long firstEntry, List<byte[]> entries)
       implements DiskRequest<Verdict> {}
 
   /** Asks whether the replica would still take the writer's appends (S13). */
-  record ConfirmOpen(long lease, long bootId, long acknowledgedEnd)
-      implements DiskRequest<Verdict> {
-    public ConfirmOpen(long lease, long bootId) {
-      this(lease, bootId, 0);
-    }
+  record ConfirmOpen(long lease, long bootId) implements DiskRequest<Verdict> {
 
     /** The answers then arrive while the scan runs, and the loop need not sleep for them. */
     @Override
@@ -42,12 +32,6 @@ public sealed interface DiskRequest<R> extends Request<R> {
       return true;
     }
   }
-
-  /** Measures a log for an heir. A replica that is fenced or has restarted refuses (S17). */
-  record MeasureLog(long lease, long bootId) implements DiskRequest<Extent> {}
-
-  /** What a replica has synced, and how much the writer has told it to be acknowledged. */
-  record Extent(long endEntry, long acknowledgedEnd) {}
 
   /** A replica's answer to a writer. */
   enum Verdict {

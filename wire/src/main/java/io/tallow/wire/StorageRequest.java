@@ -100,9 +100,6 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
   }
 
-  /** Has an heir answer for a silent owner, if it can be sure of every row (S17). */
-  record HedgedScan(List<RegionSpec> specs, Scan scan) implements StorageRequest<Scanned> {}
-
   /** {@code result} is there only when every region answered DONE. */
   record Scanned(Outcome outcome, @Nullable ScanResult result) {}
 

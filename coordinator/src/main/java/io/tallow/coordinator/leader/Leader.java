@@ -158,7 +158,6 @@ public final class Leader {
       case CoordinatorRequest.BeginRewrite r -> storage.beginRewrite(r);
       case CoordinatorRequest.TrimLog r -> storage.trim(r);
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
-      case CoordinatorRequest.Locate r -> storage.locate(r.regions());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.FetchDuties r ->

@@ -13,9 +13,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Segment;
-import io.tallow.wire.StorageRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -114,25 +112,6 @@ final class StorageRequests {
         }
       }
       return new CoordinatorRequest.Versions(unchanged, changed);
-    });
-  }
-
-  CompletableFuture<CoordinatorRequest.Located> locate(List<StorageRequest.Target> targets) {
-    ClusterState committed = workspace.committed().cluster();
-    return workspace.answer(() -> {
-      List<RegionSpec> specs = new ArrayList<>();
-      for (StorageRequest.Target target : targets) {
-        Region region = committed.regions().find(target.regionId());
-        Lease owner = region == null ? null : committed.leases().findLive(region.lease());
-        if (region == null
-            || owner == null
-            || owner.lastSegment() == null
-            || region.epoch() != target.epoch()) {
-          return new CoordinatorRequest.Located(List.of());
-        }
-        specs.add(committed.specWithOwnLog(region, owner));
-      }
-      return new CoordinatorRequest.Located(specs);
     });
   }
 }

@@ -221,14 +221,6 @@ public final class ClusterState {
         heir == null ? null : heir.node().address());
   }
 
-  /** The spec with one more span, which is open: that of the region's present owner. */
-  public RegionSpec specWithOwnLog(Region region, Lease owner) {
-    long first = Math.max(region.contents().flushedBefore(), owner.flushedBefore());
-    return spec(
-        region.with(
-            region.contents().handOver(new Span(owner.id(), region.epoch(), first, Segment.OPEN))));
-  }
-
   public Route route(Region region) {
     Lease lease = leases.findLive(region.lease());
     NodeIdentity owner = lease == null ? null : lease.node();

@@ -123,11 +123,6 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   }
 
   @Override
-  public long acknowledgedEnd() {
-    return acknowledgedEnd;
-  }
-
-  @Override
   public long round() {
     return latestRound;
   }

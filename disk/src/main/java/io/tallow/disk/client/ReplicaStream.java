@@ -25,8 +25,6 @@ final class ReplicaStream {
     /** Returns the latest round of S13. Whatever is sent now began after it was asked for. */
     long round();
 
-    long acknowledgedEnd();
-
     void streamChanged();
 
     void fenced();
@@ -156,8 +154,7 @@ final class ReplicaStream {
     while (!abandoned && !pausing && appendsInFlight < window && sentEnd < end) {
       List<byte[]> entries = backlog.from(sentEnd, REQUEST_BYTES);
       AppendEntries request =
-          new AppendEntries(
-              lease, replica.bootId(), runStart, sentEnd, entries, owner.acknowledgedEnd());
+          new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries);
       sentEnd += entries.size();
       appendsInFlight++;
       send(request, sentEnd, () -> appendsInFlight--);
@@ -184,10 +181,7 @@ final class ReplicaStream {
     if (!abandoned && !confirming) {
       confirming = true;
       askedRound = owner.round();
-      send(
-          new ConfirmOpen(lease, replica.bootId(), owner.acknowledgedEnd()),
-          syncedEnd,
-          () -> confirming = false);
+      send(new ConfirmOpen(lease, replica.bootId()), syncedEnd, () -> confirming = false);
     }
   }
 

@@ -1,8 +1,5 @@
 package io.tallow.disk.log;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
-import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.AppendEntries;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.DiskRequest.FenceLog;
@@ -27,7 +24,6 @@ public final class WriterGate {
   private static final class Progress {
     long acceptedEnd;
     long syncedEnd;
-    long acknowledgedEnd;
     CompletableFuture<Done> lastWrite = CompletableFuture.completedFuture(Done.DONE);
   }
 
@@ -44,10 +40,6 @@ public final class WriterGate {
   }
 
   public Verdict confirm(ConfirmOpen request) {
-    Progress writer = writers.get(request.lease());
-    if (writer != null) {
-      writer.acknowledgedEnd = Math.max(writer.acknowledgedEnd, request.acknowledgedEnd());
-    }
     return judge(request.lease(), request.bootId());
   }
 
@@ -57,7 +49,6 @@ public final class WriterGate {
       return CompletableFuture.completedFuture(verdict);
     }
     Progress writer = writers.computeIfAbsent(request.lease(), _ -> new Progress());
-    writer.acknowledgedEnd = Math.max(writer.acknowledgedEnd, request.acknowledgedEnd());
     long first = request.firstEntry();
     if (first > writer.acceptedEnd && first != request.runStart()) {
       return CompletableFuture.completedFuture(Verdict.GAP);
@@ -93,16 +84,6 @@ public final class WriterGate {
 
   private Tail tail(long lease, long firstEntry) {
     return new Tail(bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease));
-  }
-
-  public DiskRequest.Extent measure(DiskRequest.MeasureLog request) {
-    Verdict verdict = judge(request.lease(), request.bootId());
-    if (verdict == Verdict.FENCED || verdict == Verdict.RESTARTED) {
-      throw new TallowException(ErrorCode.UNAVAILABLE, "this replica cannot vouch for the log");
-    }
-    Progress writer = writers.get(request.lease());
-    return new DiskRequest.Extent(
-        store.endEntry(request.lease()), writer == null ? 0 : writer.acknowledgedEnd);
   }
 
   public void setDraining(boolean on) {

@@ -30,7 +30,6 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   }
 
   private final Network network;
-  private final Hedges hedges;
   private final Errand errand;
   private final Question<R> request;
   private final Function<R, Outcome> outcomeOf;
@@ -40,14 +39,12 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   ReadDelivery(
       CatalogMirror mirror,
       Network network,
-      Hedges hedges,
       List<Part> parts,
       Question<R> request,
       Function<R, Outcome> outcomeOf,
       Errand errand) {
     super(mirror, parts, errand.deadline());
     this.network = network;
-    this.hedges = hedges;
     this.errand = errand;
     this.request = request;
     this.outcomeOf = outcomeOf;
@@ -91,31 +88,11 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
             request.about(call.targets(), !replies.isEmpty()),
             deadline.remaining());
     call.reply = reply;
-    Loop.Timer hedge = deadline.loop().schedule(Hedges.AFTER, () -> hedge(call));
-    reply.whenComplete((_, _) -> hedge.cancel());
     var observer = errand.observer().sent(call.node);
     reply.whenComplete((value, failure) -> {
       observer.accept(value, failure);
       answered(call, value, failure);
     });
-  }
-
-  @SuppressWarnings("unchecked") // A scan is answered with a Scanned.
-  private void hedge(Call call) {
-    if (request.about(call.targets(), false) instanceof StorageRequest.Scan scan) {
-      hedges
-          .ask(scan)
-          .thenAccept(answers -> {
-            if (!answers.isEmpty()
-                && call.equals(call.parts.getFirst().call)
-                && !call.parts.getFirst().settled) {
-              replies.addAll((List<R>) answers);
-              call.parts.forEach(this::settle);
-              cancel(call);
-              finishIfSettled();
-            }
-          });
-    }
   }
 
   private void answered(Call call, @Nullable R reply, @Nullable Throwable failure) {

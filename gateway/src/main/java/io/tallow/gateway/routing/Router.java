@@ -203,9 +203,7 @@ public final class Router {
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
     }
-    return run(
-        new ReadDelivery<>(
-            mirror, network, new Hedges(network, coordinator), parts, request, outcomeOf, errand));
+    return run(new ReadDelivery<>(mirror, network, parts, request, outcomeOf, errand));
   }
 
   private <T> CompletableFuture<T> run(Delivery<T> delivery) {

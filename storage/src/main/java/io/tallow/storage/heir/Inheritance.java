@@ -97,10 +97,6 @@ final class Inheritance {
     return bytes;
   }
 
-  byte @Nullable [] peek(ObjectPart part) {
-    return held.get(part);
-  }
-
   void stopFetching() {
     wantedLog.clear();
     missing.clear();

@@ -104,20 +104,6 @@ public final class Inheritances {
         : inheritance.log.read(log, span, bytes);
   }
 
-  /** As {@link #take}, but keeps the part. */
-  public byte @Nullable [] peek(long regionId, ObjectPart part) {
-    Inheritance inheritance = byRegion.get(regionId);
-    return inheritance == null ? null : inheritance.peek(part);
-  }
-
-  /** As {@link #read}, but keeps the excerpts. */
-  public CompletableFuture<SharedLog.Page> peek(long regionId, LogSpan span, int bytes) {
-    Inheritance inheritance = byRegion.get(regionId);
-    return inheritance == null
-        ? log.read(regionId, span, bytes)
-        : inheritance.log.copy().read(log, span, bytes);
-  }
-
   /** Frees the memory that the node's own rows have come to need. */
   public void giveWay() {
     dropOldestWhile(_ -> memory.isExceeded());

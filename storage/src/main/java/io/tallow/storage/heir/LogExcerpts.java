@@ -43,13 +43,6 @@ final class LogExcerpts {
     return fits;
   }
 
-  /** It shares the batches, so it is not charged. */
-  LogExcerpts copy() {
-    var copy = new LogExcerpts(regionId, new Allowance(() -> 0));
-    copy.excerpts.addAll(excerpts);
-    return copy;
-  }
-
   void drop(Predicate<Rows> unwanted) {
     excerpts.removeIf(rows -> {
       boolean goes = unwanted.test(rows);

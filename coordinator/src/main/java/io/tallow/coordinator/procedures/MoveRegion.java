@@ -98,7 +98,9 @@ public sealed interface MoveRegion extends Task {
       Region region = move.region(context);
       Long next = move.destination(context, region);
       Task release = new Release(move, epoch);
-      if (next == null || region.epoch() != epoch) {
+      if (next == null
+          || region.epoch() != epoch
+          || region.tenure().goal() != RegionSpec.Goal.SERVE) {
         return context.next(release);
       }
       Address node = context.state().leases().get(next).node().address();

@@ -50,6 +50,7 @@ mostly for their types, rows as values and functions of their own. Of the 54 tha
 - `RANGE` with an infinite offset. It is now refused.
 
 Some were PostgreSQL 15's own: under `GROUPING SETS` it can lose track of which key is null in `HAVING`, `DISTINCT ON` and `ORDER BY`.
+The random queries found another: with `ROWS BETWEEN 1 FOLLOWING ... EXCLUDE TIES`, its `first_value` can take the current row, which its own `array_agg` leaves out of the frame.
 
 **Several tables, one moment (S5).** Every version that a plan names was committed before the statement began, and a region confirms each before a row leaves. So all were
 current at the first confirmation. The checker's `TablePair` found 6 violations in one seed when later scans were made to accept any newer version. A first attempt at

@@ -385,11 +385,15 @@ final class RandomRelations {
     String exclusion = pick("", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES");
     boolean ofSeries = depth == 0 && partition.endsWith("farm, turbine");
     if (total && !(ofSeries && random.nextBoolean())) {
+      // With EXCLUDE TIES, PostgreSQL 15's first_value can take a row from outside such a frame.
       String order =
           expand(pick("time {direction}", "{column} {direction}"))
               + (ofSeries ? ", time" : ", " + ALL);
       return " OVER (%s ORDER BY %s%s)"
-          .formatted(partition, order, pick("", frame("ROWS", "{digit}") + exclusion));
+          .formatted(
+              partition,
+              order,
+              pick("", frame("ROWS", "{digit}") + exclusion.replace("TIES", "GROUP")));
     }
     String ordered =
         total

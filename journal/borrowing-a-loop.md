@@ -13,7 +13,7 @@ VictoriaMetrics took 2, so each hand-over seemed to wait for a core.
 |---|---|
 | One loop for gateway, storage and disk | Not built. Reading sockets and applying writes would share one core. |
 | Threads that spin before they sleep, as QuestDB's do | Not built. It helps only a client that asks again at once, as the benchmark does, and costs everyone else a core. |
-| A caller runs an idle loop's brief task itself, under that loop's lock (a95de8e) | Kept. Tasks still run one at a time and in order, and the read check is the same call. |
+| A caller runs an idle loop's brief task itself, under that loop's lock (a95de8e) | Kept at first. Tasks still run one at a time and in order, and the read check is the same call. |
 | Compile sooner: a fifth of the JVM's thresholds (40c1dac) | Kept, for `--role all` only |
 
 Only loops without sockets lend their turn, so a cluster's nodes gain nothing and risk nothing. Timers were the trap: setting one
@@ -48,3 +48,17 @@ The benchmark's own client read answers 4 KB at a time into a growing buffer. It
 No change was made. In a profile of a 10-second trial, the eight JVMs' compilers took 28% of the four cores, parsing 10% and flushing 8%;
 the rest is sockets, copies and syncs, thinly spread. With `--warm-up 30 --duration 15` the same code took 4.2-4.4 million
 samples/s, against 2.5-2.7 with `--warm-up 4 --duration 5`. The published figure keeps the short warm-up.
+
+## Afterwards: only the compiler flag stays
+
+Both helped only one process, so each had to gain a user a fifth. They were measured again with new parameters and a write before each query:
+`tallow bench peers --only tallow --workload tsbs_cpu --hosts 400 --warm-up 16 --duration 24`, for three queries. The median and range of three runs, in ms, on a busy machine:
+
+| | single-groupby-1-1-1 | lastpoint | high-cpu-1 |
+|---|---|---|---|
+| Neither (bfb39207) | 2.40 (0.96-2.59) | 2.52 (2.04-3.40) | 1.66 (1.62-2.86) |
+| Compiling sooner | 1.09 (0.73-1.73) | 1.94 (1.79-2.44) | 1.62 (1.34-2.01) |
+| Both (e64503f8) | 0.86 (0.37-1.16) | 1.66 (1.21-1.96) | 1.34 (1.22-1.72) |
+
+The flag is one line, and takes a quarter to a half off two of the three. Borrowing takes off 0.2 to 0.3 ms, or 14 to 21%, before any network or driver adds to the total. It
+was removed (00c4dd25). After two rounds it had looked like a third, and was put back too early.

@@ -64,6 +64,7 @@ class KnownAnswersTest {
         "SELECT ARRAY[['a'], ['b']]::text[]",
         "SELECT generate_series(0, 'NaN'::numeric)",
         "SELECT (SELECT max((SELECT i.n FROM t i WHERE i.n = o.n))) FROM t o",
+        "SELECT (n << 32)::oid FROM t",
         "ALTER TABLE t SET (ttl = '12m')",
         "CREATE TABLE u (time TIMESTAMPTZ, turbine TEXT NOT NULL, PRIMARY KEY (turbine, time))",
         "CREATE TABLE u (time TIMESTAMPTZ, turbine VARCHAR(3), PRIMARY KEY (turbine, time))"

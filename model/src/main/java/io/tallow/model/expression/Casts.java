@@ -114,6 +114,11 @@ final class Casts {
     if (toDoubles) {
       return operands.toDoubles(row -> toDouble(values[row], from));
     }
+    if (to == ValueType.OID) {
+      // As in PostgreSQL, the bits of a negative integer are kept.
+      long mask = from == ValueType.INTEGER || from == ValueType.SMALLINT ? 0xFFFF_FFFFL : -1;
+      return operands.toLongs(row -> fit(to, values[row] & mask));
+    }
     LongUnaryOperator conversion = betweenLongs(from, to);
     return operands.toLongs(row -> conversion.applyAsLong(values[row]));
   }
@@ -150,6 +155,9 @@ final class Casts {
 
   /** Checks the range of the integers that are narrower than a long. */
   static long fit(ValueType type, long value) {
+    if (type == ValueType.OID && value >>> Integer.SIZE != 0) {
+      throw Failures.outOfRange(type);
+    }
     if (type == ValueType.INTEGER
         ? (int) value != value
         : type == ValueType.SMALLINT && (short) value != value) {

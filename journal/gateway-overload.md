@@ -1,5 +1,7 @@
 # Overload at the gateway
 
+These are the rules of 0.1.0. The two budgets remain; admission and pacing were replaced by [one principle](one-principle-for-overload.md).
+
 **Problem.** Overload must give 503s, slow only the tenant that causes it, and kill nothing. The first design was one byte
 budget for request bodies, in which no tenant may hold more than is left free. Experiments broke it in four ways. All
 figures are from a busy shared machine.

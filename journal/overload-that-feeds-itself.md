@@ -1,5 +1,7 @@
 # Overload that feeds itself
 
+These are the rules of 0.1.0. Its gates and its share of the thread were replaced by [one principle](one-principle-for-overload.md).
+
 ## Problem
 
 The reference load held on one 32-core machine. On 25 two-core virtual machines, with an hour stored, it collapsed the
@@ -48,6 +50,6 @@ The cause of the collapse on two-core hosts was most likely [the compilers](jvm-
 
 ## Not tried
 
-Cancelling a scan when its client leaves, which would remove the second loop at its source. Memtable scans walk a chain
+Cancelling a scan when its client leaves, which removes the second loop at its source, and was built later. Memtable scans walk a chain
 of rows for each series, and were over half of the storage nodes' time in run 2; minute summaries of unflushed rows
 would raise the capacity itself, and [were built later](minute-summaries.md).

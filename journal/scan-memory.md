@@ -1,5 +1,7 @@
 # One memory budget for a node's scans
 
+This is the design of 0.1.0. Under [one principle](one-principle-for-overload.md), scans are charged before they read, and a series has no limit.
+
 The first engine limited each scan: a million groups, and pages of bounded size. A test then sent 48 queries of 1.2 million groups
 each at once, and the storage node died of `OutOfMemoryError`, because it admits 1,024 scans.
 

@@ -48,7 +48,7 @@ groups:
         expr: increase(tallow_queries_refused_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "A query was running on two storage nodes when they died, and is refused from now on"
+          summary: "A query was running on two storage nodes when they died, and is refused for a while"
       - alert: LinesRefused
         expr: sum(rate(tallow_lines_refused_total[5m])) > 0
         for: 15m

@@ -25,6 +25,9 @@ Three more came from elsewhere:
 - **A large query could not be cancelled** from its own database. It held over half of the budget, so the statement that would have cancelled it found no room.
   Small requests now have a little of their own.
 - **A network split got an innocent query refused.** A failed ping had counted as a death. Now only a refused port does.
+  Restarts of hosts under load, and two kills 0.2 s apart, did the same with real deaths. A gateway cannot tell chance from guilt, so a ban, which
+  lasted until the gateways restarted, now lapses after a minute and grows fourfold with each further death. A fatal query that is sent for ever thus
+  costs six more nodes in its first day, and one a day after that.
 
 ## Where an expression runs
 

@@ -27,9 +27,10 @@ import org.slf4j.LoggerFactory;
  * Keeps a query that kills storage nodes from following its regions to each new owner.
  *
  * <p>A query is suspect once a node has died while running it, and is cleared when it succeeds. If
- * another node dies on a later try, it is refused for good. Nodes that die together count once,
- * since a host's failure says nothing of its queries. Nor is a query blamed that came to both nodes
- * when they had already stopped answering. Use it on its loop.
+ * another node dies on a later try, it is {@linkplain Bans banned}, and after a ban one death is
+ * enough. Nodes that die together count once, since a host's failure says nothing of its queries.
+ * Nor is a query blamed that came to both nodes when they had already stopped answering. Use it on
+ * its loop.
  */
 final class Backstop {
   private static final Logger LOG = LoggerFactory.getLogger(Backstop.class);
@@ -53,23 +54,22 @@ final class Backstop {
   private final Router router;
   private final Consumer<RefuseQuery> convict;
   private final SequencedMap<String, Death> suspects = new LinkedHashMap<>();
-  private final SequencedMap<String, String> refused = new LinkedHashMap<>();
+  private final Bans bans;
 
   /** By a node's boot id: when the first scan was sent since one last ended there without loss. */
   private final Map<Long, Long> unansweredSince = new HashMap<>();
 
-  private long refusals;
-
   Backstop(Router router, Consumer<RefuseQuery> convict) {
     this.router = router;
     this.convict = convict;
+    this.bans = new Bans(router.loop());
   }
 
   /** Throws if the statement is refused. */
   void check(RunningStatement statement) {
-    String reason = refused.isEmpty() ? null : refused.get(statement.origin().hash());
-    if (reason != null) {
-      throw new TallowException(ErrorCode.LIMIT_EXCEEDED, reason);
+    TallowException refusal = bans.refusalOf(statement.origin());
+    if (refusal != null) {
+      throw refusal;
     }
   }
 
@@ -91,36 +91,40 @@ final class Backstop {
     boolean cameLate =
         sentAt - unansweredSince.getOrDefault(node.bootId(), sentAt) > TOGETHER_NANOS;
     var death = new Death(node.name(), router.loop().nanoTime(), cameLate, isDead(node, PINGS));
-    remember(suspects, hash, death);
-    if (first == null
-        || death.at() - first.at() > SUSPECT_NANOS
-        || !first.dead().getNow(true)
-        || (first.cameLate() && cameLate)) {
-      return;
+    suspects.putLast(hash, death);
+    if (suspects.size() > MOST_REMEMBERED) {
+      suspects.pollFirstEntry();
     }
-    String cause =
-        "the query was running on "
-            + first.node()
-            + " and then on "
-            + node.name()
-            + " when they died";
+    if (bans.knows(hash)) {
+      accuse(
+          statement,
+          "the query was running on " + node.name() + " when it died, as on others before",
+          death.dead());
+    } else if (first != null
+        && death.at() - first.at() <= SUSPECT_NANOS
+        && first.dead().getNow(true)
+        && !(first.cameLate() && cameLate)) {
+      accuse(
+          statement,
+          "the query was running on %s and then on %s when they died"
+              .formatted(first.node(), node.name()),
+          first.dead().thenCombine(death.dead(), Boolean::logicalAnd));
+    }
+  }
+
+  private void accuse(RunningStatement statement, String cause, CompletableFuture<Boolean> proven) {
     // At once, since the region's next owner may be ready before the death is certain.
     statement.job().stop(new TallowException(ErrorCode.UNAVAILABLE, cause));
-    first
-        .dead()
-        .thenAcceptBoth(
-            death.dead(),
-            (one, other) -> {
-              if (one && other) {
-                LOG.error(
-                    "{}, and is refused from now on: id={} statement={}",
-                    cause,
-                    statement.job().id(),
-                    SlowQueryLog.quoted(statement.origin().beginning()));
-                convict.accept(
-                    new RefuseQuery(hash, cause + ", so it is refused until the gateways restart"));
-              }
-            });
+    proven.thenAccept(guilty -> {
+      if (guilty) {
+        LOG.error(
+            "{}, and is refused for a while: id={} statement={}",
+            cause,
+            statement.job().id(),
+            SlowQueryLog.quoted(statement.origin().beginning()));
+        convict.accept(new RefuseQuery(statement.origin().hash(), cause));
+      }
+    });
   }
 
   /** Only a refused port shows a death, and a process that is ending may close that last. */
@@ -140,6 +144,9 @@ final class Backstop {
   }
 
   void ended(RunningStatement statement) {
+    if (statement.hasSucceeded()) {
+      bans.succeeded(statement.origin());
+    }
     if (!suspects.isEmpty() && statement.hasSucceeded()) {
       suspects.remove(statement.origin().hash());
       long now = router.loop().nanoTime();
@@ -150,26 +157,16 @@ final class Backstop {
   }
 
   void refuse(RefuseQuery refusal, Collection<RunningStatement> running) {
-    refusals++;
-    remember(refused, refusal.hash(), refusal.reason());
+    bans.add(refusal.hash(), refusal.reason());
     for (RunningStatement statement : running) {
-      if (statement.origin().hash().equals(refusal.hash())) {
-        statement.job().stop(new TallowException(ErrorCode.LIMIT_EXCEEDED, refusal.reason()));
+      TallowException banned = bans.refusalOf(statement.origin());
+      if (banned != null) {
+        statement.job().stop(banned);
       }
     }
   }
 
   Metric metric() {
-    return Metric.of(
-        "tallow_queries_refused_total",
-        "Queries that are refused since nodes died while they ran",
-        (double) refusals);
-  }
-
-  private static <V> void remember(SequencedMap<String, V> map, String hash, V value) {
-    map.putLast(hash, value);
-    if (map.size() > MOST_REMEMBERED) {
-      map.pollFirstEntry();
-    }
+    return bans.metric();
   }
 }

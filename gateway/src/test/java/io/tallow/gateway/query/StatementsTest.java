@@ -129,6 +129,25 @@ class StatementsTest {
   }
 
   @Test
+  void aBanLapsesAndOneMoreDeathBringsALongerOne() {
+    killTheOwnerAndFailOver();
+    Machine spare = world.machine("spare");
+    spare.kill();
+    world.runFor(MOMENT);
+    answerScans(spare, _ -> new CompletableFuture<>());
+    world.runFor(Duration.ofSeconds(58));
+    assertThat(cluster.failureOf(run(QUERY, Duration.ZERO))).hasMessageContaining("another 2 s");
+
+    world.runFor(Duration.ofSeconds(2));
+    var again = run(QUERY, Duration.ZERO);
+    world.runFor(MOMENT);
+    assertThat(again).isNotDone();
+    spare.kill();
+    world.runFor(MOMENT);
+    assertThat(cluster.failureOf(run(QUERY, Duration.ZERO))).hasMessageContaining("another 240 s");
+  }
+
+  @Test
   void aConnectionThatBreaksWhileItsNodeLivesConvictsNothing() {
     killTheOwnerAndFailOver();
     answerScans(world.machine("spare"), _ -> new CompletableFuture<>());

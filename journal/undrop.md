@@ -17,6 +17,9 @@ the table is empty, and offers `AS`. Only a release shows that a table stays emp
 
 **A wrong guess.** We took "has no manifest" for "is empty". A kill at the first entry of the fault test showed that an empty region has one after a failover. The owner now says whether it has rows.
 
+**Another.** Parking at first retried its flush until it worked, and `UNDROP` waited for it. A simulator seed held a region's flushes for an hour, and both hung. Parking now ends
+when a flush fails and is started again later, and `UNDROP` needs only the release: a region that was never flushed comes back with its log.
+
 **Measured** on three hosts' worth of processes on one busy machine: tables of four regions and 16 rows, each made by a write and then dropped, five a second for 30 s.
 
 | Tables kept | `DROP`, median and worst | Cores of the three coordinators | Cores of the three disk nodes |

@@ -169,6 +169,26 @@ final class UndropTest {
   }
 
   @Test
+  void aTableThatCannotBeFlushedHoldsNoProcedureAndStillComesBack() {
+    Scene scene = new Scene(6);
+    Stage stage = scene.stage;
+    stage.stopLoad();
+    scene.write(200, 300);
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(1 << 17));
+    stage.world.runFor(Duration.ofSeconds(2));
+    scene.run("DROP TABLE t");
+    stage.until("a try at parking has ended", () -> !stage.results(ParkTable.TYPE).isEmpty());
+    assertThat(stage.state().catalog().tables())
+        .anyMatch(table -> table.dropped() != null && !table.dropped().parked());
+
+    scene.run("UNDROP TABLE t");
+    scene.expect("t", 0, 300);
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(1L << 40));
+    scene.write(300, 310);
+    scene.expect("t", 0, 310);
+  }
+
+  @Test
   void aGatewayThatMissedTheDropFindsTheTableAgain() {
     Scene scene = new Scene(2);
     Machine sleeper = scene.stage.cluster.machines(Role.GATEWAY).getFirst();

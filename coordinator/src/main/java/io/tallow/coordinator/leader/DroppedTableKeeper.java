@@ -12,7 +12,9 @@ import io.tallow.model.Database;
 import io.tallow.procedure.Procedure;
 import io.tallow.wire.WitnessedClock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Has dropped tables parked, and forgets them once their database's window has passed. */
@@ -22,7 +24,12 @@ final class DroppedTableKeeper {
   /** Each parking flushes, so a burst of drops takes its turns. */
   private static final int PARKINGS_AT_ONCE = 32;
 
+  private static final Duration PAUSE_AFTER_A_TRY = Duration.ofSeconds(5);
+
   private final Workspace workspace;
+
+  /** By table: when its parking was last started. */
+  private final Map<Long, Long> tried = new HashMap<>();
 
   DroppedTableKeeper(Workspace workspace) {
     this.workspace = workspace;
@@ -39,6 +46,8 @@ final class DroppedTableKeeper {
         parking.add(tableId);
       }
     }
+    long started = workspace.term().nanoTime();
+    tried.values().removeIf(earlier -> started - earlier > PAUSE_AFTER_A_TRY.toNanos());
     // One wrong clock must not end a window early.
     long now = workspace.context().expiryTime();
     Catalog catalog = workspace.state().catalog();
@@ -52,7 +61,9 @@ final class DroppedTableKeeper {
           }
         } else if (!dropped.parked()
             && parking.size() < PARKINGS_AT_ONCE
+            && !tried.containsKey(table.id())
             && parking.add(table.id())) {
+          tried.put(table.id(), started);
           workspace.executor().submit(ParkTable.of(table));
         }
       }

@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * Flushes the regions of a dropped table and takes them from their owners, so that keeping them
- * needs no memory and holds back no log. The drop itself has not waited for this.
+ * needs no memory and holds back no log. The drop itself has not waited for this. If a flush fails
+ * it ends, and is started again later.
  */
 public record ParkTable(long tableId) implements Task.First {
   public static final String TYPE = "park_table";
@@ -26,7 +27,8 @@ public record ParkTable(long tableId) implements Task.First {
   public Outcome<Task, Change> run(Context context) {
     return owned(context).isEmpty()
         ? park(context)
-        : RegionSteps.whenAtRest(context, () -> owned(context), this, _ -> park(context));
+        : RegionSteps.whenAtRest(
+            context, () -> owned(context), this, _ -> park(context), context::done);
   }
 
   private List<Region> owned(Context context) {

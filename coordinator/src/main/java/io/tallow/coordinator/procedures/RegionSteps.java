@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -110,7 +111,8 @@ final class RegionSteps {
       Context context,
       Supplier<List<Region>> wanted,
       Task again,
-      Function<List<RegionRequest.HandedDown>, Outcome<Task, Change>> then) {
+      Function<List<RegionRequest.HandedDown>, Outcome<Task, Change>> then,
+      Supplier<Outcome<Task, Change>> ifUnflushed) {
     List<Region> regions = wanted.get();
     return context.whenConfirmed(
         regions,
@@ -136,7 +138,8 @@ final class RegionSteps {
               replies ->
                   epochs(wanted.get()).equals(epochs(regions))
                       ? then.apply(replies)
-                      : context.next(again));
+                      : context.next(again),
+              ifUnflushed);
         });
   }
 
@@ -146,14 +149,24 @@ final class RegionSteps {
       List<Region> regions,
       String what,
       Function<StorageRequest.Target, StorageRequest<R>> request,
-      Function<List<R>, Outcome<Task, Change>> then) {
-    List<Function<Environment, CompletableFuture<R>>> calls = new ArrayList<>();
+      Function<List<R>, Outcome<Task, Change>> then,
+      Supplier<Outcome<Task, Change>> ifAnyFails) {
+    List<Function<Environment, CompletableFuture<Optional<R>>>> calls = new ArrayList<>();
     for (Region region : regions) {
       Address owner = context.state().leases().get(region.lease()).node().address();
       StorageRequest<R> message = request.apply(target(context, region));
-      calls.add(io -> io.network().call(owner, message, CALL_TIMEOUT));
+      calls.add(io ->
+          io.network()
+              .call(owner, message, CALL_TIMEOUT)
+              .handle((reply, _) -> Optional.ofNullable(reply)));
     }
-    return context.callAll(what + " of " + regions.size() + " regions", calls, then);
+    return context.callAll(
+        what + " of " + regions.size() + " regions",
+        calls,
+        replies ->
+            replies.stream().allMatch(Optional::isPresent)
+                ? then.apply(replies.stream().map(Optional::orElseThrow).toList())
+                : ifAnyFails.get());
   }
 
   private static Map<Long, Long> epochs(List<Region> regions) {

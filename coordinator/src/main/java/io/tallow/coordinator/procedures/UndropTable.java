@@ -1,12 +1,12 @@
 package io.tallow.coordinator.procedures;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -16,9 +16,10 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives parked regions owners again, in a new table or in the one that was truncated. That one must
+ * Opens the kept regions again, in a new table or in the one that was truncated. That one must
  * still be empty, and only its release can show that it stays so until the commit.
  */
 sealed interface UndropTable extends Task {
@@ -57,10 +58,10 @@ sealed interface UndropTable extends Task {
       if (live != null && (request.newName() != null || DroppedTables.origin(kept) != live.id())) {
         throw taken(name, "already exists");
       }
-      if (!requireNonNull(kept.dropped()).parked()) {
-        return context.waitOn(
-            context.regions().ofTable(kept.id()).getFirst().id(),
-            "the last flush of the dropped table");
+
+      Region open = stillOpen(context, kept.id());
+      if (open != null) {
+        return context.waitOn(open.id(), "release of region " + open.id());
       }
       Job job = new Job(kept.id(), live == null ? 0 : live.id(), name);
       return context.next(live == null ? new Commit(job) : new CheckEmpty(job));
@@ -83,7 +84,8 @@ sealed interface UndropTable extends Task {
                   samples -> {
                     job.requireEmpty(samples.stream().allMatch(sample -> sample.keys().isEmpty()));
                     return context.next(new Swap(job));
-                  }));
+                  },
+                  () -> context.next(new Swap(job))));
     }
   }
 
@@ -97,7 +99,8 @@ sealed interface UndropTable extends Task {
           replies -> {
             job.requireEmpty(replies.stream().allMatch(RegionRequest.HandedDown::empty));
             return swap(context);
-          });
+          },
+          () -> context.waitOn(job.intoId(), "the last flush of the truncated table"));
     }
 
     private Outcome<Task, Change> swap(Context context) {
@@ -159,22 +162,35 @@ sealed interface UndropTable extends Task {
   private static Outcome<Task, Change> reopen(
       Context context, Job job, long tableId, List<Change> changes) {
     List<Region> regions = context.regions().ofTable(job.keptId());
+    Region open = stillOpen(context, job.keptId());
+    if (open != null) {
+      return context.waitOn(open.id(), "release of region " + open.id());
+    }
     OwnerChooser owners = context.owners(regions.size());
     if (owners == null) {
       return context.waitForNodes("a storage node");
     }
     for (Region region : regions) {
       changes.add(new Change.RegionTransferred(region.id(), tableId));
+      long owner = owners.choose(region.group());
+      // One that could not be flushed yet comes back with its log.
       changes.add(
-          new Change.RegionFilled(
-              region.id(),
-              region.contents().manifest(),
-              owners.choose(region.group()),
-              region.epoch() + 1));
+          region.lease() == Tenure.NO_OWNER
+              ? new Change.RegionFilled(
+                  region.id(), region.contents().manifest(), owner, region.epoch() + 1)
+              : new Change.RegionAssigned(region.id(), owner));
       changes.add(new Change.RegionShown(region.id()));
     }
     changes.add(new Change.TableRemoved(job.keptId()));
     return context.next(new AlterTable.Publish(tableId), changes);
+  }
+
+  /** A kept region that {@link ParkTable} has yet to have released. */
+  private static @Nullable Region stillOpen(Context context, long keptId) {
+    return context.regions().ofTable(keptId).stream()
+        .filter(region -> region.lease() != Tenure.NO_OWNER && region.tenure().releasedAt() == null)
+        .findFirst()
+        .orElse(null);
   }
 
   private static TallowException taken(String name, String why) {

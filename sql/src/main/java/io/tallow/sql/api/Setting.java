@@ -42,6 +42,8 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
           // Each statement sees all earlier writes. Nothing stronger is offered.
           entry("default_transaction_isolation", oneOf("read committed", "read uncommitted")),
           entry("default_transaction_read_only", flag()),
+          entry("default_table_access_method", fixed("heap", "heap")),
+          entry("default_tablespace", fixed("", "")),
           // These all mean the shortest exact digits. Lower values would round.
           entry("extra_float_digits", oneOf("1", "2", "3")),
           entry("idle_in_transaction_session_timeout", fixed("0", "0")),
@@ -50,6 +52,8 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
           entry("integer_datetimes", fixed("on", ON)),
           entry("intervalstyle", fixed("postgres", "postgres")),
           entry("jit", fixed("off", OFF)),
+          entry("lc_collate", fixed("C", "c")),
+          entry("lc_ctype", fixed("C", "c")),
           entry("lock_timeout", fixed("0", "0")),
           entry("max_identifier_length", fixed("1024", "1024")),
           entry("max_index_keys", fixed("32", "32")),

@@ -36,8 +36,8 @@ not touch agreed to 2%. On a crowded one they differed by a fifth, and such runs
 | Storage nodes compile after 40 calls, not 200 | 7.4% of their time is interpreted | Not measured apart from noise |
 | Minute summaries get a third of the cache's size, not an eighth | Storage workers 0.30 cores | 0.23 as measured, and 0.20 when scaled by the gateways' loops |
 
-All but the last together raised three-copy ingest on 4 cores from 19.8 to 28.6 million samples/s for wide rows, and from 3.3 to 3.7 for
-narrow ones, in one run each.
+Three-copy ingest on 4 cores went from 19.8 to 28.6 million samples/s for wide rows, and from 3.3 to 3.7 for narrow ones, in one run each.
+Only the later build had the start-up cache, so not all of that is due to these changes.
 
 The resting replica has a price. A request that meets a slow replica waits 3 ms, or 8 ms for a write, before the third is asked. For
 400 ms an acknowledged write has only the two copies that S10 promises, so a seal more often has a tail to copy. With one patience of 3 ms,

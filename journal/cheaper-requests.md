@@ -72,3 +72,9 @@ Considered and not built:
 Writes on the tick set the tail. At scale 0.25 on ten cores they had a median of 10 ms and a p99 of 23 ms, and all other writes 2 and 10 ms.
 Small queries that met the tick had a p90 of 10 ms, and the others 3 ms. A fair queue cannot help them, since they wait for a core or behind other sockets
 before they reach it.
+
+One run at scale 0.25 on ten cores (1265721), beside a machine load of 90, missed two more limits:
+
+- **A backlog** was stored in 12 s, but other tenants then had a p99 of 157 ms for writes and 117 ms for small queries, against 28 and 20 before it.
+  Each node's queues are fair, and none of them sees that the backlog fills the cores and the disk that all nodes share. The limit of 60 s leaves room to pace it.
+- **A cold start** under load was calm after 22 s. The requests of the 15 s without service all came back at once, and 36,000 tries were refused for want of processor time.

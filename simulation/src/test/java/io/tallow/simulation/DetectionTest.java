@@ -95,8 +95,10 @@ final class DetectionTest {
     Machine leader = stage.leader();
     stage.cut(List.of(leader), Role.GATEWAY);
 
-    stage.await(stage.change(Stage.addColumn("pitch")));
-    stage.world.runFor(Duration.ofSeconds(7));
+    var change = stage.change(Stage.addColumn("pitch"));
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(change).isCompleted();
+    stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stage.leader()).isNotSameAs(leader);
     stage.settle();

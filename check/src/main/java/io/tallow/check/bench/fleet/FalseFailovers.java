@@ -11,13 +11,15 @@ import java.util.List;
 final class FalseFailovers {
   private FalseFailovers() {}
 
-  /** A failover belongs to the first fault that had not been over for a second. */
+  /** A failover belongs to the first fault that was in force within a second of it. */
   static List<Failover> among(List<Failover> failovers, List<Fault> faults) {
     var unexplained = new ArrayList<>(failovers);
     unexplained.sort(Comparator.comparingLong(Failover::start));
     long from = Long.MIN_VALUE;
     for (Fault fault : faults.stream().sorted(Comparator.comparingLong(Fault::start)).toList()) {
-      long after = from;
+      // A cold start's time runs from when the nodes serve, which is after their failovers.
+      long after =
+          fault.kind().equals("cold-start") ? from : Math.max(from, fault.start() - Clock.SECOND);
       long until = fault.end() + Clock.SECOND;
       unexplained.stream()
           .filter(each -> each.start() >= after && each.start() < until)

@@ -40,13 +40,15 @@ class FleetReportTest {
   void aFaultExcusesOnlyTheFailoversOfItsOwnNodesAndTime() {
     var cut = new Fault("cut", "", 10 * SECOND, 30 * SECOND, false, 2, List.of("a", "b"));
     var pause = new Fault("pause", "", 40 * SECOND, 41 * SECOND, false, 0, List.of("a"));
+    var early = new Failover("a", 5 * SECOND);
     var bystander = new Failover("c", 12 * SECOND);
     var paused = new Failover("a", 41 * SECOND);
 
     assertThat(
             FalseFailovers.among(
-                List.of(new Failover("b", 11 * SECOND), bystander, paused), List.of(cut, pause)))
-        .containsExactly(bystander, paused);
+                List.of(early, new Failover("b", 11 * SECOND), bystander, paused),
+                List.of(cut, pause)))
+        .containsExactly(early, bystander, paused);
   }
 
   @Test

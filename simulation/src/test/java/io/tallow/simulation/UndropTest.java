@@ -209,6 +209,23 @@ final class UndropTest {
   }
 
   @Test
+  void rowsThatHadExpiredStayGoneThoughTheTtlWasLifted() {
+    Scene scene = new Scene(7);
+    for (String statement :
+        List.of(
+            "INSERT INTO t (time, n) VALUES (now(), 900)",
+            "ALTER TABLE t SET (ttl = '1 day')",
+            "TRUNCATE t",
+            "ALTER TABLE t SET (ttl = 'none')",
+            "INSERT INTO t (time, n) VALUES ('1990-01-01', 1)",
+            "TRUNCATE t PURGE",
+            "UNDROP TABLE t")) {
+      scene.run(statement);
+    }
+    scene.expect("t", 900, 901);
+  }
+
+  @Test
   void mistakesAreUndoneLatestFirstAcrossRenamesAndAlters() {
     Scene scene = new Scene(3);
     for (String statement :

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.placement.OwnerChooser;
@@ -14,6 +15,7 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.WitnessedClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +107,14 @@ sealed interface UndropTable extends Task {
 
     private Outcome<Task, Change> swap(Context context) {
       TableSchema old = context.catalog().table(job.intoId()).schema();
-      long expiredBefore =
-          Math.max(old.expiredBefore(), job.kept(context).schema().expiredBefore());
+      Table kept = job.kept(context);
+      // What had expired by the truncation stays gone, though the TTL may have been lifted since.
+      long now = context.expiryTime();
+      if (now == WitnessedClock.UNKNOWN && kept.schema().ttlNanos() != 0) {
+        return context.waitForNodes("the clock of a second host");
+      }
+      long truncatedAt = Math.min(requireNonNull(kept.dropped()).atNanos(), now);
+      long expiredBefore = Math.max(old.expiredBefore(), kept.schema().oldestLiveTime(truncatedAt));
       List<Change> changes = new ArrayList<>();
       context
           .regions()

@@ -158,7 +158,7 @@ final class RandomRelations {
               + where("a");
       case 14 ->
           "WITH w AS ("
-              + step(0, small)
+              + pick(groups(from), firstRows(from), windowed(0, small), "SELECT * FROM events")
               + ") SELECT "
               + ofEitherSide()
               + " FROM w a "

@@ -34,6 +34,7 @@ public final class Writer {
 
   private final Router router;
   private final SharedWindow window;
+  private final BulkLane bulk;
   private final Loop loop;
   private final Quotas quotas;
   private final Backfills backfills;
@@ -43,6 +44,7 @@ public final class Writer {
   public Writer(Router router, int cores) {
     this.window = new SharedWindow(router.loop(), PLACES_PER_CORE * cores);
     this.router = router;
+    this.bulk = new BulkLane(router.loop());
     this.loop = router.loop();
     this.quotas = new Quotas(loop);
     this.backfills = new Backfills(router);
@@ -62,7 +64,7 @@ public final class Writer {
       expiry.cancel();
       counts.count(router.mirror().current(), database, outcome);
     });
-    write.then(window.run(job, write::begin), _ -> {});
+    write.then(bulk.run(job, () -> window.run(job, write::begin)), _ -> {});
     return write.result;
   }
 

@@ -34,7 +34,6 @@ public final class Writer {
 
   private final Router router;
   private final SharedWindow window;
-  private final BulkLane bulk;
   private final Loop loop;
   private final Quotas quotas;
   private final Backfills backfills;
@@ -44,7 +43,6 @@ public final class Writer {
   public Writer(Router router, int cores) {
     this.window = new SharedWindow(router.loop(), PLACES_PER_CORE * cores);
     this.router = router;
-    this.bulk = new BulkLane(router.loop());
     this.loop = router.loop();
     this.quotas = new Quotas(loop);
     this.backfills = new Backfills(router);
@@ -64,7 +62,7 @@ public final class Writer {
       expiry.cancel();
       counts.count(router.mirror().current(), database, outcome);
     });
-    write.then(bulk.run(job, () -> window.run(job, write::begin)), _ -> {});
+    write.then(window.run(job, write::begin), _ -> {});
     return write.result;
   }
 

@@ -58,6 +58,7 @@ was 16 MB. Each miss decodes an hour of one series.
 |---|---|
 | Only the quick compiler, for all roles | 3% less in the second minute. The gateway's loop took 40% more, a disk's 49%, and p99 doubled. |
 | The optimizing compiler for storage nodes too, with less inlining | Second minute: 0.43 cores against 0.36. Sixth minute: 0.37 against 0.33, with the loop no faster. |
+| A gateway passes large writes one at a time while another tenant's small ones are slow (1b4ad586) | Beside a backlog, other tenants' p99 went from 157 to 124 ms for writes and from 117 to 96 ms for small queries. The backlog took 17 s, not 12. One run each, half an hour apart on a crowded machine. |
 | More inlining by the quick compiler | The loop took 2% less, and compiling 80% more |
 
 Considered and not built:
@@ -76,5 +77,5 @@ before they reach it.
 One run at scale 0.25 on ten cores (1265721), beside a machine load of 90, missed two more limits:
 
 - **A backlog** was stored in 12 s, but other tenants then had a p99 of 157 ms for writes and 117 ms for small queries, against 28 and 20 before it.
-  Each node's queues are fair, and none of them sees that the backlog fills the cores and the disk that all nodes share. The limit of 60 s leaves room to pace it.
+  Each node's queues are fair, and none of them sees that the backlog fills the cores and the disk that all nodes share. The limit of 60 s leaves room for pauses between its writes, which were not tried.
 - **A cold start** under load was calm after 22 s. The requests of the 15 s without service all came back at once, and 36,000 tries were refused for want of processor time.

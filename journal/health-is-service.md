@@ -23,13 +23,16 @@ Every node is a witness of those that it calls, and one state machine in the lea
 | Late writes in each quarter of 6.4 s (4b48d59) | Verdicts took 5.2 s, and the goal is calm after 5. With every link lossy, an innocent host was emptied in 19 of 25 simulated runs. The test had one seed, which passed. |
 | Ping a peer once it is late, and ask for 2.4 s of lateness; ask for more while many peers are late (59e088b, 64ea9a7) | Verdicts took 3.2 s for delay. Innocent hosts: 0 of 60. But on real hosts, loading history had two whole hosts emptied, since their writes queued. |
 | Only pings count, however late they come back (cc83456) | No whole host was emptied by that load again. Single nodes still were, during a cold start. |
-| The leader's word alone suffices, since nobody else calls an idle gateway | On real hosts at two thirds of their processors, the leader's own delays made 8 sound nodes or hosts slow in 7 minutes. |
+| The leader's word alone suffices, since nobody else calls an idle gateway | On real hosts at two thirds of their processors, 7 sound nodes or hosts were found slow in 5 minutes, nearly all on its word alone. |
 | Two hosts' word; followers ping two of the accused (e49d6f0) | **Chosen.** Asking them to ping all of the accused failed: a follower then found most of its peers late, and said nothing. |
 
 The worst guess was that a slow peer gives late samples. A host with a seventh of its processor, at half load, answered so late that its pings timed out
 or were sent again by a relay, and neither counted. Its second thread kept saying "busy", so the leader waited its full 5 s, and regions were
 blind for 10.8 s. Counting every answer, and failing over a slow node that is 1.5 s overdue, made that 4.4 s. On one machine the same fault had
 cost 0.3 s, because there a node needs less than a seventh of a core.
+
+In the one run with that rule, only struck hosts were found slow in 5 minutes of faults, at half the load. A cold start under a bulk load still
+makes some sound hosts slow or cut off, since a ping then waits behind the rows on its connection. That cost moves and no failover.
 
 ## How fast to empty a host
 
@@ -46,7 +49,7 @@ Neither showed in the simulator, where work takes no time, nor on one machine, w
   until the heal. Three hosts then got every region, and service took 45.7 s to return. Waiting 30 s when most hosts are silent made it 23.3 s.
 - **Probation.** Eight hosts restarted 12 s apart, after earlier faults had lengthened their probation. Regions went only to the few trusted ones, up to
   760 to a node against a share of 190. Those were then given up for being stuck, and the cluster had not recovered two minutes later. Probation now counts against
-  a third of the nodes at most, and the balancer refills a nearly empty node faster.
+  a third of the nodes at most, and the balancer makes more moves a round. Whether that is enough is not known: the second try failed earlier, with all coordinators down at once.
 
 ## How soon to give up
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(SqlCluster.Provider.class)
 class AgainstPostgresTest {
   private static final long SEED = Long.getLong("tallow.seed", 1);
-  private static final int QUERIES_IN_STAGE = Integer.getInteger("tallow.queries", 750);
+  private static final int QUERIES_IN_STAGE = Integer.getInteger("tallow.queries", 1125);
   private static final List<String> ZONES =
       List.of("UTC", "Europe/Berlin", "Australia/Sydney", "America/Santiago", "Asia/Kathmandu");
 

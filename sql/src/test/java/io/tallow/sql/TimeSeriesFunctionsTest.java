@@ -107,6 +107,17 @@ class TimeSeriesFunctionsTest {
   }
 
   @Test
+  void havingFindsTheGapsAndAStatedRangeLeavesOtherRowsOut() {
+    String minutes =
+        """
+        SELECT extract(minute from time_bucket_gapfill('1 minute', time, now() - INTERVAL '3 minutes', now())) AS m, locf(avg(power))
+        FROM fleet WHERE turbine = 't01' GROUP BY time_bucket_gapfill('1 minute', time, now() - INTERVAL '3 minutes', now()) %s ORDER BY m\
+        """;
+    assertThat(client.run(minutes.formatted(""))).containsExactly("57|null", "58|null", "59|40");
+    assertThat(client.run(minutes.formatted("HAVING count(*) IS NULL"))).containsExactly("58|null");
+  }
+
+  @Test
   void aRangeWithoutRowsStillHasItsBuckets() {
     assertThat(
             client.run(

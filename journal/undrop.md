@@ -20,6 +20,9 @@ the table is empty, and offers `AS`. Only a release shows that a table stays emp
 **Another.** Parking at first retried its flush until it worked, and `UNDROP` waited for it. A simulator seed held a region's flushes for an hour, and both hung. Parking now ends
 when a flush fails and is started again later, and `UNDROP` needs only the release: a region that was never flushed comes back with its log.
 
+**A loss.** A write that met a `DROP` half-way was acknowledged, since the rest of its lines would have gone with the table anyway. With `UNDROP` that is no longer true: 39 of 1,496 such
+writes came back in part, over 100 drops. They now get a 503. The first tests had raced only the undoing, and not the drop.
+
 **Measured** on three hosts' worth of processes on one busy machine: tables of four regions and 16 rows, each made by a write and then dropped, five a second for 30 s.
 
 | Tables kept | `DROP`, median and worst | Cores of the three coordinators | Cores of the three disk nodes |

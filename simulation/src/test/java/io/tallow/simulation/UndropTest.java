@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.client.Rows;
 import io.tallow.coordinator.procedures.ParkTable;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Region;
@@ -16,8 +17,10 @@ import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -143,6 +146,36 @@ final class UndropTest {
       outcomes.add(back);
     }
     assertThat(outcomes).hasSize(2);
+  }
+
+  @Test
+  void aWriteThatRacesADropIsAcknowledgedOnlyIfAllOfItComesBack() {
+    Scene scene = new Scene(8);
+    scene.stage.stopLoad();
+    scene.run("ALTER DATABASE south SET (auto_create = false)");
+    Map<Integer, CompletableFuture<Answer>> writes = new TreeMap<>();
+    for (int round = 0; round < 20; round++) {
+      CompletableFuture<Answer> dropped = scene.client.sql(DATABASE, "DROP TABLE t");
+      while (!dropped.isDone()) {
+        int from = 1600 + 16 * writes.size();
+        writes.put(from, scene.client.write(DATABASE, Scene.lines(from, from + 16)));
+        scene.stage.world.runFor(Duration.ofMillis(1));
+      }
+      scene.run("UNDROP TABLE t");
+    }
+    List<Integer> acknowledged =
+        writes.keySet().stream()
+            .filter(from -> scene.stage.await(writes.get(from)).status() / 100 == 2)
+            .toList();
+
+    Rows whole =
+        scene
+            .client
+            .decide(DATABASE, "SELECT min(n) FROM t GROUP BY n / 16 HAVING count(*) = 16")
+            .rows();
+    assertThat(IntStream.range(0, whole.size()).mapToObj(row -> (int) whole.integer(row, 0)))
+        .containsAll(acknowledged);
+    assertThat(acknowledged).isNotEmpty();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.wire.Route;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -72,18 +73,21 @@ final class Shipment {
     if (table != null && table.schema().additiveSince() <= planned.version()) {
       return addressedTo(table, batch);
     }
-    if (!taken.contains(id)) {
+    // A dropped table may come back, so the part that it took must not pass for the whole.
+    if (!taken.contains(id) || table == null) {
       throw undecided(planned);
     }
-    if (table == null) {
-      return List.of(); // They were dropped with the rest of their table.
-    }
     // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
-    if (mirror.route(batch.regionId()) == null
-        && (inDoubt.contains(id) || !keepsNames(planned, table))) {
+    if (!hasItsRegion(batch) && (inDoubt.contains(id) || !keepsNames(planned, table))) {
       throw undecided(planned);
     }
     return addressedTo(table, batch);
+  }
+
+  /** UNDROP may have given the region to another table. */
+  private boolean hasItsRegion(RegionBatch batch) {
+    Route route = mirror.route(batch.regionId());
+    return route != null && route.tableId() == batch.tableId();
   }
 
   private static boolean keepsNames(TableSchema planned, TableView table) {
@@ -93,7 +97,7 @@ final class Shipment {
 
   private List<RegionBatch> addressedTo(TableView table, RegionBatch batch) {
     long version = table.schema().version();
-    if (mirror.route(batch.regionId()) != null) {
+    if (hasItsRegion(batch)) {
       return List.of(new RegionBatch(batch.regionId(), batch.tableId(), version, batch.rows()));
     }
     Map<Long, RowBatchWriter> writers = new TreeMap<>();

@@ -6,12 +6,15 @@ import io.tallow.check.bench.load.Figures;
 import io.tallow.check.bench.peers.Scoreboard.Measure;
 import io.tallow.check.bench.tsbs.Query;
 import io.tallow.check.bench.tsbs.UseCase;
+import io.tallow.client.Parallel;
 import io.tallow.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** One of TSBS's use cases on one freshly started server. */
 record TsbsTrial(
@@ -22,6 +25,8 @@ record TsbsTrial(
     Duration warmUp,
     Duration time) {
   private static final int FEWEST_TIMINGS = 3;
+  private static final int SAMPLES_IN_REQUEST = 100_000;
+  private static final int LOADERS = 4;
 
   void ingest() throws IOException {
     prepare(false);
@@ -35,7 +40,7 @@ record TsbsTrial(
   /** Goes through all kinds twice, so that no kind is timed while the compilers are still busy. */
   void query(Pattern names) throws IOException {
     prepare(true);
-    new Ingest(server, data).run(Duration.ofHours(1), data.loadedTicks());
+    load();
     Map<String, Supplier<Query>> kinds = data.queries();
     kinds.keySet().removeIf(names.asPredicate().negate());
     for (Supplier<Query> kind : kinds.values()) {
@@ -47,6 +52,25 @@ record TsbsTrial(
           new Measure(kind.getKey() + ", ms", false, "TSBS " + data.name()),
           medianMillis(kind.getValue(), time.dividedBy(16), FEWEST_TIMINGS));
     }
+  }
+
+  /** Sends as many ticks together as make a request of the size that TSBS's loaders send. */
+  private void load() throws IOException {
+    int together = (int) Math.ceilDiv(SAMPLES_IN_REQUEST, data.samplesPerTick());
+    List<Integer> starts =
+        IntStream.iterate(0, tick -> tick < data.loadedTicks(), tick -> tick + together)
+            .boxed()
+            .toList();
+    Parallel.forEach(
+        starts,
+        LOADERS,
+        start -> {
+          var lines = new LineBuffer();
+          IntStream.range(start, Math.min(start + together, data.loadedTicks()))
+              .forEach(tick -> data.render(lines, tick));
+          server.write(lines);
+        });
+    server.awaitVisible();
   }
 
   private void prepare(boolean indexed) throws IOException {

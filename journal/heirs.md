@@ -65,6 +65,14 @@ A change of leader costs its election, 0.15 to 0.3 s after a kill. At the refere
 survives needs 0.2 to 0.45 s from the kill. The new one took 0.07 to 0.25 s of that to find the host dead, and then committed more slowly, probably because
 its code is loaded but not yet compiled.
 
+## Result
+
+With those changes (69b29f0b), an hour stored and victims of 838 to 1,039 regions, three faults of each kind left a killed host blind for 1.4 to 1.7 s, a silent
+one for 1.2 to 1.4 s, and the leader's killed host for 1.5 to 2.2 s. Silence meets its limit of 2 s; a kill **misses** its 1 s. All nodes took 41 to 43 GB, against a limit of 40.
+Pages alone were not measured again, and would save about 2 GB.
+
+At a tenth of the load on ten quiet cores, a planned move was blind for 0.02 s. A rolling restart of 17 nodes failed no request and was blind for 0.35 s, against a limit of 0.25.
+
 ## Wrong guesses
 
 - That applying the log would be the cost of opening. It was the chain of reads, each 20 to 70 ms on saturated cores.

@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
         "Kills each storage node that runs one query, until the gateways refuse that query.")
 final class PoisonQuery extends Scenario {
   private static final int ROWS = 100_000;
+  private static final int MOST_TRIES = 100;
 
   /** It is slow, so that there is time to see where it runs. */
   private static final String POISON =
@@ -43,6 +44,19 @@ final class PoisonQuery extends Scenario {
     return List.of(new Trial("poison-query", setup, load, seed, PoisonQuery::play));
   }
 
+  private static boolean isRefusal(Reply reply) {
+    return reply.status() == 503 && reply.error().contains("is refused for another");
+  }
+
+  private static Reply askUntilRefused(TallowClient client) throws IOException {
+    Reply reply = client.sql("poison", POISON);
+    for (int tries = 1; tries < MOST_TRIES && reply.status() == 503 && !isRefusal(reply); tries++) {
+      Pause.sleep(Duration.ofMillis(200));
+      reply = client.sql("poison", POISON);
+    }
+    return reply;
+  }
+
   private static Trial.Assessment play(Run run) throws IOException {
     List<TallowClient> clients =
         run.testbed().gatewayUrls().stream().map(TallowClient::new).toList();
@@ -55,8 +69,7 @@ final class PoisonQuery extends Scenario {
             .collect(Collectors.joining("\n")));
 
     Map<String, Active> killed = new LinkedHashMap<>();
-    Future<Reply> outcome =
-        Parallel.start(() -> TallowClient.retrying(() -> client.sql("poison", POISON)));
+    Future<Reply> outcome = Parallel.start(() -> askUntilRefused(client));
     while (!outcome.isDone()) {
       List<String> before = run.admin().texts(RUNS_ON);
       Pause.sleep(Duration.ofMillis(200));
@@ -72,7 +85,7 @@ final class PoisonQuery extends Scenario {
     for (TallowClient any : clients) {
       Reply again = any.sql("poison", POISON);
       run.expect(
-          again.status() == 400 && killed.keySet().stream().allMatch(again.error()::contains),
+          isRefusal(again) && killed.keySet().stream().allMatch(again.error()::contains),
           any.url() + " did not refuse the query with the reason: " + again);
       run.expect(
           any.execute("poison", "SELECT count(*) FROM t").integer(0, 0) == ROWS,

@@ -36,8 +36,7 @@ final class Bans {
     }
     long seconds = Math.ceilDiv(nanosLeft(ban), 1_000_000_000);
     return new TallowException(
-        ErrorCode.LIMIT_EXCEEDED,
-        ban.reason() + ", so it is refused for another " + seconds + " s");
+        ErrorCode.UNAVAILABLE, ban.reason() + ", so it is refused for another " + seconds + " s");
   }
 
   /** Whether the query was ever banned, and has not succeeded since. */

@@ -121,7 +121,7 @@ class StatementsTest {
 
     answerScans(world.machine("spare"), _ -> new CompletableFuture<>());
     assertThat(cluster.failureOf(run(QUERY, Duration.ZERO)).code())
-        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(scans).hasSize(2);
     run("SELECT max(v) FROM m", Duration.ZERO);
     world.runFor(MOMENT);

@@ -1,4 +1,4 @@
-/** The replicated disk service, and the small interfaces through which other roles use it. */
+/** The settings of the replicated disk service, and the interfaces that other roles use it by. */
 @NullMarked
 package io.tallow.disk;
 

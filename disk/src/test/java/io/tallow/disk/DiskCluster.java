@@ -6,6 +6,7 @@ import io.tallow.disk.client.LogSealer;
 import io.tallow.disk.client.QuorumLog;
 import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.disk.io.FileBytes;
+import io.tallow.disk.node.DiskNode;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;

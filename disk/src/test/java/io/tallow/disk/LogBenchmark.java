@@ -3,6 +3,7 @@ package io.tallow.disk;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallow.disk.client.LogSealer;
 import io.tallow.disk.client.QuorumLog;
+import io.tallow.disk.node.DiskNode;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.Done;

@@ -1,5 +1,6 @@
-package io.tallow.disk;
+package io.tallow.disk.node;
 
+import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;

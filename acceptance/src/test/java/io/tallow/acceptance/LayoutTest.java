@@ -46,7 +46,7 @@ class LayoutTest {
                   "client",
                   "check")));
 
-  private static final Set<String> WITH_PACKAGE_CYCLES = Set.of("wire", "coordinator");
+  private static final Set<String> WITH_PACKAGE_CYCLES = Set.of("coordinator");
 
   private static final JavaClasses SOURCE =
       new ClassFileImporter()

@@ -4,9 +4,9 @@ import io.tallow.disk.ObjectStore;
 import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
 import io.tallow.storage.heir.Inheritances;
-import io.tallow.wire.CoordinatorClient;
-import io.tallow.wire.WitnessedClock;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 

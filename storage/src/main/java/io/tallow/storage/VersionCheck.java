@@ -1,11 +1,11 @@
 package io.tallow.storage;
 
 import io.tallow.model.TableSchema;
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.TableVersion;
 import io.tallow.wire.RegionSpec.Mark;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.node.CoordinatorClient;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;

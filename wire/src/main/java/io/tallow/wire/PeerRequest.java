@@ -1,6 +1,5 @@
 package io.tallow.wire;
 
-import io.tallow.wire.runtime.CallFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Requests that a node of any role answers. Each is safe to repeat. */

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lease a storage node's live lease, or 0 if it has none
  * @param index the Raft index that {@code lease} reflects
- * @param wallNanos the time by which rows may expire, or {@link WitnessedClock#UNKNOWN}
+ * @param wallNanos the time by which rows may expire, or {@link #UNKNOWN_TIME}
  */
 public record Probe(
     Address leader, int holdMillis, long lease, long index, long wallNanos, Advice advice)
     implements Request<Probe.Reply> {
+  /** The time while a clock has no witness. Nothing has expired by then. */
+  public static final long UNKNOWN_TIME = 0;
+
   public Probe(Address leader, int holdMillis, long lease, long index, long wallNanos) {
     this(leader, holdMillis, lease, index, wallNanos, Advice.NONE);
   }
@@ -41,7 +44,7 @@ public record Probe(
    * @param syncMillis how long a sync usually takes on a coordinator, or on a disk node that has
    *     cause to time it
    * @param busy whether its loop has been behind with its own work since the last reply
-   * @param wallNanos the node's wall clock, which {@link Presence} fills in
+   * @param wallNanos the node's wall clock, which {@code Presence} fills in
    */
   public record Reply(
       long bootId,
@@ -58,7 +61,7 @@ public record Probe(
         boolean healthy,
         List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, complaints, disk, 0, false, WitnessedClock.UNKNOWN);
+      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME);
     }
 
     public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
@@ -73,7 +76,7 @@ public record Probe(
       return new Reply(bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos);
     }
 
-    Reply at(long nowNanos) {
+    public Reply at(long nowNanos) {
       return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos);
     }
   }

@@ -7,7 +7,7 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
-import io.tallow.wire.WitnessedClock;
+import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,7 +155,7 @@ public final class Liveness {
    */
   public long expiryTime(String ownHost) {
     long witnessed = wallClock.wallNanos();
-    return witnessed == WitnessedClock.UNKNOWN
+    return witnessed == Probe.UNKNOWN_TIME
             && state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost))
         ? loop.wallNanos()
         : witnessed;

@@ -3,7 +3,7 @@ package io.tallow.coordinator.health;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
-import io.tallow.wire.SyncTimer;
+import io.tallow.wire.node.SyncTimer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;

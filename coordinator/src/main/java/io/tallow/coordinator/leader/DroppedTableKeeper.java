@@ -10,7 +10,7 @@ import io.tallow.coordinator.state.Dropped;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
 import io.tallow.procedure.Procedure;
-import io.tallow.wire.WitnessedClock;
+import io.tallow.wire.Probe;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,7 +55,7 @@ final class DroppedTableKeeper {
       long window = database.options().undropWindow().toNanos();
       for (Table table : catalog.droppedOf(database.id())) {
         Dropped dropped = requireNonNull(table.dropped());
-        if (window == 0 || (now != WitnessedClock.UNKNOWN && now - dropped.atNanos() > window)) {
+        if (window == 0 || (now != Probe.UNKNOWN_TIME && now - dropped.atNanos() > window)) {
           if (!workspace.entryIsFull()) {
             workspace.change(new Change.TableRemoved(table.id()));
           }

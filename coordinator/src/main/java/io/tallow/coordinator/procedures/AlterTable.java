@@ -7,8 +7,8 @@ import io.tallow.model.AlterAction;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
-import io.tallow.wire.WitnessedClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ sealed interface AlterTable extends Task {
       TableSchema old = context.catalog().table(tableId).schema();
       long now = context.expiryTime();
       TableSchema altered = SchemaEditor.alter(old, actions, now);
-      if (now == WitnessedClock.UNKNOWN && altered.ttlNanos() != old.ttlNanos()) {
+      if (now == Probe.UNKNOWN_TIME && altered.ttlNanos() != old.ttlNanos()) {
         return context.waitForNodes("the clock of a second host");
       }
       List<Change> changes = new ArrayList<>(List.of(new Change.TableAltered(altered)));

@@ -13,9 +13,9 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
-import io.tallow.wire.WitnessedClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,7 @@ sealed interface UndropTable extends Task {
       Table kept = job.kept(context);
       // What had expired by the truncation stays gone, though the TTL may have been lifted since.
       long now = context.expiryTime();
-      if (now == WitnessedClock.UNKNOWN && kept.schema().ttlNanos() != 0) {
+      if (now == Probe.UNKNOWN_TIME && kept.schema().ttlNanos() != 0) {
         return context.waitForNodes("the clock of a second host");
       }
       long truncatedAt = Math.min(requireNonNull(kept.dropped()).atNanos(), now);

@@ -1,11 +1,11 @@
 package io.tallow.disk.client;
 
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.ChooseDisks;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.DiskRequest.Verdict;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.tallow.disk.client;
 
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.CoordinatorRequest.RollSegment;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;

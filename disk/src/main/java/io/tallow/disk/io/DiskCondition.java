@@ -2,7 +2,7 @@ package io.tallow.disk.io;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.wire.SyncTimer;
+import io.tallow.wire.node.SyncTimer;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.tallow.gateway.catalog;
 
 import io.tallow.wire.CatalogDelta;
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.Route;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;

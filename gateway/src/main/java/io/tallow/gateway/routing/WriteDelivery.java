@@ -2,6 +2,7 @@ package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.model.TallowException;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Caller;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -9,7 +10,6 @@ import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,12 +2,12 @@ package io.tallow.wire.peers;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;

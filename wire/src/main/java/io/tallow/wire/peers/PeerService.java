@@ -2,13 +2,13 @@ package io.tallow.wire.peers;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Done;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.PeerRequest.Relay;
 import io.tallow.wire.PeerRequest.Relayed;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Replies;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Network;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;

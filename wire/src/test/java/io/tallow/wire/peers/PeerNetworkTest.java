@@ -3,6 +3,7 @@ package io.tallow.wire.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.TallowException;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
@@ -12,7 +13,6 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;

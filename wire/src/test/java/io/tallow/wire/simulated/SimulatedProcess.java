@@ -2,9 +2,9 @@ package io.tallow.wire.simulated;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.runtime.CallFailure;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;

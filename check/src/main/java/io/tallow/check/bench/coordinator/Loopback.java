@@ -1,7 +1,7 @@
 package io.tallow.check.bench.coordinator;
 
 import io.tallow.wire.Address;
-import io.tallow.wire.CoordinatorClient;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -11,8 +11,8 @@ import io.tallow.wire.layout.Replies;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerService;
-import io.tallow.wire.runtime.CallFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Transport;
+import io.tallow.wire.node.CoordinatorClient;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

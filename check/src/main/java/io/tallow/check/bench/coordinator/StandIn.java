@@ -1,12 +1,12 @@
 package io.tallow.check.bench.coordinator;
 
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Presence;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.Presence;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

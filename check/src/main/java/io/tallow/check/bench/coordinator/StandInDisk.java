@@ -1,6 +1,5 @@
 package io.tallow.check.bench.coordinator;
 
-import io.tallow.wire.CoordinatorClient;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.DiskRequest;
@@ -8,6 +7,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,6 @@
-package io.tallow.wire;
+package io.tallow.wire.node;
 
+import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 
@@ -8,14 +9,11 @@ import java.time.Duration;
  * that one clock which is ahead loses none.
  */
 public final class WitnessedClock {
-  /** The time while there is no witness. Nothing has expired by then. */
-  public static final long UNKNOWN = 0;
-
   /** How long a reading outweighs earlier times, so that one slow witness does not turn it back. */
   private static final Duration PRECEDENCE = Duration.ofSeconds(2);
 
   private final Loop loop;
-  private long reading = UNKNOWN;
+  private long reading = Probe.UNKNOWN_TIME;
   private long readAt;
 
   public WitnessedClock(Loop loop) {
@@ -25,8 +23,10 @@ public final class WitnessedClock {
   public void witness(long wallNanos) {
     long now = loop.nanoTime();
     long age = now - readAt;
-    if (wallNanos != UNKNOWN
-        && (reading == UNKNOWN || wallNanos >= reading + age || age > PRECEDENCE.toNanos())) {
+    if (wallNanos != Probe.UNKNOWN_TIME
+        && (reading == Probe.UNKNOWN_TIME
+            || wallNanos >= reading + age
+            || age > PRECEDENCE.toNanos())) {
       reading = wallNanos;
       readAt = now;
     }
@@ -34,12 +34,12 @@ public final class WitnessedClock {
 
   /** For what deletes nothing: the node's own clock will do until there is a witness. */
   public long wallNanosOrOwn() {
-    return reading == UNKNOWN ? loop.wallNanos() : wallNanos();
+    return reading == Probe.UNKNOWN_TIME ? loop.wallNanos() : wallNanos();
   }
 
   public long wallNanos() {
-    return reading == UNKNOWN
-        ? UNKNOWN
+    return reading == Probe.UNKNOWN_TIME
+        ? Probe.UNKNOWN_TIME
         : Math.min(loop.wallNanos(), reading + (loop.nanoTime() - readAt));
   }
 }

@@ -1,5 +1,8 @@
-package io.tallow.wire;
+package io.tallow.wire.node;
 
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

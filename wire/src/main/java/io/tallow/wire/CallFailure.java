@@ -1,6 +1,4 @@
-package io.tallow.wire.runtime;
-
-import io.tallow.wire.Address;
+package io.tallow.wire;
 
 /** A call that got no reply. */
 public final class CallFailure extends RuntimeException {

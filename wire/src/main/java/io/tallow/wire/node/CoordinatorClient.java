@@ -1,8 +1,10 @@
-package io.tallow.wire;
+package io.tallow.wire.node;
 
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;

@@ -1,5 +1,6 @@
-package io.tallow.wire;
+package io.tallow.wire.node;
 
+import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;

@@ -46,8 +46,6 @@ class LayoutTest {
                   "client",
                   "check")));
 
-  private static final Set<String> WITH_PACKAGE_CYCLES = Set.of("coordinator");
-
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -55,10 +53,6 @@ class LayoutTest {
 
   static List<String> modules() {
     return MAY_USE.keySet().stream().sorted().toList();
-  }
-
-  static List<String> modulesWithoutCycles() {
-    return modules().stream().filter(module -> !WITH_PACKAGE_CYCLES.contains(module)).toList();
   }
 
   @Test
@@ -86,7 +80,7 @@ class LayoutTest {
   }
 
   @ParameterizedTest
-  @MethodSource("modulesWithoutCycles")
+  @MethodSource("modules")
   void packagesFormNoCycle(String module) {
     slices()
         .matching("io.tallow.(**)")

@@ -1,4 +1,4 @@
-/** The coordinator node: replicated cluster state, and the leader that changes it. */
+/** The coordinator: replicated cluster state, and the leader that changes it. */
 @NullMarked
 package io.tallow.coordinator;
 

@@ -1,7 +1,7 @@
 package io.tallow.simulation;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.CoordinatorNode;
+import io.tallow.coordinator.node.CoordinatorNode;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.disk.DiskSettings;

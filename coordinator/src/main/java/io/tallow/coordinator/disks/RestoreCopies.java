@@ -1,13 +1,14 @@
 package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.disks.RepairPlan.Transfer;
-import io.tallow.coordinator.leader.Workspace;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
@@ -41,11 +42,10 @@ public sealed interface RestoreCopies extends Task {
   }
 
   /** Starts a batch if one is needed. */
-  static void startIfNeeded(Workspace workspace) {
-    boolean running =
-        workspace.ledger().unfinished().stream().anyMatch(other -> other.type().equals(TYPE));
-    if (!running && !new RepairPlan(workspace.context()).changes().isEmpty()) {
-      workspace.executor().submit(submission());
+  static void startIfNeeded(Context context, Ledger<Task> ledger, Executor<Task, Change> executor) {
+    boolean running = ledger.unfinished().stream().anyMatch(other -> other.type().equals(TYPE));
+    if (!running && !new RepairPlan(context).changes().isEmpty()) {
+      executor.submit(submission());
     }
   }
 

@@ -91,7 +91,11 @@ public final class Leader {
         .start();
     new HeirNamer(workspace).start();
     new DroppedTableKeeper(workspace).start();
-    term.every(RestoreCopies.CHECK_PERIOD, () -> RestoreCopies.startIfNeeded(workspace));
+    term.every(
+        RestoreCopies.CHECK_PERIOD,
+        () ->
+            RestoreCopies.startIfNeeded(
+                workspace.context(), workspace.ledger(), workspace.executor()));
     workspace.executor().start();
     if (workspace.config().autoBalance()) {
       balancer.start();

@@ -1,10 +1,10 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.disks.ForceSeal;
+import io.tallow.coordinator.drain.Drain;
+import io.tallow.coordinator.drain.RemoveNode;
 import io.tallow.coordinator.procedures.Backup;
-import io.tallow.coordinator.procedures.Drain;
 import io.tallow.coordinator.procedures.MoveRegion;
-import io.tallow.coordinator.procedures.RemoveNode;
 import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;

@@ -1,7 +1,10 @@
-package io.tallow.coordinator.procedures;
+package io.tallow.coordinator.drain;
 
 import io.tallow.coordinator.disks.DrainDisk;
 import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.procedures.MoveRegion;
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;

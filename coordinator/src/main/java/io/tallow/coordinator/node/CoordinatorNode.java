@@ -1,5 +1,6 @@
-package io.tallow.coordinator;
+package io.tallow.coordinator.node;
 
+import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.OpenConnections;

@@ -1,5 +1,7 @@
-package io.tallow.coordinator.procedures;
+package io.tallow.coordinator.drain;
 
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.ErrorCode;

@@ -52,3 +52,9 @@ program is larger than was reckoned. The price is a dependence on its private fi
 - For the shared array, we first tried eighteen suspect statements one by one, and all were refused properly. A crash on the first failed allocation
   named the place at once.
 - 44 seeds passed on a build that had failed in an earlier run of seed 8. A seed fixes what each connection sends, but not how they interleave, so a pass is evidence and not proof.
+
+## Seeds
+
+Seeds 1 to 50 passed at 442be42, and 101 to 150 at f2d19d43, where the polite tenant had 11 of 41,870 requests refused and a p99 of 0.6 s. Two earlier runs failed, each in its
+second seed, because a node lost its lease. They ran at `nice 15` on a machine with five times more work than cores. The likely cause is that the node got no processor for longer
+than a silence may last, but that was not confirmed, and the runs that count were made at normal priority.

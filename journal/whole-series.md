@@ -33,3 +33,18 @@ only from 93 to 90 ms, which is noise; that edit was never committed. Ramps betw
 `DISTINCT ON ... ORDER BY time DESC` already sent one row a series, but read all history to find it: `last(power)` skips nulls, so it also asked for `last(power IS NULL)`,
 which the [index of last values](last-values.md) did not know. The index has each field's last time, and a field is null in the last row just when that time is older than the row's.
 For 15,400 series, `last()` takes 5.6 ms, `DISTINCT ON` 9.6, `row_number() = 1` 9.1, and a lateral `LIMIT 1` from a table of assets 29. The difference is a sort by name, and the join.
+
+## A small load flattered these queries
+
+`tallow bench fleet --scale 0.15 --control-room 30 --warm-up 40 --duration 60`, with seeds 1 to 3, at commits `76f162d` and `f888ee9`. The 21 nodes and the generator had ten cores
+of a machine that was busy with other work. Farms are as large as in the reference load, but the largest tenant has about 2,300 turbines where that has 15,000.
+
+| Over the last hour | Target for p99 | p99 | p50 | |
+|---|---|---|---|---|
+| A farm's ramp rates, by minute | 25 ms | 14 ms (13-19) | 3.7 ms | Met |
+| A farm's power against its set-points | 25 ms | 18 ms (18-32) | 6.4 ms | Met in two runs of three |
+| Each of a farm's turbines' steepest ramp between two rows | 25 ms | 153 ms (115-180) | 21 ms | **Missed** |
+| The largest tenant's load by grid node | 150 ms | 38 ms (29-56) | 18 ms | Met at this size |
+| The largest tenant's power by minute | 150 ms | 45 ms (37-51) | 16 ms | Met at this size |
+
+At the full load, [four of the five miss](../docs/performance.md#control-room-queries), and the plain farm query's own p99 is already over 25 ms.

@@ -14,12 +14,17 @@ class TagListingTest {
   private static final Path LISTING = Path.of("src/test/resources/tags.txt");
 
   @Test
-  void nothingThatIsListedHasChanged() throws IOException {
+  void theCodeHasExactlyTheListedTags() throws IOException {
     var present = TagListing.ofThisBuild();
     Files.write(Path.of("target/tags.txt"), present);
-    List<String> gone =
-        Files.readAllLines(LISTING).stream().filter(line -> !present.contains(line)).toList();
-    assertThat(gone).as("tags that other releases store or send").isEmpty();
+    List<String> listed = Files.readAllLines(LISTING);
+
+    assertThat(listed.stream().filter(line -> !present.contains(line)))
+        .as("tags that other releases store or send")
+        .isEmpty();
+    assertThat(present.stream().filter(line -> !listed.contains(line)))
+        .as("new tags, which need @Since and a line in the listing")
+        .isEmpty();
   }
 
   @Test

@@ -7,12 +7,9 @@ import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
-import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import io.tallow.procedure.Executor;
-import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,26 +47,18 @@ public final class Balancer {
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
-  private final Ledger<Task> ledger;
-  private final Executor<Task, Change> executor;
+  private final WorkUnderWay started;
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
-  private final List<Long> started = new ArrayList<>();
   private int regionsLastRound;
   private int rounds;
 
-  public Balancer(
-      Term term,
-      ClusterState state,
-      Liveness liveness,
-      Ledger<Task> ledger,
-      Executor<Task, Change> executor) {
+  public Balancer(Term term, ClusterState state, Liveness liveness, WorkUnderWay started) {
     this.term = term;
     this.state = state;
     this.liveness = liveness;
-    this.ledger = ledger;
-    this.executor = executor;
+    this.started = started;
     survey = new LoadSurvey(term, state);
   }
 
@@ -85,7 +74,7 @@ public final class Balancer {
   private void round() {
     long now = term.nanoTime();
     restingUntil.values().removeIf(until -> until - now < 0);
-    started.removeIf(id -> ledger.find(id) == null);
+    started.forgetFinished();
     List<Lease> leases =
         state.leases().all().stream()
             .filter(lease -> liveness.canServe(lease) && !state.isDraining(lease))
@@ -199,6 +188,6 @@ public final class Balancer {
 
   private void begin(long regionId, Submission<Task> submission) {
     rest(regionId);
-    started.add(executor.submit(submission));
+    started.start(regionId, submission);
   }
 }

@@ -4,17 +4,11 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.procedures.MoveRegion;
-import io.tallow.coordinator.procedures.Task;
-import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import io.tallow.procedure.Executor;
-import io.tallow.procedure.Ledger;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Empties storage nodes that are slow or cut off, by planned moves, which fail no request. */
 public final class Evacuation {
@@ -31,21 +25,13 @@ public final class Evacuation {
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
-  private final Ledger<Task> ledger;
-  private final Executor<Task, Change> executor;
-  private final Map<Long, Long> movesByRegion = new HashMap<>();
+  private final WorkUnderWay moves;
 
-  public Evacuation(
-      Term term,
-      ClusterState state,
-      Liveness liveness,
-      Ledger<Task> ledger,
-      Executor<Task, Change> executor) {
+  public Evacuation(Term term, ClusterState state, Liveness liveness, WorkUnderWay moves) {
     this.term = term;
     this.state = state;
     this.liveness = liveness;
-    this.ledger = ledger;
-    this.executor = executor;
+    this.moves = moves;
   }
 
   public void start() {
@@ -53,7 +39,7 @@ public final class Evacuation {
   }
 
   private void check() {
-    movesByRegion.values().removeIf(id -> ledger.find(id) == null);
+    moves.forgetFinished();
     List<Lease> impaired =
         state.leases().all().stream()
             .filter(lease -> lease.isLive() && liveness.shouldStandAside(lease.node().name()))
@@ -71,12 +57,12 @@ public final class Evacuation {
 
   private void empty(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
-    long moving = regions.stream().filter(r -> movesByRegion.containsKey(r.id())).count();
+    long moving = regions.stream().filter(r -> moves.includes(r.id())).count();
     boolean cut = liveness.finding(lease.node().name()).verdict() == Verdict.CUT_OFF;
     regions.stream()
-        .filter(region -> !region.hidden() && !movesByRegion.containsKey(region.id()))
+        .filter(region -> !region.hidden() && !moves.includes(region.id()))
         .limit(Math.max(0, (cut ? MOVES_AT_ONCE_AROUND_A_CUT : MOVES_AT_ONCE) - moving))
         .toList()
-        .forEach(r -> movesByRegion.put(r.id(), executor.submit(MoveRegion.evacuating(r))));
+        .forEach(r -> moves.start(r.id(), MoveRegion.evacuating(r)));
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
 import io.tallow.coordinator.balance.Evacuation;
+import io.tallow.coordinator.balance.WorkUnderWay;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
@@ -64,14 +65,12 @@ public final class Leader {
     storage = new StorageRequests(workspace, fatalRewrites);
     schemas = new SchemaRequests(workspace);
     reporter = new Reporter(workspace, consensus);
-    balancer =
-        new Balancer(
-            term,
-            workspace.state(),
-            workspace.liveness(),
-            workspace.ledger(),
-            workspace.executor());
+    balancer = new Balancer(term, workspace.state(), workspace.liveness(), newWork());
     admin = new AdminRequests(workspace, reporter, balancer);
+  }
+
+  private WorkUnderWay newWork() {
+    return new WorkUnderWay(workspace.ledger(), workspace.executor());
   }
 
   public static TallowException notLeader() {
@@ -86,9 +85,7 @@ public final class Leader {
     succession.start();
     reconciler.start();
     new SlowOpenings(workspace).start();
-    new Evacuation(
-            term, workspace.state(), workspace.liveness(), workspace.ledger(), workspace.executor())
-        .start();
+    new Evacuation(term, workspace.state(), workspace.liveness(), newWork()).start();
     new HeirNamer(workspace).start();
     new DroppedTableKeeper(workspace).start();
     term.every(

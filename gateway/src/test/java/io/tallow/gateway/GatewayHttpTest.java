@@ -122,6 +122,19 @@ class GatewayHttpTest {
   }
 
   @Test
+  void aLoaderSeesADatabaseThatTheMirrorHasNotHeardOf() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    assertThat(post("/query?q=show+databases", text("")).body()).contains("north");
+
+    onLoop(() -> {
+      coordinator.stopFeed();
+      coordinator.addDatabase("east", Database.Options.DEFAULT);
+    });
+
+    assertThat(post("/query?q=show+databases", text("")).body()).contains("east");
+  }
+
+  @Test
   void aReusedBufferLeavesNothingOfEarlierRequests() throws Exception {
     start(null, 1024L * MEBIBYTE);
     for (int lines = 3000; lines > 2900; lines -= 7) {

@@ -3,11 +3,13 @@ package io.tallow.gateway.endpoints;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -47,7 +49,9 @@ public final class InfluxQlEndpoint {
           "/query takes only SHOW DATABASES, CREATE DATABASE and DROP DATABASE; send SQL to /sql");
     }
     if (statement.group("verb") == null) {
-      return completedFuture(databases(call));
+      return Deadline.after(router.loop(), Router.PATIENCE)
+          .bound(router.mirror().confirmed(), "no coordinator answered in time")
+          .thenApply(catalog -> databases(catalog, call));
     }
     // Following a link must change nothing, but InfluxDB's loaders create by GET.
     if (!posted && (drops || isFromBrowser(call))) {
@@ -70,9 +74,9 @@ public final class InfluxQlEndpoint {
     return router.changeSchema(change, router.randomKey(), Router.PATIENCE).thenApply(_ -> done);
   }
 
-  private Response databases(HttpCall call) {
+  private static Response databases(Catalog catalog, HttpCall call) {
     List<List<String>> names =
-        router.mirror().current().databases().keySet().stream()
+        catalog.databases().keySet().stream()
             .filter(name ->
                 call.principal().may(name, Access.READ) || call.principal().may(name, Access.WRITE))
             .sorted()

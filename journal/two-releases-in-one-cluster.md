@@ -28,3 +28,9 @@ cluster's version before it logs anything. The check walks the value by reflecti
 A node's range of versions was first put into `NodeIdentity`. But the leader makes up an identity when a probe shows a new boot id,
 and would have given the restarted node its own range. A node that had just been taken back would then have counted as upgraded. The
 range is now a record of its own, valid only for the boot id that reported it.
+
+## A new cluster of two builds
+
+A new cluster first started at its leader's newest version. `tallow check promises --other-build` starts its nodes on both builds, and passed twice, by the luck of which
+coordinator won. With seed 7102 the newer one won, and the other two stopped at its first entry. A new cluster now starts at the oldest version, and rises by itself once all its coordinators
+have reported the newest and no older node has been seen. If its first leader dies before that, it stays where it is until an operator turns the version on.

@@ -107,9 +107,14 @@ final class SimulatedCluster {
   }
 
   void restartAs(Machine machine, VersionRange build) {
-    builds.put(machine, build);
+    install(machine, build);
     machine.kill();
     bootIfDown(machine);
+  }
+
+  /** For the machine's next start. */
+  void install(Machine machine, VersionRange build) {
+    builds.put(machine, build);
   }
 
   /** Takes a machine and its disk away for good. */

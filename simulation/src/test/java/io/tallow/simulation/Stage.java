@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * A simulated cluster for scripted faults. It starts with the tables {@code fleet} and {@code
@@ -71,6 +72,10 @@ final class Stage {
 
   /** With a null flush age, the seed picks one. */
   Stage(long seed, Duration flushAge) {
+    this(seed, flushAge, _ -> {});
+  }
+
+  Stage(long seed, Duration flushAge, Consumer<SimulatedCluster> beforeBoot) {
     world = new World(seed);
     violations = new Invariant.Violations(world);
     catalog = new CommittedCatalog(world, violations);
@@ -88,6 +93,7 @@ final class Stage {
     });
     world.afterEachEvent(violations::throwFirst);
     RunLog.attach(world, error -> violations.report(Invariant.NO_INTERNAL_ERRORS, error));
+    beforeBoot.accept(cluster);
     cluster.machines().forEach(cluster::bootIfDown);
     world.runFor(Duration.ofSeconds(2));
     await(change(new SchemaChange.CreateDatabase(DATABASE, Database.Options.DEFAULT, false)));

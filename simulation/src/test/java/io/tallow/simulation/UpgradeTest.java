@@ -50,6 +50,29 @@ final class UpgradeTest {
         .isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-1", "coordinator-2", "coordinator-3"})
+  void aNewClusterWithOneOlderCoordinatorRunsAtItsVersion(String older) {
+    Stage stage = foundedByTheNextBuildExcept(older);
+    stage.settle();
+    assertThat(stage.state().version()).isEqualTo(THIS.newest());
+  }
+
+  @Test
+  void aNewClusterOfOneBuildRunsAtItsNewestVersion() {
+    assertThat(foundedByTheNextBuildExcept("nobody").state().version()).isEqualTo(NEXT.newest());
+  }
+
+  private static Stage foundedByTheNextBuildExcept(String older) {
+    return new Stage(
+        5,
+        null,
+        cluster ->
+            cluster.machines().stream()
+                .filter(machine -> !machine.address().host().equals(older))
+                .forEach(machine -> cluster.install(machine, NEXT)));
+  }
+
   private static void raise(Stage stage) {
     stage.await(stage.ask(new AdminRequest.RaiseVersion(NEXT.newest())));
   }

@@ -11,27 +11,34 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a cluster within its version, so that any node can go back to the release before. The
- * version rises only when an operator asks, and every node has the new one.
+ * version rises only when every node has the new one, and an operator asks or the cluster is new.
  */
 final class ClusterVersion {
   private final Workspace workspace;
   private final VersionRange own;
+
+  /** While a new cluster waits to rise: the coordinators that are known to have the version. */
+  private @Nullable Set<String> founders;
 
   ClusterVersion(Workspace workspace, VersionRange own) {
     this.workspace = workspace;
     this.own = own;
   }
 
-  /** A new cluster has no release to go back to. An older one is raised as little as it can be. */
+  /** Raises the cluster as little as it can, since the other nodes' builds are not yet known. */
   void start() {
     ClusterState state = workspace.state();
     if (state.version() < own.oldest()) {
-      workspace.change(new Change.VersionRaised(state.index() == 0 ? own.newest() : own.oldest()));
+      founders = state.index() == 0 && own.oldest() < own.newest() ? new HashSet<>() : null;
+      workspace.change(new Change.VersionRaised(own.oldest()));
     }
   }
 
@@ -88,6 +95,20 @@ final class ClusterVersion {
     }
     if (state.versionsOf(node) == null) {
       workspace.change(new Change.BuildReported(new Build(node.name(), node.bootId(), versions)));
+    }
+    considerFounder(node, versions);
+  }
+
+  /** A new cluster has no release to go back to, unless a node of an older one has joined it. */
+  private void considerFounder(NodeIdentity node, VersionRange versions) {
+    if (founders == null
+        || !versions.contains(own.newest())
+        || workspace.state().version() >= own.newest()) {
+      founders = null;
+    } else if (node.role() == Role.COORDINATOR
+        && founders.add(node.name())
+        && founders.size() == workspace.config().coordinators().size()) {
+      workspace.change(new Change.VersionRaised(own.newest()));
     }
   }
 

@@ -120,3 +120,24 @@ The runs are too short for the compilers to finish. Only the newer generator mak
 | Farm query, p99 | 10.9 ms (10.5-11.8) | 68 ms (62-75) | 6.2 |
 
 The baseline has not been run at the reference load with an hour stored. With nine minutes, it was blind for 0.89-1.30 s after a kill.
+
+## Fault checks
+
+Each is `tallow check`. Unless a row names other hosts, it ran on one 32-core machine that was busy with other work.
+
+| Command | Commit | Result |
+|---|---|---|
+| `promises --seed 3001 --seeds 8`, on two cores | 2df04ac | **All 8 pass**: 168 faults, 91,834 writes, 88,725 queries, 2,304 schema changes. Of 40 faults that overlapped no other, the median blinded for 0.4 s and the worst for 3.0 s. Overlapping ones took up to 12.6 s. |
+| `promises --seed 2101 --seeds 12` | 7f00de5 | All 12 pass, with 254 faults |
+| `promises --url`, ten 2-core virtual hosts | 6255048 | Passes 9 faults. One host's power loss, partition, packet loss, slow disk, emptied disks or permanent loss: 0.2 to 2.1 s blind. Twice all hosts were cut apart and then lost power: service was back 14 s after their restart. |
+| The same on nine hosts, twice | d32ac00, 6c498f8 | Passes 22 faults, with six cuts of all power at once and two destroyed hosts |
+| The same on nine hosts with one core each, seed 81621 | 4ae1cc5 | Passes 4 faults: two hosts' power losses, a partition, and a cut of all power, after which service was back 22 s from the restart |
+| `promises --faults 5`, seeds 1 and 2 six times each, everything on two cores, without `tallow optimize` | 7f00de5 | All 12 pass. The slowest write of a run took 2.6 to 7.7 s, against the limit of 10 s. |
+| `crash-during-ddl`, on three cores like the next three rows | 2df04ac | Writes resume in 0.71 s; 0.91 s with a frozen change, 1.60 s with the target killed, 1.06 s with the leader killed |
+| `stalled-node` | 2df04ac | Service resumes 1.75 s into the stall |
+| `coordinator-burst --history 0` | 2df04ac | 7.2 s. On a machine short of CPU it comes close to its limit, and has once missed it (10.9 s). |
+| `lost-disks`, `damaged-disks`, `disk-turnover`, `coordinators-down`, `blackout`, `backup` | 2df04ac | Pass. None of 13,782 requests was refused without coordinators. The slowest restart of everything took 9.6 s. |
+| `coordinator-burst`, on four cores | 2df04ac | All finish in 5.3 s, and in 3.2 s after 1,000,000 procedures. Cold start 4.4 s, then 4.3 s. Disk peaked at 24 MB in their first half and 28 MB in their second. |
+| `soak`, twice | f74cd6b, 7f00de5 | Both hours pass. The second's peaks in the middle and last third, summed over a role's nodes: disk use 387 and 366 MB, storage nodes' memory 630 and 642 MB, coordinators' memory 493 and 500 MB. |
+
+The [simulator](../docs/simulation.md) passed seeds 400,001 to 412,000 at b864c5a, and 300,001 to 327,000 at d520caa.

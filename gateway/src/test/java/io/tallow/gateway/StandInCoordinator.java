@@ -13,6 +13,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
@@ -164,7 +165,15 @@ public final class StandInCoordinator {
     polls.add(poll);
     var nothing =
         new CatalogDelta(
-            since, false, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            since,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            VersionRange.OF_THIS_BUILD.newest());
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
 
@@ -177,7 +186,8 @@ public final class StandInCoordinator {
         all(Route.class, since),
         all(Token.class, since),
         changedSince(since).filter(id -> entries.get(id) == null).toList(),
-        List.of());
+        List.of(),
+        VersionRange.OF_THIS_BUILD.newest());
   }
 
   private <T> List<T> all(Class<T> kind, long since) {

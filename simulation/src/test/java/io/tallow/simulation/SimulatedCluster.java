@@ -55,6 +55,7 @@ final class SimulatedCluster {
   private final IdealConsensus consensus;
   private final Map<Machine, Node> nodes = new LinkedHashMap<>();
   private final Map<Machine, Router> routers = new LinkedHashMap<>();
+  private final Map<Machine, CoordinatorClient> clients = new LinkedHashMap<>();
   private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
   private final List<Address> coordinators;
   private final CoordinatorNode witness;
@@ -110,6 +111,17 @@ final class SimulatedCluster {
     install(machine, build);
     machine.kill();
     bootIfDown(machine);
+  }
+
+  /** What each node that is not a coordinator believes. */
+  List<Boolean> isVersionOn(int version) {
+    return nodes.keySet().stream()
+        .filter(machine -> nodes.get(machine).role() != Role.COORDINATOR)
+        .map(machine ->
+            routers.containsKey(machine)
+                ? routers.get(machine).isVersionOn(version)
+                : clients.get(machine).isVersionOn(version))
+        .toList();
   }
 
   /** For the machine's next start. */
@@ -228,6 +240,7 @@ final class SimulatedCluster {
         new NodeIdentity(
             node.name(), node.role(), node.host(), machine.address(), world.random().nextLong());
     CoordinatorClient client = new CoordinatorClient(loop, network, coordinators);
+    clients.put(machine, client);
     switch (node.role()) {
       case COORDINATOR ->
           new CoordinatorNode(

@@ -15,35 +15,38 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Mixes this build's nodes with those of the next, under checked writes and queries. */
+/** Mixes this build's nodes with those of the last release, under checked writes and queries. */
 final class UpgradeTest {
   private static final VersionRange THIS = VersionRange.OF_THIS_BUILD;
-  private static final VersionRange NEXT = new VersionRange(THIS.newest(), THIS.newest() + 1);
+  private static final VersionRange LAST = new VersionRange(THIS.oldest(), THIS.oldest());
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void nodesGoForthAndBackUntilTheLastOneLetsTheVersionRise(long seed) {
-    Stage stage = new Stage(seed);
+    Stage stage = foundedByTheLastRelease(seed);
     List<Machine> machines = new ArrayList<>(stage.cluster.machines());
     Collections.shuffle(machines, stage.world.random());
-    machines.subList(0, 6).forEach(machine -> install(stage, machine, NEXT));
-    machines.subList(0, 3).forEach(machine -> install(stage, machine, THIS));
+    machines.subList(0, 6).forEach(machine -> install(stage, machine, THIS));
+    machines.subList(0, 3).forEach(machine -> install(stage, machine, LAST));
     for (Machine machine : machines.reversed()) {
       assertThatThrownBy(() -> raise(stage)).hasMessageContaining("cannot turn on version");
-      install(stage, machine, NEXT);
+      install(stage, machine, THIS);
     }
-    assertThat(stage.state().version()).isEqualTo(THIS.newest());
+    assertThat(stage.state().version()).isEqualTo(LAST.newest());
+    assertThat(stage.cluster.isVersionOn(THIS.newest())).containsOnly(false);
     raise(stage);
+    stage.world.runFor(Duration.ofSeconds(1));
     stage.settle();
-    assertThat(stage.state().version()).isEqualTo(NEXT.newest());
+    assertThat(stage.cluster.isVersionOn(THIS.newest())).containsOnly(true);
+    assertThat(stage.state().version()).isEqualTo(THIS.newest());
   }
 
   @Test
   void anOlderNodeGetsNoLeaseOnceTheVersionHasRisen() {
-    Stage stage = new Stage(4);
-    stage.cluster.machines().forEach(machine -> install(stage, machine, NEXT));
+    Stage stage = foundedByTheLastRelease(4);
+    stage.cluster.machines().forEach(machine -> install(stage, machine, THIS));
     raise(stage);
-    stage.cluster.restartAs(stage.world.machine(stage.firstOwner), THIS);
+    stage.cluster.restartAs(stage.world.machine(stage.firstOwner), LAST);
     stage.world.runFor(Duration.ofSeconds(10));
     stage.settle();
     assertThat(stage.state().leases().findLive(stage.state().node(stage.firstOwner).lease()))
@@ -53,28 +56,35 @@ final class UpgradeTest {
   @ParameterizedTest
   @ValueSource(strings = {"coordinator-1", "coordinator-2", "coordinator-3"})
   void aNewClusterWithOneOlderCoordinatorRunsAtItsVersion(String older) {
-    Stage stage = foundedByTheNextBuildExcept(older);
+    Stage stage = foundedByThisBuildExcept(older);
     stage.settle();
-    assertThat(stage.state().version()).isEqualTo(THIS.newest());
+    assertThat(stage.state().version()).isEqualTo(LAST.newest());
   }
 
   @Test
   void aNewClusterOfOneBuildRunsAtItsNewestVersion() {
-    assertThat(foundedByTheNextBuildExcept("nobody").state().version()).isEqualTo(NEXT.newest());
+    assertThat(foundedByThisBuildExcept("nobody").state().version()).isEqualTo(THIS.newest());
   }
 
-  private static Stage foundedByTheNextBuildExcept(String older) {
+  private static Stage foundedByThisBuildExcept(String older) {
     return new Stage(
         5,
         null,
         cluster ->
             cluster.machines().stream()
-                .filter(machine -> !machine.address().host().equals(older))
-                .forEach(machine -> cluster.install(machine, NEXT)));
+                .filter(machine -> machine.address().host().equals(older))
+                .forEach(machine -> cluster.install(machine, LAST)));
+  }
+
+  private static Stage foundedByTheLastRelease(long seed) {
+    return new Stage(
+        seed,
+        null,
+        cluster -> cluster.machines().forEach(machine -> cluster.install(machine, LAST)));
   }
 
   private static void raise(Stage stage) {
-    stage.await(stage.ask(new AdminRequest.RaiseVersion(NEXT.newest())));
+    stage.await(stage.ask(new AdminRequest.RaiseVersion(THIS.newest())));
   }
 
   private static void install(Stage stage, Machine machine, VersionRange build) {

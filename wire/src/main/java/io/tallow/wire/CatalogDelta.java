@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.model.version.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param removed the ids of databases, tables, regions and tokens that are gone; they share one
  *     sequence
  * @param revisions changed tables of which the receiver has the version before
+ * @param version the committed cluster version
  */
 public record CatalogDelta(
     long index,
@@ -26,7 +28,8 @@ public record CatalogDelta(
     List<Route> routes,
     List<Token> tokens,
     List<Long> removed,
-    List<TableRevision> revisions)
+    List<TableRevision> revisions,
+    @Since(value = 3, hint = true) int version)
     implements SharedReply {
 
   /** The tables that are new or changed, whole. {@code known} gives the receiver's by id. */

@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param lease a storage node's live lease, or 0 if it has none
  * @param index the Raft index that {@code lease} reflects
  * @param wallNanos the time by which rows may expire, or {@link #UNKNOWN_TIME}
+ * @param version the committed cluster version
  */
 public record Probe(
-    Address leader, int holdMillis, long lease, long index, long wallNanos, Advice advice)
+    Address leader,
+    int holdMillis,
+    long lease,
+    long index,
+    long wallNanos,
+    Advice advice,
+    @Since(value = 3, hint = true) int version)
     implements Request<Probe.Reply> {
   /** The time while a clock has no witness. Nothing has expired by then. */
   public static final long UNKNOWN_TIME = 0;
 
   public Probe(Address leader, int holdMillis, long lease, long index, long wallNanos) {
     this(leader, holdMillis, lease, index, wallNanos, Advice.NONE);
+  }
+
+  public Probe(
+      Address leader, int holdMillis, long lease, long index, long wallNanos, Advice advice) {
+    this(leader, holdMillis, lease, index, wallNanos, advice, 0);
   }
 
   /**

@@ -166,7 +166,8 @@ public final class Prober {
             lease,
             committed.index(),
             liveness.expiryTime(config.self().host()),
-            advisor.adviceFor(node.identity()));
+            advisor.adviceFor(node.identity()),
+            committed.version());
     term.call(
         node.identity().address(),
         probe,

@@ -57,7 +57,8 @@ public final class CatalogHistory {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
-            new ArrayList<>());
+            new ArrayList<>(),
+            state.version());
     if (complete) {
       addEverything(delta);
       return delta;

@@ -127,6 +127,7 @@ public final class CatalogMirror {
 
   /** A delta covers all since an index that the mirror had reached, so any later one applies. */
   private Catalog apply(CatalogDelta delta) {
+    coordinator.learnVersion(delta.version());
     if (delta.index() > current.index()) {
       boolean changed = delta.complete() || !isEmpty(delta);
       current = changed ? state.apply(delta) : current.at(delta.index());

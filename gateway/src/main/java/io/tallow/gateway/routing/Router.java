@@ -121,6 +121,11 @@ public final class Router {
     return clock.wallNanosOrOwn();
   }
 
+  /** See {@link CoordinatorClient#isVersionOn}. */
+  public boolean isVersionOn(int version) {
+    return coordinator.isVersionOn(version);
+  }
+
   public CatalogMirror mirror() {
     return mirror;
   }

@@ -3,6 +3,7 @@ package io.tallow.wire.node;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.runtime.Loop;
@@ -30,11 +31,26 @@ public final class CoordinatorClient {
   private final List<Address> coordinators;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
+  private volatile int version = VersionRange.OF_THIS_BUILD.oldest();
 
   public CoordinatorClient(Loop loop, Network network, List<Address> coordinators) {
     this.loop = loop;
     this.network = network;
     this.coordinators = new ArrayList<>(coordinators);
+  }
+
+  /**
+   * Whether this node may send or write what came with a cluster version. Any thread may ask. It
+   * never turns false again while the process lives, but it is false after a start until the leader
+   * is heard. So it says nothing of what others may send, or of what is already stored.
+   */
+  public boolean isVersionOn(int wanted) {
+    return version >= wanted;
+  }
+
+  /** Takes a committed cluster version, from a probe or the catalog feed. */
+  public void learnVersion(int committed) {
+    version = Math.max(version, committed);
   }
 
   /** Learns the leader from its probe, and turns calls that wait on another to it. */

@@ -46,6 +46,7 @@ public final class Presence {
 
   public CompletableFuture<Probe.Reply> answer(Probe probe) {
     probed = true;
+    coordinator.learnVersion(probe.version());
     coordinator.heardFrom(probe.leader());
     return loop.sleep(Duration.ofMillis(probe.holdMillis()))
         .thenApply(_ -> state.get().at(loop.wallNanos()));

@@ -36,6 +36,7 @@ import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Sockets;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,7 +53,7 @@ public final class Gateway {
   /** Requests' bodies and batches get a third of the heap, and so do queries. */
   private static final int HEAP_PER_BUDGET = 3;
 
-  private final NettyLoop loop;
+  private final Loop loop;
   private final GatewayConfig config;
   private final Resources resources;
   private final Latencies latencies;
@@ -66,7 +67,7 @@ public final class Gateway {
   final Endpoints endpoints = new Endpoints();
 
   public Gateway(
-      NettyLoop loop,
+      Loop loop,
       Network network,
       NodeIdentity self,
       List<Address> coordinators,
@@ -74,7 +75,7 @@ public final class Gateway {
     this.loop = loop;
     this.config = config;
     router = new Router(loop, network, self, coordinators);
-    int cores = Runtime.getRuntime().availableProcessors();
+    int cores = config.cores();
     writer = new Writer(router, cores);
     latencies = new Latencies(router);
     writer.counts().tell(latencies::stored);
@@ -113,15 +114,34 @@ public final class Gateway {
     http.keepClientsWhile(router::isFit);
   }
 
-  /** Warms up, opens the ports and starts to join the cluster. Call it from outside the loop. */
-  public void start() throws IOException {
+  /**
+   * Warms up, opens the ports and starts to join the cluster. Call it from outside the loop.
+   *
+   * @param sockets the gateway's own loop
+   */
+  public void start(NettyLoop sockets) throws IOException {
     loop.workers().execute(engine::warmUp);
     CompletableFuture.runAsync(this::warmUp, loop).join();
-    loop.execute(router::start);
-    listen(config.http(), http);
+    loop.execute(this::join);
+    listen(sockets, config.http(), http);
     listen(
+        sockets,
         config.postgres(),
         new PostgresServer(engine, backends::open, backends.needsToken(), config.clientTls()));
+  }
+
+  /** Starts all that needs no port, which is all that the simulator runs. Call it on the loop. */
+  public void join() {
+    router.start();
+  }
+
+  /** Sets up a client's HTTP connection. */
+  public ChannelHandler http() {
+    return http;
+  }
+
+  public Router router() {
+    return router;
   }
 
   /**
@@ -171,9 +191,10 @@ public final class Gateway {
             null));
   }
 
-  private void listen(InetSocketAddress address, ChannelHandler initializer) throws IOException {
+  private void listen(NettyLoop sockets, InetSocketAddress address, ChannelHandler initializer)
+      throws IOException {
     ChannelFuture bound =
-        Sockets.listener(loop)
+        Sockets.listener(sockets)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(

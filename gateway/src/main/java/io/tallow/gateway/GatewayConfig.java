@@ -19,6 +19,7 @@ public record GatewayConfig(
     @Nullable String rootToken,
     @Nullable SslContext clientTls,
     long memoryBytes,
+    int cores,
     Duration slowQuery) {
   public static final Duration DEFAULT_SLOW_QUERY = Duration.ofSeconds(1);
 

@@ -84,6 +84,7 @@ class GatewayHttpTest {
             rootToken,
             null,
             memoryBytes,
+            Runtime.getRuntime().availableProcessors(),
             GatewayConfig.DEFAULT_SLOW_QUERY);
     gateway =
         new Gateway(
@@ -92,7 +93,7 @@ class GatewayHttpTest {
             self,
             List.of(coordinatorAddress),
             config);
-    gateway.start();
+    gateway.start(loop);
   }
 
   @AfterEach

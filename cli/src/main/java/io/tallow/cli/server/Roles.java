@@ -196,9 +196,10 @@ final class Roles {
             rootToken(),
             clientTls(),
             whole ? heap() / 4 : heap(),
+            Runtime.getRuntime().availableProcessors(),
             Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY));
     var node = new Gateway(loop, network, self, coordinators, config);
-    node.start();
+    node.start(loop);
     // Requests in flight are answered first, so that a planned restart fails none.
     Runnable drain =
         () -> node.drain().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
@@ -69,6 +70,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public CoreTimes coreTimes() {
+    return LinuxCoreTimes.read();
   }
 
   @Override

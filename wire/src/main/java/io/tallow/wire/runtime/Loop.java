@@ -24,6 +24,11 @@ public interface Loop extends Executor {
 
   RandomGenerator random();
 
+  /** Call it on the loop. It takes tens of microseconds, so not for each request. */
+  default CoreTimes coreTimes() {
+    return CoreTimes.UNKNOWN;
+  }
+
   /** Returns threads, about two per core, for heavy work that does not block. */
   Executor workers();
 

@@ -15,6 +15,12 @@ public interface ClusterControl extends Closeable {
   /** Starts a node again, whether dead or alive. */
   void restart(String name) throws IOException;
 
+  /** Kills every node at once, and returns when they are gone. */
+  void blackOut() throws IOException;
+
+  /** Starts the nodes that do not run. */
+  void up() throws IOException;
+
   /** Runs {@code tallow cluster ARGUMENTS} on each of its folders, and returns what it printed. */
   String run(String... arguments) throws IOException;
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A cluster of processes on this machine, driven through {@code tallow cluster} and signals. One
@@ -25,6 +26,7 @@ public final class LocalCluster implements ClusterControl {
 
   private final Path folder;
   private final Ownership ownership;
+  private final List<String> prefix;
   private final Thread cleanUp = new Thread(this::cleanUpAtExit);
 
   private enum Ownership {
@@ -33,15 +35,22 @@ public final class LocalCluster implements ClusterControl {
     PROCESSES_AND_FOLDER
   }
 
-  private LocalCluster(Path folder, Ownership ownership) {
+  private LocalCluster(Path folder, Ownership ownership, List<String> prefix) {
+    this.prefix = prefix;
     this.folder = folder.toAbsolutePath();
     this.ownership = ownership;
   }
 
   /** Starts a cluster on free ports, in a temporary folder that is deleted at the end. */
   public static LocalCluster start(ClusterShape shape) throws IOException {
+    return start(shape, 0, List.of());
+  }
+
+  /** As above, from a given port unless that is 0, and with every node run under a prefix. */
+  public static LocalCluster start(ClusterShape shape, int port, List<String> prefix)
+      throws IOException {
     Path folder = Files.createTempDirectory("tallow-cluster");
-    return new LocalCluster(folder, Ownership.PROCESSES_AND_FOLDER).launch(shape, 0, List.of());
+    return new LocalCluster(folder, Ownership.PROCESSES_AND_FOLDER, prefix).launch(shape, port);
   }
 
   /** Starts a cluster in a folder that is kept. Port 0 picks free ports. */
@@ -52,12 +61,17 @@ public final class LocalCluster implements ClusterControl {
   /** As above, with every node run under a prefix such as {@code taskset -c 0-3}. */
   public static LocalCluster start(ClusterShape shape, Path folder, int port, List<String> prefix)
       throws IOException {
-    return new LocalCluster(folder, Ownership.PROCESSES).launch(shape, port, prefix);
+    return new LocalCluster(folder, Ownership.PROCESSES, prefix).launch(shape, port);
   }
 
   /** A handle on a cluster that someone else started. Closing it leaves the cluster running. */
   public static LocalCluster attach(Path folder) {
-    return new LocalCluster(folder, Ownership.NOTHING);
+    return attach(folder, List.of());
+  }
+
+  /** As above. Nodes that it starts again run under the prefix. */
+  public static LocalCluster attach(Path folder, List<String> prefix) {
+    return new LocalCluster(folder, Ownership.NOTHING, prefix);
   }
 
   public Path folder() {
@@ -108,12 +122,18 @@ public final class LocalCluster implements ClusterControl {
     run("restart", name);
   }
 
+  @Override
+  public void blackOut() throws IOException {
+    kill(file().nodes());
+  }
+
   /** Stops every node and keeps the data. */
   public void down() throws IOException {
     run("down");
   }
 
   /** Starts the stopped cluster again with its data. */
+  @Override
   public void up() throws IOException {
     run("up");
   }
@@ -129,16 +149,13 @@ public final class LocalCluster implements ClusterControl {
     Runtime.getRuntime().removeShutdownHook(cleanUp);
   }
 
-  private LocalCluster launch(ClusterShape shape, int port, List<String> prefix)
-      throws IOException {
+  private LocalCluster launch(ClusterShape shape, int port) throws IOException {
     Runtime.getRuntime().addShutdownHook(cleanUp);
     try {
       int first = port != 0 ? port : Ports.freeRange(PORTS_PER_NODE * shape.nodes());
       var arguments = new ArrayList<>(List.of("up", "--port=" + first));
       arguments.addAll(shape.arguments());
-      var command = new ArrayList<>(prefix);
-      command.addAll(command(arguments));
-      Programs.run(command);
+      Programs.run(command(arguments));
       return this;
     } catch (IOException | RuntimeException failure) {
       close();
@@ -150,7 +167,7 @@ public final class LocalCluster implements ClusterControl {
     var all = new ArrayList<>(List.of("cluster"));
     all.addAll(arguments);
     all.add("--dir=" + folder);
-    return Programs.tallow(all);
+    return Stream.concat(prefix.stream(), Programs.tallow(all).stream()).toList();
   }
 
   private List<Node> nodes(String... names) throws IOException {

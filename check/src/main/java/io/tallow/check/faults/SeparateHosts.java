@@ -5,6 +5,7 @@ import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.cluster.LocalCluster;
 import io.tallow.check.faults.PrivateNetwork.Drop;
 import io.tallow.client.ClusterFile;
+import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs {@code tallow host} in a network namespace for each host, so that links can fail. */
 public final class SeparateHosts implements ClusterControl {
@@ -25,12 +27,16 @@ public final class SeparateHosts implements ClusterControl {
   private record Host(Node link, Path folder, List<String> inside, Process supervisor) {}
 
   private final PrivateNetwork network = new PrivateNetwork();
+  private final List<String> prefix;
   private final List<Host> hosts = new ArrayList<>();
   private final Thread cleanUp =
       new Thread(() -> hosts.forEach(host -> host.supervisor().destroy()));
 
   /** This process must be in a {@link PrivateNetwork}. It returns once every node is up. */
-  public SeparateHosts(ClusterShape shape, Path folder, long memoryMegabytes) throws IOException {
+  public SeparateHosts(
+      ClusterShape shape, Path folder, long memoryMegabytes, List<String> prefix, int cores)
+      throws IOException {
+    this.prefix = prefix;
     Runtime.getRuntime().addShutdownHook(cleanUp);
     List<Node> links =
         IntStream.range(0, shape.hosts())
@@ -45,7 +51,7 @@ public final class SeparateHosts implements ClusterControl {
       start(
           link,
           Files.createDirectories(folder.resolve(link.host())),
-          Math.max(2, Runtime.getRuntime().availableProcessors() / shape.hosts()),
+          Math.max(2, cores / shape.hosts()),
           List.of(
               "--coordinators=" + coordinators,
               "--memory=" + memoryMegabytes / shape.hosts() + "m",
@@ -68,11 +74,25 @@ public final class SeparateHosts implements ClusterControl {
     return all;
   }
 
-  /** The nodes must be on one host. */
   @Override
   public void signal(String signal, String... names) throws IOException {
-    LocalCluster.attach(host(file().node(names[0]).host()).folder()).signal(signal, names);
+    ClusterFile file = file();
+    var byHost = Stream.of(names).collect(Collectors.groupingBy(name -> file.node(name).host()));
+    Parallel.forEach(
+        List.copyOf(byHost.entrySet()),
+        own ->
+            LocalCluster.attach(host(own.getKey()).folder())
+                .signal(signal, own.getValue().toArray(String[]::new)));
   }
+
+  @Override
+  public void blackOut() throws IOException {
+    signal("KILL", file().nodes().stream().map(ClusterFile.Node::name).toArray(String[]::new));
+  }
+
+  /** The hosts' supervisors do that. */
+  @Override
+  public void up() {}
 
   /** Its host's supervisor does that. */
   @Override
@@ -102,6 +122,17 @@ public final class SeparateHosts implements ClusterControl {
             new Drop(in ? rest : List.of(), one, percent)));
   }
 
+  /** Cuts these hosts from all the others. */
+  public Closeable split(List<String> side) throws IOException {
+    var links =
+        hosts.stream()
+            .map(Host::link)
+            .collect(Collectors.partitioningBy(link -> side.contains(link.host())));
+    List<Node> inside = links.getOrDefault(true, List.of());
+    List<Node> outside = links.getOrDefault(false, List.of());
+    return network.drop(List.of(new Drop(inside, outside, 100), new Drop(outside, inside, 100)));
+  }
+
   public Closeable delay(String host) throws IOException {
     return network.delay(List.of(host(host).link()));
   }
@@ -116,6 +147,7 @@ public final class SeparateHosts implements ClusterControl {
 
   private void start(Node link, Path folder, int cores, List<String> options) throws IOException {
     var inside = new ArrayList<>(network.attach(link));
+    inside.addAll(prefix);
     // The supervisor sizes its nodes for the cores that it sees.
     inside.addAll(List.of("env", "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=" + cores));
     var command = new ArrayList<>(inside);

@@ -16,7 +16,7 @@ final class BlindTime {
     Map<String, Long> firstEnds = new HashMap<>();
     long blind = 0;
     for (Round round : rounds) {
-      if (round.start() >= fault.start()) {
+      if (round.start() >= fault.since()) {
         firstEnds.merge(round.tenant(), round.end(), Math::min);
         // The harm may come later than the time given, so a later, longer round counts too.
         if (round.start() <= fault.end()) {
@@ -30,6 +30,6 @@ final class BlindTime {
     if (firstEnds.isEmpty() || !rounds.stream().allMatch(r -> firstEnds.containsKey(r.tenant()))) {
       return Double.NaN;
     }
-    return Math.max(blind, Collections.max(firstEnds.values()) - fault.start()) / 1e6;
+    return Math.max(blind, Collections.max(firstEnds.values()) - fault.since()) / 1e6;
   }
 }

@@ -71,6 +71,11 @@ final class ClusterView {
             rows.integer(row, 0), new Failover(rows.text(row, 1).split(" ", 2)[0], start));
       }
     }
+    return knownFailovers();
+  }
+
+  /** As above, without asking. */
+  List<Failover> knownFailovers() {
     return List.copyOf(failovers.values());
   }
 

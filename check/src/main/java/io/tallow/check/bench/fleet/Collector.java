@@ -4,6 +4,7 @@ import io.tallow.check.bench.data.LineBuffer;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Endpoint;
 import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.bench.load.Manners;
 import io.tallow.check.bench.load.Request;
 import io.tallow.client.Reply;
 import java.io.IOException;
@@ -28,20 +29,39 @@ final class Collector {
   private final Farm farm;
   private final Batches batches;
   private final Gateways gateways;
+  private final Manners manners;
+  private final long origin;
   private final Set<Long> regions = ConcurrentHashMap.newKeySet();
   private volatile long sent;
   private volatile long acknowledged;
 
-  Collector(Farm farm, List<Table> tables, Gateways gateways, long origin, long acknowledged) {
+  Collector(
+      Farm farm,
+      List<Table> tables,
+      Gateways gateways,
+      Manners manners,
+      long origin,
+      FleetResult.Progress progress) {
+    this.manners = manners;
+    this.origin = origin;
     this.farm = farm;
     this.batches = new Batches(farm, tables, origin);
     this.gateways = gateways;
-    this.sent = acknowledged;
-    this.acknowledged = acknowledged;
+    this.sent = progress.sent();
+    this.acknowledged = progress.acknowledged();
   }
 
   Farm farm() {
     return farm;
+  }
+
+  /** Its first batch. */
+  long origin() {
+    return origin;
+  }
+
+  FleetResult.Progress progress() {
+    return new FleetResult.Progress(acknowledged, sent);
   }
 
   /** No later batch has left. */
@@ -97,8 +117,8 @@ final class Collector {
   }
 
   void send(long last, Request request) throws IOException {
-    sent = last;
-    Reply reply = gateways.send(farm.index(), request).orThrow();
+    sent = Math.max(sent, last);
+    Reply reply = gateways.send(farm.index(), request, manners).orThrow();
     acknowledged = last;
     regions.addAll(tracedRegions(reply));
   }

@@ -1,5 +1,6 @@
 package io.tallow.check.bench.fleet;
 
+import io.tallow.check.bench.data.Field;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.client.Parallel;
 import java.io.IOException;
@@ -44,6 +45,29 @@ final class ControlRoomLoad {
 
   void start(double perSecond) {
     load.startAtRate(perSecond, random, this::next);
+  }
+
+  /** Asks one of a tenant's costliest queries, and checks the answer. */
+  void askHeavily(Tenant tenant, SplittableRandom dice) throws IOException {
+    List<Collector> farms = load.collectorsOf(tenant);
+    Query query;
+    if (dice.nextBoolean()) {
+      farms = List.of(farms.get(dice.nextInt(farms.size())));
+      query = new SteepestRampQuery(live, farms.getFirst().farm(), wholeMinutes(farms));
+    } else {
+      Table table = load.fleet.tables().get(dice.nextInt(3));
+      Field field = table.fields().get(dice.nextInt(table.fields().size()));
+      query =
+          new TotalsQuery(
+              table,
+              field,
+              null,
+              TotalsQuery.ALL,
+              TotalsQuery.Grouping.BY_FARM,
+              MINUTE,
+              load.lastHour());
+    }
+    new Question(load, query, tenant, farms).ask();
   }
 
   private Load.Task next(long due) {

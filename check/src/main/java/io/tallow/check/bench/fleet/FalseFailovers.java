@@ -17,9 +17,7 @@ final class FalseFailovers {
     unexplained.sort(Comparator.comparingLong(Failover::start));
     long from = Long.MIN_VALUE;
     for (Fault fault : faults.stream().sorted(Comparator.comparingLong(Fault::start)).toList()) {
-      // A cold start's time runs from when the nodes serve, which is after their failovers.
-      long after =
-          fault.kind().equals("cold-start") ? from : Math.max(from, fault.start() - Clock.SECOND);
+      long after = Math.max(from, fault.start() - Clock.SECOND);
       long until = fault.end() + Clock.SECOND;
       unexplained.stream()
           .filter(each -> each.start() >= after && each.start() < until)

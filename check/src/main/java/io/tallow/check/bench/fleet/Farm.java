@@ -22,6 +22,12 @@ record Farm(int index, String name, Tenant tenant, int turbines, long seed) {
 
   static final int REPEAT_AFTER = 2;
 
+  /** A farm of the same size and tenant, with series of its own. */
+  Farm twin(long number) {
+    return new Farm(
+        index, name + "_" + Long.toString(number, 36), tenant, turbines, Hashes.of(seed, number));
+  }
+
   /** When in each second it samples and sends. A quarter of the farms do so on the tick. */
   int offsetMillis() {
     return Hashes.below(4, seed, -1) == 0 ? 0 : Hashes.below(1000, seed, -2);

@@ -12,10 +12,8 @@ import io.tallow.check.faults.SeparateHosts;
 import io.tallow.check.faults.Slowdowns;
 import io.tallow.client.ClusterFile.Node;
 import io.tallow.client.Parallel;
-import io.tallow.client.Pause;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +24,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Injects one fault at a time into a local cluster, probes through it, and heals it. */
 final class FaultInjector {
-  private static final Duration HEALING_LIMIT = Duration.ofMinutes(3);
+
+  private static final long FREEZE_LENGTH = 10 * Clock.SECOND;
+  private static final long SPLIT_LENGTH = 12 * Clock.SECOND;
+  private static final long RESTART_GAP = 12 * Clock.SECOND;
   private static final int SERIES_HOSTS = 5;
   private static final long SERIES_GAP = 5 * Clock.SECOND;
 
@@ -57,21 +58,87 @@ final class FaultInjector {
   }
 
   List<Fault> inject(FaultKind kind) throws IOException {
-    try {
-      List<Fault> faults =
-          switch (kind.action()) {
-            case MOVE -> List.of(move(kind));
-            case ROLL -> List.of(roll(kind));
-            case COLD_START -> List.of(coldStart(kind));
-            case SERIES -> series(kind);
-            default ->
-                List.of(disrupt(kind, victims.of(kind.target(), cluster.file(), view.regions())));
-          };
-      Pause.until("every node and region to be back", HEALING_LIMIT, view::isHealthy);
-      return faults;
-    } finally {
-      load.measurements.endPhase();
+    return switch (kind.action()) {
+      case MOVE -> List.of(move(kind));
+      case ROLL -> List.of(roll(kind));
+      case COLD_START -> List.of(coldStart(kind));
+      case SERIES -> series(kind);
+      case FREEZE -> List.of(freeze(kind));
+      case BLACKOUT -> List.of(blackout(kind));
+      case RESTARTS -> restarts(kind);
+      case SPLIT -> List.of(split(kind));
+      default -> List.of(disrupt(kind, victims.of(kind.target(), cluster.file(), view.regions())));
+    };
+  }
+
+  /** No node is worse off than another, so none should be failed over. */
+  private Fault freeze(FaultKind kind) throws IOException {
+    beginPhase(view.regions());
+    long start = Clock.now();
+    try (Closeable _ = strike(Action.STALL, cluster.file().nodes()).undo()) {
+      Clock.sleepUntil(start + FREEZE_LENGTH);
     }
+    return recovery(kind, "every node", start, 0, List.of());
+  }
+
+  private Fault blackout(FaultKind kind) throws IOException {
+    beginPhase(view.regions());
+    long start = Clock.now();
+    cluster.blackOut();
+    load.start(cluster::up);
+    return recovery(
+        kind, "every node", start, cluster.file().withRole("storage").size(), List.of());
+  }
+
+  private Fault split(FaultKind kind) throws IOException {
+    List<String> hosts = victims.shuffledHosts(cluster.file());
+    List<String> side = hosts.subList(0, Math.max(1, Math.round(hosts.size() / 3f)));
+    List<Node> nodes =
+        cluster.file().nodes().stream().filter(node -> side.contains(node.host())).toList();
+    beginPhase(view.regions());
+    long start = Clock.now();
+    try (Closeable _ = ((SeparateHosts) cluster).split(side)) {
+      Clock.sleepUntil(start + SPLIT_LENGTH);
+    }
+    return recovery(kind, String.join("+", side), start, storageAmong(nodes), namesOf(nodes));
+  }
+
+  /** Probes from now, when the fault has ended, until every region serves. */
+  private Fault recovery(
+      FaultKind kind, String detail, long start, int failovers, List<String> struck)
+      throws IOException {
+    long since = Clock.now();
+    Parallel.join(load.start(() -> probe(since)));
+    return new Fault(kind.toString(), detail, start, since, Clock.now(), false, failovers, struck);
+  }
+
+  /** Each host's turn comes by the clock, whatever became of the one before. */
+  private List<Fault> restarts(FaultKind kind) throws IOException {
+    beginPhase(view.regions());
+    var turns = new ArrayList<Future<Fault>>();
+    long first = Clock.now();
+    for (String host : victims.shuffledHosts(cluster.file())) {
+      Clock.sleepUntil(first + turns.size() * RESTART_GAP);
+      List<Node> nodes = cluster.file().onHost(host);
+      long start = Clock.now();
+      load.start(strike(Action.KILL, nodes).undo()::close);
+      turns.add(
+          Parallel.start(() -> {
+            Parallel.join(load.start(() -> probe(start)));
+            long end = Math.min(Clock.now(), start + RESTART_GAP - 2 * Clock.SECOND);
+            return new Fault(
+                kind.toString(), host, start, end, false, storageAmong(nodes), namesOf(nodes));
+          }));
+    }
+    return Parallel.results(turns);
+  }
+
+  private static int storageAmong(List<Node> nodes) {
+    return (int) nodes.stream().filter(node -> node.role().equals("storage")).count();
+  }
+
+  private static List<String> namesOf(List<Node> nodes) {
+    return nodes.stream().map(Node::name).toList();
   }
 
   private List<Fault> series(FaultKind kind) throws IOException {
@@ -88,7 +155,7 @@ final class FaultInjector {
     Action action = kind.action();
     List<Node> struckNodes =
         action.strikesLinks() ? cluster.file().onHost(nodes.getFirst().host()) : nodes;
-    List<String> names = struckNodes.stream().map(Node::name).toList();
+    List<String> names = namesOf(struckNodes);
     List<Region> hit =
         view.regions().stream().filter(region -> names.contains(region.node())).toList();
     beginPhase(hit);
@@ -110,19 +177,16 @@ final class FaultInjector {
     }
     Parallel.join(probing);
 
-    long due =
-        action == Action.PAUSE
-            ? 0
-            : struckNodes.stream().filter(node -> node.role().equals("storage")).count();
+    int due = action == Action.PAUSE ? 0 : storageAmong(struckNodes);
     String victim = names.size() == 1 ? names.getFirst() : nodes.getFirst().host();
     String detail =
         "%s%s, %d regions, %d changes"
             .formatted(victim, struck.detail(), hit.size(), unfinishedChanges);
-    return new Fault(kind.toString(), detail, start, end, false, (int) due, names);
+    return new Fault(kind.toString(), detail, start, end, false, due, names);
   }
 
   private Struck strike(Action action, List<Node> nodes) throws IOException {
-    List<String> names = nodes.stream().map(Node::name).toList();
+    List<String> names = namesOf(nodes);
     String[] targets = names.toArray(String[]::new);
     List<Long> pids = nodes.stream().map(Node::pid).toList();
     return switch (action) {
@@ -229,13 +293,15 @@ final class FaultInjector {
   /** The fault's time starts once the nodes serve. */
   private Fault coldStart(FaultKind kind) throws IOException {
     beginPhase(view.regions());
+    long stopped = Clock.now();
     cluster.run("down");
-    cluster.run("up");
+    cluster.up();
     long start = Clock.now();
     probe(start);
     Clock.sleepUntil(start + options.holdSeconds * Clock.SECOND);
     int leases = cluster.file().withRole("storage").size();
-    return new Fault(kind.toString(), "every node", start, Clock.now(), false, leases);
+    return new Fault(
+        kind.toString(), "every node", stopped, start, Clock.now(), false, leases, List.of());
   }
 
   private void beginPhase(List<Region> hit) {

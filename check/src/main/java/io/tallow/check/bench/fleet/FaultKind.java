@@ -25,6 +25,18 @@ public record FaultKind(Action action, Target target) {
     ROLL,
     /** Every node is stopped and started again, while the load goes on. */
     COLD_START,
+    /** Every node stalls for 10 s. */
+    FREEZE,
+    /** Every process is killed, and all are started again at once. */
+    BLACKOUT,
+    /** Each host in turn is killed and started again, 12 s apart. */
+    RESTARTS,
+    /** A third of the hosts are cut from the others for 12 s. */
+    SPLIT,
+    /** Three times the farms write, and three times the queries are asked. */
+    SURGE,
+    /** One tenant asks heavy queries, many at a time. */
+    HOG,
     /** The target's host is cut from a random set of the others, one way or both. */
     CUT,
     /** A round trip to the target's host takes 300 ms longer. */
@@ -33,11 +45,19 @@ public record FaultKind(Action action, Target target) {
     LOSS;
 
     boolean strikesLinks() {
-      return this == CUT || this == DELAY || this == LOSS;
+      return this == CUT || this == DELAY || this == LOSS || this == SPLIT;
+    }
+
+    /** It needs no control of the nodes. */
+    boolean isLoad() {
+      return this == SURGE || this == HOG;
     }
 
     boolean strikesAll() {
-      return this == MOVE || this == ROLL || this == COLD_START || this == SERIES;
+      return switch (this) {
+        case KILL, STALL, PAUSE, STARVE, SLOW_DISK, CUT, DELAY, LOSS -> false;
+        default -> true;
+      };
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallow.check.bench.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tallow.check.bench.load.Cores;
 import io.tallow.check.bench.load.Endpoint;
 import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.cluster.ClusterControl;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  tallow bench fleet --scale 0.05 --fault kill:storage",
       "  tallow bench fleet --fault kill:host,stall:storage --repeat 20",
+      "  tallow bench fleet --scale 0.5 --pin 0-7 --peak --fault freeze,surge,blackout",
       "  tallow bench fleet --url http://a:4000,http://b:4000 --shard 0/2 --out 0.json"
     })
 public final class FleetCommand implements Callable<Integer> {
@@ -57,7 +59,7 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--dir", description = "Start the cluster in this folder, and keep its data.")
   private @Nullable Path folder;
 
-  @Option(names = "--port", description = "With --dir, the first port. 0 picks free ones.")
+  @Option(names = "--port", description = "The first port. 0 picks free ones.")
   private int port;
 
   @Option(names = "--storage", description = "Storage nodes to start. By default 80 at scale 1.")
@@ -78,18 +80,30 @@ public final class FleetCommand implements Callable<Integer> {
       description = "Start the cluster with another build's bin/tallow.")
   private @Nullable Path build;
 
+  @Option(
+      names = "--pin",
+      paramLabel = "CORES",
+      description = "Keep the nodes on these cores, such as 0-7. Run the generator on others.")
+  private @Nullable String pin;
+
+  private Cores cores = Cores.all();
+
   @Spec private @Nullable CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     options.fleet(); // Refuses bad options before anything starts.
-    if (!urls.isEmpty() && !options.faults.isEmpty()) {
+    if (!urls.isEmpty() && !options.faults.stream().allMatch(fault -> fault.action().isLoad())) {
       throw new IllegalArgumentException(
           "--fault needs a local cluster. With --url, give --outside-faults, make the faults yourself,"
               + " and pass their times to `tallow bench report`");
     }
     if (!urls.isEmpty()) {
       return run(urls, null);
+    }
+    if (pin != null) {
+      cores = Cores.parse(pin);
+      options.cores = cores.count();
     }
     boolean separate = options.faults.stream().anyMatch(fault -> fault.action().strikesLinks());
     if (separate && !PrivateNetwork.isEntered()) {
@@ -133,15 +147,22 @@ public final class FleetCommand implements Callable<Integer> {
 
   private LocalCluster cluster() throws IOException {
     if (running != null) {
-      return LocalCluster.attach(running);
+      return LocalCluster.attach(running, cores.prefix());
     }
-    return folder == null ? LocalCluster.start(shape()) : LocalCluster.start(shape(), folder, port);
+    return folder == null
+        ? LocalCluster.start(shape(), port, cores.prefix())
+        : LocalCluster.start(shape(), folder, port, cores.prefix());
   }
 
   private SeparateHosts separateHosts(Path scratch) throws IOException {
     long megabytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return new SeparateHosts(shape(), Objects.requireNonNullElse(folder, scratch), megabytes / 2);
+    return new SeparateHosts(
+        shape(),
+        Objects.requireNonNullElse(folder, scratch),
+        megabytes / 2,
+        cores.prefix(),
+        cores.count());
   }
 
   private ClusterShape shape() {

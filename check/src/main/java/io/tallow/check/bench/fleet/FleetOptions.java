@@ -45,14 +45,53 @@ public final class FleetOptions {
       paramLabel = "ACTION:TARGET",
       converter = FaultConverter.class,
       description =
-          "Faults to inject after the steady load: move, roll, cold-start or series; or kill, stall,"
+          "Faults to inject after the steady load: move, roll, cold-start, series, freeze, blackout,"
+              + " restarts, split, surge or hog; or kill, stall,"
               + " pause, starve, slow-disk, cut, delay or loss with :storage, :disk, :gateway, :coordinator, :host or :leader-host.")
   public List<FaultKind> faults = new ArrayList<>();
+
+  @Option(
+      names = "--peak",
+      description =
+          "After the start and after each fault, wait for calm, and fail if it does not come.")
+  public boolean peak;
+
+  @Option(
+      names = "--calm-limit",
+      paramLabel = "SECONDS",
+      description = "How long to wait for calm.")
+  public int calmLimitSeconds = 120;
+
+  @Option(names = "--calm-under", paramLabel = "MS", description = "The p99 of a calm second.")
+  public int calmMillis = 100;
+
+  @Option(
+      names = "--hasty",
+      paramLabel = "PERCENT",
+      description = "Clients that retry within 0.4 s, whatever they are told.")
+  public int hastyPercent = 10;
+
+  @Option(names = "--timeline", description = "Print each second's figures as the run goes.")
+  public boolean timeline;
+
+  @Option(
+      names = "--cores",
+      description = "How many cores the nodes have. By default those of --pin, or all.")
+  public int cores = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--surge",
+      paramLabel = "SECONDS",
+      description = "How long a surge or a hog lasts.")
+  public int surgeSeconds = 60;
 
   @Option(names = "--repeat", description = "How often to inject each kind of fault.")
   public int repeat = 1;
 
-  @Option(names = "--fault-gap", paramLabel = "SECONDS", description = "Calm after each fault.")
+  @Option(
+      names = "--fault-gap",
+      paramLabel = "SECONDS",
+      description = "How long to watch after each fault, or with --peak after its calm.")
   public int faultGapSeconds = 5;
 
   @Option(names = "--stall", paramLabel = "SECONDS", description = "How long a stall lasts.")
@@ -115,6 +154,16 @@ public final class FleetOptions {
     require(prefix.matches("[a-z][a-z0-9_]*"), "--prefix must be a lower-case SQL name");
     require(storedSeconds >= 5, "--stored must be at least 5 seconds");
     require(steadySeconds > 0, "--duration must be at least 1 second");
+    require(
+        calmLimitSeconds > 0 && calmMillis > 0, "--calm-limit and --calm-under must be at least 1");
+    require(hastyPercent >= 0 && hastyPercent <= 100, "--hasty must be from 0 to 100");
+    require(cores > 0 && surgeSeconds > 0, "--cores and --surge must be at least 1");
+    require(
+        controlRoom == 0 || !injects(FaultKind.Action.SURGE),
+        "--control-room cannot check its answers in a surge");
+    require(
+        storedSeconds >= ControlRoomLoad.LEAST_STORED_SECONDS || !injects(FaultKind.Action.HOG),
+        "a hog needs --stored of at least " + ControlRoomLoad.LEAST_STORED_SECONDS);
     require(probeMillis > 0, "--probe-every must be at least 1");
     require(connections > 0, "--connections must be at least 1");
     require(!backlog || storedSeconds >= 1800, "--backlog needs --stored of at least 1800");
@@ -128,6 +177,10 @@ public final class FleetOptions {
     Fleet fleet = Fleet.of(seed, scale, total, prefix);
     require(shard.count() <= fleet.farms().size(), "--shard: there are fewer farms than shards");
     return fleet;
+  }
+
+  private boolean injects(FaultKind.Action action) {
+    return faults.stream().anyMatch(fault -> fault.action() == action);
   }
 
   /** Two runs with the same identity send the same rows to the same tables. */

@@ -3,10 +3,13 @@ package io.tallow.check.bench.fleet;
 import static io.tallow.check.bench.load.TextTable.format;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tallow.check.bench.fleet.FleetResult.Episode;
 import io.tallow.check.bench.fleet.FleetResult.Failover;
 import io.tallow.check.bench.fleet.FleetResult.Fault;
 import io.tallow.check.bench.fleet.FleetResult.Round;
+import io.tallow.check.bench.fleet.FleetResult.Steady;
 import io.tallow.check.bench.fleet.FleetResult.Usage;
+import io.tallow.check.bench.fleet.Timeline.Count;
 import io.tallow.check.bench.load.TextTable;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -30,24 +33,43 @@ public final class FleetReport {
   private final List<Fault> faults = new ArrayList<>();
   private final List<Round> rounds = new ArrayList<>();
   private final List<Failover> failovers = new ArrayList<>();
-  private final Turmoil turmoil = new Turmoil();
+  private final List<Episode> episodes = new ArrayList<>();
+  private final Timeline timeline;
+  private final PeakReport peak;
 
   /** The faults are those injected from outside, which the generators know nothing of. */
   public FleetReport(List<FleetResult> results, List<Fault> outsideFaults) {
     this.results = results;
+    timeline = new Timeline(results.getFirst().calmMillis());
     faults.addAll(outsideFaults);
     for (FleetResult result : results) {
       faults.addAll(result.faults());
       rounds.addAll(result.rounds());
       failovers.addAll(result.failedOver());
-      turmoil.add(result.seconds());
+      timeline.add(result.seconds());
+      episodes.addAll(result.episodes());
     }
+    peak = new PeakReport(timeline, faults, rounds, FalseFailovers.among(failovers, faults));
   }
 
-  /** Whether every answer was right, and every fault was overcome within the promised time. */
+  /**
+   * Whether every answer was right, and every fault was overcome, within the promised time if one
+   * holds.
+   */
   public boolean passed() {
     return Stream.of(Problem.values()).allMatch(kind -> count(kind) == 0)
-        && faults.stream().allMatch(fault -> BlindTime.of(fault, rounds) <= PROMISED_SECONDS);
+        && episodes.stream().allMatch(peak::recovered)
+        && faults.stream().allMatch(fault -> BlindTime.of(fault, rounds) <= promisedSeconds(fault));
+  }
+
+  /** The promise is for the failure of one host. */
+  private static double promisedSeconds(Fault fault) {
+    return fault.kind().equals("blackout") ? Double.MAX_VALUE : PROMISED_SECONDS;
+  }
+
+  void printTimeline(PrintWriter out) {
+    out.println(Timeline.HEADINGS);
+    timeline.lines().forEach(out::println);
   }
 
   public void print(PrintWriter out) {
@@ -60,6 +82,9 @@ public final class FleetReport {
     if (!faults.isEmpty()) {
       out.println(blindTimes());
     }
+    if (!episodes.isEmpty()) {
+      out.println(peak.table(episodes));
+    }
     Map<String, Long> retries = new TreeMap<>();
     results.forEach(each -> each.retries().forEach((why, n) -> retries.merge(why, n, Long::sum)));
     retries.forEach((cause, count) -> out.printf("%s retries after %s%n", format(count), cause));
@@ -71,14 +96,16 @@ public final class FleetReport {
     }
     out.printf(
         "%s answers checked, %s wrong, %s time-outs, %s other failures, %s retries;"
+            + " %s queries given up;"
             + " the generator used %s cores%n",
         format(sum(FleetResult::checkedAnswers)),
         format(count(Problem.WRONG_ANSWER)),
         format(count(Problem.TIME_OUT)),
         format(count(Problem.OTHER_FAILURE)),
         format(retries.values().stream().mapToLong(Long::longValue).sum()),
+        format(timeline.total(Count.GIVEN_UP)),
         format(results.stream().mapToDouble(each -> each.steady().generatorCores()).sum()));
-    List<Failover> needless = FalseFailovers.among(failovers, faults);
+    List<Failover> needless = peak.needless();
     needless.stream()
         .limit(20)
         .forEach(each ->
@@ -96,6 +123,17 @@ public final class FleetReport {
     var figures = new ArrayList<>(List.of(format(rate) + " samples/s"));
     if (cores > 0) {
       figures.add("%s cores, %s samples/s a core".formatted(format(cores), format(rate / cores)));
+    }
+    if (!episodes.isEmpty()) {
+      Steady steady = results.getFirst().steady();
+      figures.add(
+          "%scalm in %.0f%% of the steady seconds"
+              .formatted(
+                  cores > 0 ? "%.0f%% busy, ".formatted(100 * cores / steady.cores()) : "",
+                  100 * timeline.calmShare(steady.start(), steady.end())));
+      episodes.stream()
+          .filter(each -> !peak.recovered(each))
+          .forEach(each -> figures.add("did not calm down after " + each.kind()));
     }
     double backlog = results.stream().mapToDouble(FleetResult::backlogSeconds).max().orElse(0);
     if (backlog > 0) {
@@ -167,8 +205,8 @@ public final class FleetReport {
                 BlindTime.of(sorted.getFirst(), rounds),
                 BlindTime.of(sorted.get(sorted.size() / 2), rounds),
                 BlindTime.of(sorted.getLast(), rounds),
-                sorted.stream().mapToDouble(turmoil::p99Millis).max().orElseThrow(),
-                sorted.stream().mapToDouble(turmoil::secondsUntilCalm).max().orElseThrow(),
+                sorted.stream().mapToDouble(timeline::p99Millis).max().orElseThrow(),
+                sorted.stream().mapToDouble(timeline::secondsUntilCalm).max().orElseThrow(),
                 sorted.getLast().detail()));
     return table;
   }

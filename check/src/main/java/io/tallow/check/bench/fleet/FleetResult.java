@@ -19,7 +19,8 @@ import org.HdrHistogram.Histogram;
  * @param retries by cause
  * @param problems the first few of each kind
  * @param failedOver the node failovers that began during the run
- * @param seconds compressed histograms of all requests, by the Unix second in which they were due
+ * @param seconds the timeline, by Unix second
+ * @param episodes those of a run at peak
  */
 public record FleetResult(
     History history,
@@ -32,15 +33,41 @@ public record FleetResult(
     List<Round> rounds,
     List<Fault> faults,
     List<Failover> failedOver,
-    Map<Long, byte[]> seconds,
+    Map<Long, Timeline.Saved> seconds,
+    int calmMillis,
+    List<Episode> episodes,
     double backlogSeconds) {
 
   /** What the cluster holds afterwards, from which a later run can go on. */
-  public record History(String fleet, long origin, long lastBatch) {}
+  public record History(String fleet, long origin, Map<String, Progress> farms) {
+    Progress progressOf(Farm farm) {
+      return farms.getOrDefault(farm.name(), Progress.before(origin));
+    }
+  }
+
+  /** The last batch that a farm has had acknowledged, and the last that it has sent. */
+  public record Progress(long acknowledged, long sent) {
+    static Progress before(long first) {
+      return new Progress(first - 1, first - 1);
+    }
+  }
+
+  /**
+   * A disturbance, and the time for which it was watched.
+   *
+   * @param since from when the time until calm counts
+   * @param remark a figure that only this kind has
+   */
+  public record Episode(String kind, long start, long since, long end, String remark) {}
 
   /** The figures of the stretch without faults. */
   public record Steady(
-      double seconds, double samplesPerSecond, double generatorCores, Map<String, Usage> roles) {}
+      long start,
+      long end,
+      int cores,
+      double samplesPerSecond,
+      double generatorCores,
+      Map<String, Usage> roles) {}
 
   public record Usage(int nodes, double cores, long memoryBytes, long diskBytes) {
     static final Usage NONE = new Usage(0, 0, 0, 0);
@@ -62,6 +89,8 @@ public record FleetResult(
   /**
    * A fault.
    *
+   * @param since from when its blind time counts: its start, or the end of what nothing can serve
+   *     through
    * @param failovers how many node failovers it justifies
    * @param struck the nodes that those may be of; empty if that is not known
    */
@@ -69,10 +98,22 @@ public record FleetResult(
       String kind,
       String detail,
       long start,
+      long since,
       long end,
       boolean planned,
       int failovers,
       List<String> struck) {
+    Fault(
+        String kind,
+        String detail,
+        long start,
+        long end,
+        boolean planned,
+        int failovers,
+        List<String> struck) {
+      this(kind, detail, start, start, end, planned, failovers, struck);
+    }
+
     Fault(String kind, String detail, long start, long end, boolean planned, int failovers) {
       this(kind, detail, start, end, planned, failovers, List.of());
     }
@@ -88,12 +129,13 @@ public record FleetResult(
 
   static <K> Map<K, byte[]> pack(Map<K, Histogram> histograms) {
     var packed = new TreeMap<K, byte[]>();
-    histograms.forEach((name, histogram) -> {
-      var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
-      packed.put(name, Arrays.copyOf(buffer.array(), length));
-    });
+    histograms.forEach((name, histogram) -> packed.put(name, pack(histogram)));
     return packed;
+  }
+
+  static byte[] pack(Histogram histogram) {
+    var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    return Arrays.copyOf(buffer.array(), histogram.encodeIntoCompressedByteBuffer(buffer));
   }
 
   static Histogram unpack(byte[] packed) {

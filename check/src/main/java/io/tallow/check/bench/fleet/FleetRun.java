@@ -3,6 +3,7 @@ package io.tallow.check.bench.fleet;
 import static io.tallow.check.bench.load.TextTable.format;
 
 import io.tallow.check.bench.data.Hashes;
+import io.tallow.check.bench.fleet.FleetResult.Episode;
 import io.tallow.check.bench.fleet.FleetResult.Failover;
 import io.tallow.check.bench.fleet.FleetResult.Fault;
 import io.tallow.check.bench.fleet.FleetResult.History;
@@ -28,13 +29,21 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the reference load, as steps that the benchmark and the demo take in this order. */
 public final class FleetRun implements AutoCloseable {
   /** That of the most common collector. */
   public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration HEALING_LIMIT = Duration.ofMinutes(3);
+
+  /** At peak the load starts with the writes behind, as well as on cold caches. */
+  private static final Duration LATE_START = Duration.ofSeconds(3);
 
   private final FleetOptions options;
   private final @Nullable ClusterControl cluster;
@@ -47,7 +56,10 @@ public final class FleetRun implements AutoCloseable {
   private final SchemaLoad schemaChanges;
   private final List<TenantProbe> probes;
   private final List<Fault> faults = new ArrayList<>();
-  private Steady steady = new Steady(0, 0, 0, Map.of());
+  private Steady steady = new Steady(0, 0, 0, 0, 0, Map.of());
+  private final List<Episode> episodes = new ArrayList<>();
+  private final Surges surges;
+  private boolean collapsed;
   private List<Failover> earlierFailovers = List.of();
   private double backlogSeconds;
   private long lastProgress = Clock.now();
@@ -59,16 +71,17 @@ public final class FleetRun implements AutoCloseable {
     this.options = options;
     this.cluster = cluster;
     this.out = out;
-    History history = history(options);
-    load =
-        new Load(options.fleet(), options.shard, gateways, history.origin(), history.lastBatch());
+    load = new Load(options, gateways, history(options));
     var random = new SplittableRandom(Hashes.of(options.seed, options.shard.index()));
     view = new ClusterView(load);
     writes = new WriteLoad(load, options.backlog);
     queries = new QueryLoad(load, random.split());
     schemaChanges = new SchemaLoad(load, random.split());
     controlRoom = new ControlRoomLoad(load, random.split());
-    boolean probing = options.outsideFaultSeconds > 0 || !options.faults.isEmpty();
+    surges = new Surges(load, writes, queries, controlRoom, options);
+    boolean probing =
+        options.outsideFaultSeconds > 0
+            || !options.faults.stream().allMatch(fault -> fault.action().isLoad());
     probes =
         load.ownTenants().stream()
             .filter(_ -> probing)
@@ -94,11 +107,19 @@ public final class FleetRun implements AutoCloseable {
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
     earlierFailovers = view.failovers();
+    if (options.peak) {
+      Pause.sleep(LATE_START);
+    }
+    long start = Clock.now();
     writes.start();
+    new Sampler(load, writes, cluster).start(options.timeline ? out::println : _ -> {});
     queries.start(options.queries);
     controlRoom.start(options.controlRoom);
     schemaChanges.start(options.changes);
     repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::failovers);
+    if (options.peak) {
+      watch("start", start, start, 0, "");
+    }
   }
 
   /** Lets the load warm up, and then measures it. */
@@ -128,39 +149,147 @@ public final class FleetRun implements AutoCloseable {
     double rate = (writes.acknowledgedSamples() - samples) / seconds;
     double generatorCores = (ProcessUsage.cpuSeconds(self) - cpu) / seconds;
     Map<String, Usage> roles = meter.read();
-    steady = new Steady(seconds, rate, generatorCores, roles);
+    steady =
+        new Steady(
+            start, start + (long) (seconds * 1e6), options.cores, rate, generatorCores, roles);
+    if (!roles.isEmpty()) {
+      say(
+          "%s of %d cores are busy",
+          format(roles.values().stream().mapToDouble(Usage::cores).sum()), options.cores);
+    }
   }
 
   /** Sends the backlog and injects the faults that the options ask for. */
   public void disturb() throws IOException {
-    if (options.backlog) {
-      backlogSeconds = writes.sendBacklog();
-      say("the backlog took %s s", format(backlogSeconds));
-    }
-    if (options.outsideFaultSeconds > 0) {
-      probeThroughOutsideFaults();
-    }
-    if (cluster == null) {
-      return;
-    }
-    var injector = new FaultInjector(load, cluster, probes, schemaChanges, options);
-    for (int round = 0; round < options.repeat; round++) {
-      for (FaultKind kind : options.faults) {
-        List<Fault> injected = injector.inject(kind);
-        Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
-        for (Fault fault : injected) {
-          faults.add(fault);
-          say(
-              "%s (%s) at %s: blind for %s s, p99 %s ms, calm after %s s",
-              kind,
-              fault.detail(),
-              Instant.ofEpochMilli(fault.start() / 1000),
-              format(BlindTime.of(fault, rounds())),
-              format(load.measurements.turmoil.p99Millis(fault)),
-              format(load.measurements.turmoil.secondsUntilCalm(fault)));
+    try {
+      if (options.backlog && !collapsed) {
+        sendBacklog();
+      }
+      if (options.outsideFaultSeconds > 0) {
+        probeThroughOutsideFaults();
+      }
+      var injector =
+          cluster == null ? null : new FaultInjector(load, cluster, probes, schemaChanges, options);
+      for (int round = 0; round < options.repeat; round++) {
+        for (FaultKind kind : options.faults) {
+          if (collapsed) {
+            return;
+          }
+          if (kind.action().isLoad()) {
+            addLoad(kind);
+          } else {
+            inject(Objects.requireNonNull(injector), kind);
+          }
         }
       }
+    } catch (IOException failure) {
+      // What was measured up to here is still worth a report.
+      load.measurements.problem(failure);
     }
+  }
+
+  private void sendBacklog() throws IOException {
+    long start = Clock.now();
+    backlogSeconds = writes.sendBacklog();
+    String figure =
+        "stored in %s s; %s"
+            .formatted(format(backlogSeconds), surges.harmToOthers(WriteLoad.BESIDE_BACKLOG));
+    settle("backlog", start, Clock.now(), figure);
+  }
+
+  private void addLoad(FaultKind kind) throws IOException {
+    say("%s begins", kind);
+    long start = Clock.now();
+    String figure = kind.action() == FaultKind.Action.SURGE ? surges.surge(steady) : surges.hog();
+    load.measurements.endPhase();
+    settle(kind.toString(), start, Clock.now(), figure);
+  }
+
+  private void inject(FaultInjector injector, FaultKind kind) throws IOException {
+    say("%s begins", kind);
+    List<Fault> injected = injector.inject(kind);
+    faults.addAll(injected);
+    if (options.peak) {
+      watch(
+          kind.toString(),
+          injected.getFirst().start(),
+          injected.getLast().since(),
+          options.faultGapSeconds,
+          "");
+    }
+    if (!collapsed) {
+      Pause.until("every node and region to be back", HEALING_LIMIT, view::isHealthy);
+    }
+    load.measurements.endPhase();
+    if (!options.peak) {
+      Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
+      injected.forEach(this::tell);
+    }
+  }
+
+  private void tell(Fault fault) {
+    say(
+        "%s (%s) at %s: blind for %s s, p99 %s ms, calm after %s s",
+        fault.kind(),
+        fault.detail(),
+        Instant.ofEpochMilli(fault.start() / 1000),
+        format(BlindTime.of(fault, rounds())),
+        format(load.measurements.timeline.p99Millis(fault)),
+        format(load.measurements.timeline.secondsUntilCalm(fault)));
+  }
+
+  private void settle(String kind, long start, long since, String figure) throws IOException {
+    if (options.peak) {
+      watch(kind, start, since, options.faultGapSeconds, figure);
+    } else {
+      say("%s: %s", kind, figure);
+    }
+  }
+
+  /** Waits for calm, watches for a while, and ends in calm again, or else notes a collapse. */
+  private void watch(String kind, long start, long since, int seconds, String remark)
+      throws IOException {
+    OptionalLong calm = awaitCalm(since);
+    if (calm.isPresent()) {
+      long watched = Math.max(settled(), calm.getAsLong() + seconds * Clock.SECOND);
+      calm = awaitCalm(watched - Timeline.CALM_SECONDS * Clock.SECOND);
+    }
+    collapsed = calm.isEmpty();
+    var episode =
+        new Episode(
+            kind,
+            start,
+            since,
+            collapsed ? settled() : calm.getAsLong() + Timeline.CALM_SECONDS * Clock.SECOND,
+            remark);
+    episodes.add(episode);
+    var report =
+        new PeakReport(
+            load.measurements.timeline,
+            faults,
+            rounds(),
+            FalseFailovers.among(failovers(view.knownFailovers()), faults));
+    say("%s", report.line(episode));
+  }
+
+  private OptionalLong awaitCalm(long since) throws IOException {
+    long limit = since + options.calmLimitSeconds * Clock.SECOND;
+    while (true) {
+      OptionalLong calm = load.measurements.timeline.calm(since, settled());
+      if (calm.isPresent() || settled() >= limit) {
+        return calm;
+      }
+      Pause.sleep(Duration.ofMillis(500));
+    }
+  }
+
+  /** The time up to which the timeline can tell calm. */
+  private static long settled() {
+    return Clock.now() - Sampler.SETTLING;
+  }
+
+  private List<Failover> failovers(List<Failover> all) {
+    return all.stream().filter(each -> !earlierFailovers.contains(each)).toList();
   }
 
   private void probeThroughOutsideFaults() throws IOException {
@@ -197,12 +326,17 @@ public final class FleetRun implements AutoCloseable {
   /** Stops the load, checks all that it wrote, and returns what was measured. */
   public FleetResult finish() throws IOException {
     load.stop();
-    long lastBatch = writes.finish();
+    writes.finish();
     say("checking every farm's whole history");
-    Parallel.join(load.start(() -> queries.audit(lastBatch)));
+    Parallel.join(load.start(() -> queries.audit(writes.everyCollector())));
+    Parallel.join(load.start(view::failovers));
     Measurements measured = load.measurements;
     return new FleetResult(
-        new History(options.identity(), load.origin, lastBatch),
+        new History(
+            options.identity(),
+            load.origin,
+            load.collectors.stream()
+                .collect(Collectors.toMap(each -> each.farm().name(), Collector::progress))),
         steady,
         FleetResult.pack(measured.latencies()),
         measured.checkedAnswers(),
@@ -211,8 +345,10 @@ public final class FleetRun implements AutoCloseable {
         measured.problems(),
         rounds(),
         faults,
-        view.failovers().stream().filter(each -> !earlierFailovers.contains(each)).toList(),
-        measured.turmoil.pack(),
+        failovers(view.knownFailovers()),
+        measured.timeline.pack(),
+        options.calmMillis,
+        episodes,
         backlogSeconds);
   }
 
@@ -224,7 +360,7 @@ public final class FleetRun implements AutoCloseable {
   private static History history(FleetOptions options) throws IOException {
     if (options.resume == null) {
       long origin = Clock.second() - options.storedSeconds;
-      return new History(options.identity(), origin, origin - 1);
+      return new History(options.identity(), origin, Map.of());
     }
     History saved = FleetResult.read(options.resume).history();
     if (!saved.fleet().equals(options.identity())) {

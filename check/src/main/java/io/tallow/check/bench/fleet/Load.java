@@ -2,8 +2,13 @@ package io.tallow.check.bench.fleet;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tallow.check.bench.data.Hashes;
+import io.tallow.check.bench.fleet.FleetResult.History;
+import io.tallow.check.bench.fleet.Timeline.Count;
 import io.tallow.check.bench.load.Clock;
 import io.tallow.check.bench.load.Gateways;
+import io.tallow.check.bench.load.GaveUpException;
+import io.tallow.check.bench.load.Manners;
 import io.tallow.client.Reply;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -14,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongFunction;
 
 /** What all parts of one generator's load share: the fleet, its own farms, and the measurements. */
@@ -23,27 +29,46 @@ final class Load implements AutoCloseable {
   final Gateways gateways;
   final long origin;
   final List<Collector> collectors;
-  final Measurements measurements = new Measurements();
+  final Measurements measurements;
+  private final int hastyPercent;
 
   private final Map<Tenant, List<Collector>> byTenant;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  // Each waiting query holds a connection, and a generator must not run out of those.
+  private final Semaphore patientQueries = new Semaphore(8_000);
   private volatile boolean stopping;
 
   interface Task {
     void run() throws IOException;
   }
 
-  /** The history starts at the second {@code origin}, and is stored up to {@code acknowledged}. */
-  Load(Fleet fleet, Shard shard, Gateways gateways, long origin, long acknowledged) {
-    this.fleet = fleet;
-    this.shard = shard;
+  Load(FleetOptions options, Gateways gateways, History history) {
+    this.fleet = options.fleet();
+    this.shard = options.shard;
+    this.measurements = new Measurements(options.calmMillis);
+    this.hastyPercent = options.hastyPercent;
     this.gateways = gateways;
-    this.origin = origin;
+    this.origin = history.origin();
     this.collectors =
         shard.partOf(fleet.farms()).stream()
-            .map(farm -> new Collector(farm, fleet.tables(), gateways, origin, acknowledged))
+            .map(farm -> collector(farm, origin, history.progressOf(farm)))
             .toList();
     this.byTenant = collectors.stream().collect(groupingBy(each -> each.farm().tenant()));
+  }
+
+  Collector collector(Farm farm, long firstBatch, FleetResult.Progress progress) {
+    return new Collector(
+        farm,
+        fleet.tables(),
+        gateways,
+        manners(Manners.PATIENT, farm.seed()),
+        firstBatch,
+        progress);
+  }
+
+  private Manners manners(Manners usual, long client) {
+    return Hashes.below(100, client, -4) < hastyPercent ? usual.hasty() : usual;
   }
 
   List<Collector> collectorsOf(Tenant tenant) {
@@ -70,12 +95,33 @@ final class Load implements AutoCloseable {
     return farms.get((int) Math.pow(farms.size() + 1, random.nextDouble()) - 1);
   }
 
-  /** Sends a query about some farms, records its time under a kind, and checks its answer. */
+  /**
+   * Sends a query about some farms, records its time under a kind, and checks its answer. One in
+   * five is retried for two minutes, and the others are abandoned after 5 s.
+   */
   Task query(String kind, Query query, List<Collector> farms, long due) {
     return () -> {
       var question = new Question(this, query, farms.getFirst().farm().tenant(), farms);
-      Reply reply = gateways.send(question.request());
-      measurements.record(kind, farms, due, Clock.now());
+      boolean fickle = Hashes.below(5, due, -5) > 0 || !patientQueries.tryAcquire();
+      Timeline timeline = measurements.timeline;
+      timeline.add(due, Count.WAITING, 1);
+      Reply reply;
+      try {
+        reply =
+            gateways.send(
+                question.request(), manners(fickle ? Manners.FICKLE : Manners.PATIENT, due));
+      } catch (GaveUpException gaveUp) {
+        timeline.add(Clock.now(), Count.GIVEN_UP, 1);
+        if (fickle) {
+          return;
+        }
+        throw gaveUp;
+      } finally {
+        measurements.record(kind, farms, due, Clock.now());
+        timeline.add(due, Count.WAITING, -1);
+        patientQueries.release(fickle ? 0 : 1);
+      }
+      timeline.add(Clock.now(), Count.QUERIES, 1);
       question.check(reply);
     };
   }
@@ -105,22 +151,18 @@ final class Load implements AutoCloseable {
    * is told when it should have started.
    */
   void startAtRate(double perSecond, SplittableRandom random, LongFunction<Task> next) {
-    if (perSecond <= 0) {
-      return;
+    if (perSecond > 0) {
+      startAtRate(() -> perSecond, random, next);
     }
-    var unfinished = new Semaphore((int) (100 + 30 * perSecond));
+  }
+
+  /** As above, at a rate that may change. */
+  void startAtRate(DoubleSupplier perSecond, SplittableRandom random, LongFunction<Task> next) {
     start(() -> {
       long due = Clock.now();
-      while (awaitUnlessStopping(due += (long) (random.nextExponential() * 1e6 / perSecond))) {
-        Task task = next.apply(due);
-        unfinished.acquireUninterruptibly();
-        start(() -> {
-          try {
-            task.run();
-          } finally {
-            unfinished.release();
-          }
-        });
+      while (awaitUnlessStopping(
+          due += (long) (random.nextExponential() * 1e6 / perSecond.getAsDouble()))) {
+        start(next.apply(due));
       }
     });
   }
@@ -131,6 +173,10 @@ final class Load implements AutoCloseable {
       Clock.sleepUntil(Math.min(time, Clock.now() + Clock.SECOND));
     }
     return !stopping;
+  }
+
+  boolean isStopping() {
+    return stopping;
   }
 
   void stop() {

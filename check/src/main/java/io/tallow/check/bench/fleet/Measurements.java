@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Latencies, counts and problems of a run. Thread-safe. */
 final class Measurements {
@@ -25,13 +26,17 @@ final class Measurements {
       long start, long end, Predicate<Collector> isHit, String hit, String spared) {}
 
   private final Map<String, Histogram> latencies = new ConcurrentHashMap<>();
-  final Turmoil turmoil = new Turmoil();
+  final Timeline timeline;
 
   private final LongAdder checkedAnswers = new LongAdder();
   private final Map<Problem, Long> problemCounts = new ConcurrentHashMap<>();
   private final Map<Problem, List<String>> problems = new ConcurrentHashMap<>();
   private volatile long recordFrom = Long.MAX_VALUE;
   private volatile Phase phase = new Phase(0, 0, _ -> false, "", "");
+
+  Measurements(int calmMillis) {
+    timeline = new Timeline(calmMillis);
+  }
 
   /** Ends the warm-up. */
   void startRecording() {
@@ -49,10 +54,10 @@ final class Measurements {
 
   /** Records a request that concerned these farms, from when it should have been sent. */
   void record(String kind, List<Collector> farms, long due, long answered) {
+    timeline.record(due, answered);
     if (due < recordFrom) {
       return;
     }
-    turmoil.record(due, answered);
     Phase current = phase;
     String name = kind;
     if (answered >= current.start && due < current.end) {
@@ -92,6 +97,18 @@ final class Measurements {
 
   Map<Problem, List<String>> problems() {
     return Map.copyOf(problems);
+  }
+
+  /** Of all kinds of request in the phase of this name, or with none in the steady state. */
+  double p99Millis(@Nullable String phaseName) {
+    var all = new Histogram(2);
+    latencies()
+        .forEach((name, times) -> {
+          if (phaseName == null ? !name.contains(",") : name.endsWith(", " + phaseName)) {
+            all.add(times);
+          }
+        });
+    return all.getValueAtPercentile(99) / 1e3;
   }
 
   /** In microseconds. */

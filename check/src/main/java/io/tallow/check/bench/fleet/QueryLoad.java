@@ -19,6 +19,7 @@ final class QueryLoad {
   private final Load load;
   private final SplittableRandom random;
   private final Table live;
+  private volatile double multiple = 1;
 
   QueryLoad(Load load, SplittableRandom random) {
     this.load = load;
@@ -27,17 +28,24 @@ final class QueryLoad {
   }
 
   void start(double referenceRate) {
-    load.startAtRate(load.shareOf(referenceRate), random, this::next);
+    if (referenceRate > 0) {
+      load.startAtRate(() -> multiple * load.shareOf(referenceRate), random, this::next);
+    }
+  }
+
+  void multiplyBy(double factor) {
+    multiple = factor;
   }
 
   /** Checks every table of every farm over the whole history, and all fields of one turbine. */
-  void audit(long lastBatch) throws IOException {
-    var history = new Window(load.origin, lastBatch + 1);
-    var recent = new Window(Math.max(load.origin, lastBatch - 2 * MINUTE), lastBatch + 1);
+  void audit(List<Collector> collectors) throws IOException {
     Parallel.forEach(
-        load.collectors,
+        collectors.stream().filter(each -> each.sent() >= each.origin()).toList(),
         24,
         collector -> {
+          var history = new Window(collector.origin(), collector.sent() + 1);
+          var recent =
+              new Window(Math.max(history.from(), history.to() - 2 * MINUTE), history.to());
           Farm farm = collector.farm();
           for (Table table : load.fleet.tables()) {
             for (Query query :

@@ -39,6 +39,9 @@ public final class ReportCommand implements Callable<Integer> {
               + " the kind, and optionally the number of storage nodes lost and a remark.")
   private @Nullable Path faultFile;
 
+  @Option(names = "--timeline", description = "Print each second's figures first.")
+  private boolean timeline;
+
   @Override
   public Integer call() throws IOException {
     var results = new ArrayList<FleetResult>();
@@ -46,7 +49,11 @@ public final class ReportCommand implements Callable<Integer> {
       results.add(FleetResult.read(file));
     }
     var report = new FleetReport(results, faultFile == null ? List.of() : readFaults(faultFile));
-    report.print(new PrintWriter(System.out, true, UTF_8));
+    var out = new PrintWriter(System.out, true, UTF_8);
+    if (timeline) {
+      report.printTimeline(out);
+    }
+    report.print(out);
     return report.passed() ? 0 : 1;
   }
 

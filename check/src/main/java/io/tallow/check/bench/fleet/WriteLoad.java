@@ -3,25 +3,37 @@ package io.tallow.check.bench.fleet;
 import static java.util.stream.Collectors.toSet;
 
 import io.tallow.check.bench.data.Hashes;
+import io.tallow.check.bench.fleet.Timeline.Count;
 import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.GaveUpException;
 import io.tallow.check.bench.load.Request;
 import io.tallow.client.Parallel;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Drives the collectors: first through the history, then one batch a second. */
 final class WriteLoad {
+  static final String BESIDE_BACKLOG = "other tenants during the backlog";
   private static final int BACKLOG_SECONDS = 30 * 60;
 
   private final Load load;
   private final Set<Collector> offline = ConcurrentHashMap.newKeySet();
   private final List<Future<?>> running = new CopyOnWriteArrayList<>();
-  private volatile long lastBatch = Long.MAX_VALUE;
+
+  /** The collectors that are live, and the batch with which each is to end. */
+  private final Map<Collector, Long> lastBatches = new ConcurrentHashMap<>();
+
+  private final List<Collector> twins = new ArrayList<>();
+  private int liveTwins;
 
   /** With {@code backlog}, a tenth of the farms lost their connection half an hour ago. */
   WriteLoad(Load load, boolean backlog) {
@@ -47,7 +59,7 @@ final class WriteLoad {
 
   /** Sends the history in slices of time, until it has caught up with the clock. */
   void preload(int connections, LongConsumer secondsLeft) throws IOException {
-    long reached = load.collectors.getFirst().acknowledged();
+    long reached = load.collectors.stream().mapToLong(Collector::acknowledged).min().orElseThrow();
     long lastShortfall = Long.MAX_VALUE;
     long disconnected = Clock.second() - BACKLOG_SECONDS;
     for (long shortfall; (shortfall = Clock.second() - reached) > 2; lastShortfall = shortfall) {
@@ -76,7 +88,7 @@ final class WriteLoad {
     load.measurements.beginPhase(
         each -> tenants.contains(each.farm().tenant()),
         "tenants sending a backlog",
-        "other tenants during the backlog");
+        BESIDE_BACKLOG);
     long start = Clock.now();
     Parallel.forEach(
         returning,
@@ -91,16 +103,57 @@ final class WriteLoad {
     return Clock.secondsSince(start);
   }
 
-  /** Brings every collector to the same batch, and returns it. */
-  long finish() throws IOException {
-    lastBatch = Clock.second() + 1;
+  /** Adds twins of farms until the load is this multiple. */
+  void raiseTo(double multiple) {
+    int farms = load.collectors.size();
+    long first = Clock.second() + 1;
+    for (; liveTwins < Math.round((multiple - 1) * farms); liveTwins++) {
+      // A prime stride spreads a part of the twins over all tenants.
+      Farm farm = load.collectors.get((int) (liveTwins * 1_000_003L % farms)).farm();
+      Collector twin =
+          load.collector(
+              farm.twin(first * 100 + liveTwins / farms),
+              first,
+              FleetResult.Progress.before(first));
+      twins.add(twin);
+      start(twin);
+    }
+  }
+
+  /** The twins make no more batches, and send those that they have buffered. */
+  void endTwins() {
+    twins.forEach(twin -> lastBatches.merge(twin, twin.newestDueBatch(), Math::min));
+    liveTwins = 0;
+  }
+
+  List<Collector> everyCollector() {
+    return Stream.concat(load.collectors.stream(), twins.stream()).toList();
+  }
+
+  /** How many live collectors have a batch that is overdue by so many microseconds. */
+  long behindBy(long micros) {
+    long time = Clock.now() - micros;
+    return nextDueTimes().filter(due -> due <= time).count();
+  }
+
+  /** When the first batch that each live collector has not had acknowledged was or is due. */
+  LongStream nextDueTimes() {
+    return lastBatches.entrySet().stream()
+        .filter(each -> each.getKey().acknowledged() < each.getValue())
+        .mapToLong(each -> each.getKey().dueTime(each.getKey().acknowledged() + 1));
+  }
+
+  /** Lets every collector send what it has, unless it gives up. */
+  void finish() throws IOException {
+    long last = Clock.second() + 1;
+    lastBatches.replaceAll((_, planned) -> Math.min(planned, last));
     for (Future<?> collector : running) {
       Parallel.join(collector);
     }
-    return lastBatch;
   }
 
   private void start(Collector collector) {
+    lastBatches.put(collector, Long.MAX_VALUE);
     running.add(load.start(() -> collect(collector)));
   }
 
@@ -118,13 +171,24 @@ final class WriteLoad {
   }
 
   private void collect(Collector collector) throws IOException {
-    for (long next; (next = collector.acknowledged() + 1) <= lastBatch; ) {
-      if (collector.newestDueBatch() > next) {
-        collector.sendUpTo(Math.min(lastBatch, collector.newestDueBatch()));
-      } else {
-        sendWhenDue(collector, next);
+    for (long next, last;
+        (next = collector.acknowledged() + 1)
+            <= (last = lastBatches.getOrDefault(collector, 0L)); ) {
+      try {
+        if (collector.newestDueBatch() > next) {
+          collector.sendUpTo(Math.min(last, collector.newestDueBatch()));
+        } else {
+          sendWhenDue(collector, next);
+        }
+      } catch (GaveUpException gaveUp) {
+        // That fails the run, but a real collector keeps its rows and goes on.
+        load.measurements.problem(gaveUp);
+        if (load.isStopping()) {
+          return;
+        }
       }
       long answered = Clock.now();
+      load.measurements.timeline.add(answered, Count.WRITES, collector.acknowledged() + 1 - next);
       for (long batch = next; batch <= collector.acknowledged(); batch++) {
         load.measurements.record(
             Measurements.WRITE, List.of(collector), collector.dueTime(batch), answered);

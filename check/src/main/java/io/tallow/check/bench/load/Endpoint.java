@@ -7,16 +7,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpHeaders;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -37,12 +41,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Endpoint implements AutoCloseable {
   public static final String REGIONS_HEADER = "Tallow-Regions";
+  static final String RETRY_HEADER = "Retry-After";
 
   private static final Http1Config CONFIG = Http1Config.custom().setBufferSize(1 << 14).build();
   private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
   private static final int FIRST_BUFFER_BYTES = 4 << 10;
   private static final int LARGEST_SPARE_BYTES = 4 << 20;
   private static final Queue<byte[]> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
+
+  private static final ScheduledThreadPoolExecutor ALARMS =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().factory());
+
+  static {
+    ALARMS.setRemoveOnCancelPolicy(true);
+  }
 
   private final URI url;
   private final int timeoutMillis;
@@ -73,41 +85,60 @@ public final class Endpoint implements AutoCloseable {
   }
 
   public Reply post(Request request) throws IOException {
+    return post(request, timeoutMillis);
+  }
+
+  /** Gives up after the usual time-out, or after this one if it is shorter. */
+  Reply post(Request request, long mostMillis) throws IOException {
     var message = new BasicClassicHttpRequest("POST", request.target);
     request.headers.forEach(message::addHeader);
     message.addHeader("Content-Length", request.length);
     message.setEntity(new ByteArrayEntity(request.body, 0, request.length, null));
-    return send(message);
+    return send(message, Math.clamp(mostMillis, 1, timeoutMillis));
   }
 
   public Reply get(String target) throws IOException {
-    return send(new BasicClassicHttpRequest("GET", target));
+    return send(new BasicClassicHttpRequest("GET", target), timeoutMillis);
   }
 
-  private Reply send(BasicClassicHttpRequest message) throws IOException {
+  private Reply send(BasicClassicHttpRequest message, int millis) throws IOException {
     message.addHeader("Host", url.getAuthority());
     if (token != null) {
       message.addHeader("Authorization", "Bearer " + token);
     }
     DefaultBHttpClientConnection reused = idle.pollFirst();
-    DefaultBHttpClientConnection connection = reused != null ? reused : connect();
+    DefaultBHttpClientConnection connection = reused != null ? reused : connect(millis);
+    // A socket's time-out covers neither sending nor a reply that trickles in.
+    Future<?> alarm =
+        ALARMS.schedule(
+            () -> Thread.startVirtualThread(() -> connection.close(CloseMode.IMMEDIATE)),
+            millis,
+            TimeUnit.MILLISECONDS);
     try {
       ClassicHttpResponse response =
           EXECUTOR.execute(message, connection, HttpCoreContext.create());
       Reply reply = read(response);
+      if (!alarm.cancel(false)) {
+        return reply;
+      }
       if (response.containsHeader("Connection")
           && response.getFirstHeader("Connection").getValue().equalsIgnoreCase("close")) {
         connection.close(CloseMode.IMMEDIATE);
-        // It may be about to stop, which would leave the idle connections dead.
-        close();
-        onFarewell.run();
+        if (!reply.retryable()) {
+          // It may be about to stop, which would leave the idle connections dead.
+          close();
+          onFarewell.run();
+        }
       } else {
         idle.addFirst(connection);
       }
       return reply;
     } catch (IOException | HttpException failure) {
-      // The server has probably gone, and taken the idle connections with it.
       connection.close(CloseMode.IMMEDIATE);
+      if (!alarm.cancel(false) || failure instanceof SocketTimeoutException) {
+        throw new IOException("no reply from " + url + ": timed out", failure);
+      }
+      // The server has probably gone, and taken the idle connections with it.
       close();
       throw new IOException("no reply from " + url + ": " + failure.getMessage(), failure);
     }
@@ -116,9 +147,13 @@ public final class Endpoint implements AutoCloseable {
   private static Reply read(ClassicHttpResponse response) throws IOException {
     byte[] body =
         response.getEntity() == null ? new byte[0] : readAll(response.getEntity().getContent());
-    Header regions = response.getFirstHeader(REGIONS_HEADER);
-    Map<String, List<String>> kept =
-        regions == null ? Map.of() : Map.of(REGIONS_HEADER, List.of(regions.getValue()));
+    var kept = new HashMap<String, List<String>>();
+    for (String name : List.of(REGIONS_HEADER, RETRY_HEADER)) {
+      Header header = response.getFirstHeader(name);
+      if (header != null) {
+        kept.put(name, List.of(header.getValue()));
+      }
+    }
     return new Reply(response.getCode(), HttpHeaders.of(kept, (_, _) -> true), body);
   }
 
@@ -140,12 +175,12 @@ public final class Endpoint implements AutoCloseable {
     return body;
   }
 
-  private DefaultBHttpClientConnection connect() throws IOException {
+  private DefaultBHttpClientConnection connect(int millis) throws IOException {
     var socket = new Socket();
     try {
       socket.setTcpNoDelay(true);
       socket.setSoTimeout(timeoutMillis);
-      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), timeoutMillis);
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), millis);
       var connection = new DefaultBHttpClientConnection(CONFIG);
       connection.bind(
           tls != null && url.getScheme().equals("https") ? secure(socket, tls) : socket);

@@ -15,23 +15,23 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All of a cluster's gateways, used as a client would: it retries, and avoids silent ones. */
 public final class Gateways implements AutoCloseable {
-  private static final long PATIENCE = 120 * Clock.SECOND;
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-
-  /** What a 503 asks for in Retry-After. */
-  private static final Duration REFUSAL_PAUSE = Duration.ofSeconds(1);
+  private static final Pattern NUMBERS = Pattern.compile("(?<=[ :-])(?<!HTTP )\\d+\\b");
+  private static final long HEALTH_CHECK_GAP = 50_000;
 
   private static final Duration DOUBT_AFTER = Duration.ofMillis(150);
   private static final int MOST_COPIES = 4;
 
   private final List<Gateway> gateways;
   private final Map<String, Long> retries = new ConcurrentHashMap<>();
+  private final LongAdder refusals = new LongAdder();
 
   public Gateways(List<Endpoint> endpoints) {
     this.gateways = endpoints.stream().map(Gateway::new).toList();
@@ -42,18 +42,27 @@ public final class Gateways implements AutoCloseable {
     return retries.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /** How many of those met a 503. */
+  public long refusals() {
+    return refusals.sum();
+  }
+
   /** How often each failure, with its numbers left out, made a client try again. */
   public Map<String, Long> retriesByCause() {
     return Map.copyOf(retries);
   }
 
   /** Returns the first reply that is not temporary. Prefers the gateway that the lane picks. */
-  public Reply send(int lane, Request request) throws IOException {
-    return send(lane, request, _ -> {});
+  public Reply send(int lane, Request request, Manners manners) throws IOException {
+    return send(lane, request, manners, _ -> {});
+  }
+
+  public Reply send(Request request, Manners manners) throws IOException {
+    return send(randomLane(), request, manners);
   }
 
   public Reply send(Request request) throws IOException {
-    return send(randomLane(), request);
+    return send(request, Manners.PATIENT);
   }
 
   /**
@@ -90,36 +99,40 @@ public final class Gateways implements AutoCloseable {
     gateways.forEach(gateway -> gateway.endpoint.close());
   }
 
-  private Reply send(int lane, Request request, Consumer<Gateway> onTry) throws IOException {
-    long deadline = Clock.now() + PATIENCE;
-    for (int attempt = 0; ; attempt++) {
+  private Reply send(int lane, Request request, Manners manners, Consumer<Gateway> onTry)
+      throws IOException {
+    long deadline = Clock.now() + manners.patience();
+    for (int attempt = 0, unanswered = 0; ; attempt++) {
       Gateway gateway = choose(lane + attempt);
       onTry.accept(gateway);
       String failure;
-      Duration pause = RETRY_PAUSE;
+      long pause;
       try {
-        Reply reply = gateway.endpoint.post(request);
+        Reply reply = gateway.endpoint.post(request, Math.ceilDiv(deadline - Clock.now(), 1000));
         if (!reply.retryable()) {
           return reply;
         }
+        refusals.increment();
         failure = reply.toString();
-        pause = REFUSAL_PAUSE;
+        pause = manners.pauseAfterRefusal(reply);
       } catch (IOException lost) {
         gateway.avoid();
         failure = String.valueOf(lost.getMessage());
+        pause = manners.pauseAfterNoReply(++unanswered);
       }
-      retries.merge(failure.replaceAll("(?<=[ :-])(?<!HTTP )\\d+\\b", "N"), 1L, Long::sum);
-      if (Clock.now() > deadline) {
-        throw new GaveUpException("gave up after " + PATIENCE / Clock.SECOND + " s: " + failure);
+      retries.merge(NUMBERS.matcher(failure).replaceAll("N"), 1L, Long::sum);
+      Clock.sleepUntil(Math.min(deadline, Clock.now() + pause));
+      if (Clock.now() >= deadline) {
+        throw new GaveUpException(
+            "gave up after " + manners.patience() / Clock.SECOND + " s: " + failure);
       }
-      Pause.sleep(attempt == 0 ? Duration.ZERO : pause);
     }
   }
 
   private void complete(
       CompletableFuture<Reply> first, Request request, AtomicReference<@Nullable Gateway> asked) {
     try {
-      first.complete(send(randomLane(), request, asked::set));
+      first.complete(send(randomLane(), request, Manners.PROBE, asked::set));
     } catch (IOException failure) {
       first.completeExceptionally(failure);
     }
@@ -154,6 +167,7 @@ public final class Gateways implements AutoCloseable {
   private static final class Gateway {
     private final Endpoint endpoint;
     private volatile boolean avoided;
+    private volatile long checked;
     private CompletableFuture<Boolean> ping = CompletableFuture.completedFuture(true);
 
     Gateway(Endpoint endpoint) {
@@ -166,7 +180,8 @@ public final class Gateways implements AutoCloseable {
     }
 
     boolean isUsable() {
-      if (avoided) {
+      if (avoided && Clock.now() - checked > HEALTH_CHECK_GAP) {
+        checked = Clock.now();
         ping();
       }
       return !avoided;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FleetReportTest {
   @Test
   void manyTimeOutsDoNotHideAWrongAnswer(@TempDir Path folder) throws IOException {
-    var measured = new Measurements();
+    var measured = new Measurements(100);
     for (int request = 0; request < 25; request++) {
       measured.problem(new GaveUpException("no reply"));
     }
@@ -54,10 +54,10 @@ class FleetReportTest {
   @Test
   void aFaultMadeFromOutsideGetsTheLatenciesOfAllGenerators(@TempDir Path folder)
       throws IOException {
-    var fast = new Measurements();
-    var slow = new Measurements();
-    fast.turmoil.record(16 * SECOND, 16 * SECOND + 1000);
-    slow.turmoil.record(12 * SECOND, 12 * SECOND + 250_000);
+    var fast = new Measurements(100);
+    var slow = new Measurements(100);
+    fast.timeline.record(16 * SECOND, 16 * SECOND + 1000);
+    slow.timeline.record(12 * SECOND, 12 * SECOND + 250_000);
     Path saved = folder.resolve("result.json");
     resultOf(slow).write(saved);
 
@@ -71,8 +71,8 @@ class FleetReportTest {
 
   private static FleetResult resultOf(Measurements measured) {
     return new FleetResult(
-        new FleetResult.History("fleet", 0, 0),
-        new FleetResult.Steady(1, 0, 0, Map.of()),
+        new FleetResult.History("fleet", 0, Map.of()),
+        new FleetResult.Steady(0, 1, 1, 0, 0, Map.of()),
         Map.of(),
         0,
         Map.of(),
@@ -81,7 +81,9 @@ class FleetReportTest {
         List.of(),
         List.of(),
         List.of(),
-        measured.turmoil.pack(),
+        measured.timeline.pack(),
+        100,
+        List.of(),
         0);
   }
 }

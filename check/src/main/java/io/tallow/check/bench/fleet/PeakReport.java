@@ -1,0 +1,81 @@
+package io.tallow.check.bench.fleet;
+
+import static io.tallow.check.bench.load.TextTable.format;
+
+import io.tallow.check.bench.fleet.FleetResult.Episode;
+import io.tallow.check.bench.fleet.FleetResult.Failover;
+import io.tallow.check.bench.fleet.FleetResult.Fault;
+import io.tallow.check.bench.fleet.FleetResult.Round;
+import io.tallow.check.bench.fleet.Timeline.Count;
+import io.tallow.check.bench.load.Clock;
+import io.tallow.check.bench.load.TextTable;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The figures of each episode: how the cluster came back, and whether it stayed so. */
+record PeakReport(
+    Timeline timeline, List<Fault> faults, List<Round> rounds, List<Failover> needless) {
+  private static final List<String> HEADINGS =
+      List.of(
+          "At peak",
+          "Began",
+          "Blind, s",
+          "Calm after, s",
+          "Calm lasted, s",
+          "Calm since, %",
+          "Longest wait, s",
+          "Busy cores",
+          "Generator's, most",
+          "False failovers",
+          "Remark");
+
+  /** It became calm, and was calm again after any lapse. */
+  boolean recovered(Episode episode) {
+    long lastSeconds = episode.end() - (2 * Timeline.CALM_SECONDS + 1) * Clock.SECOND;
+    return timeline.calm(Math.max(episode.since(), lastSeconds), episode.end()).isPresent();
+  }
+
+  TextTable table(List<Episode> episodes) {
+    var table = new TextTable(HEADINGS.toArray());
+    episodes.forEach(episode -> table.add(figures(episode).toArray()));
+    return table;
+  }
+
+  String line(Episode episode) {
+    List<Object> figures = figures(episode);
+    return IntStream.range(0, figures.size())
+        .mapToObj(index -> HEADINGS.get(index) + ": " + format(figures.get(index)))
+        .collect(Collectors.joining("; "));
+  }
+
+  private List<Object> figures(Episode episode) {
+    long start = episode.start();
+    long end = episode.end();
+    OptionalLong calm = timeline.calm(episode.since(), end);
+    long calmFrom = calm.orElse(end);
+    OptionalLong lapse = timeline.lapse(calmFrom, end);
+    long lasted = (lapse.orElse(end) - calmFrom) / Clock.SECOND;
+    return List.of(
+        episode.kind(),
+        Timeline.clockTime(start),
+        faults.stream()
+            .filter(fault -> start <= fault.start() && fault.start() < end)
+            .mapToDouble(fault -> BlindTime.of(fault, rounds))
+            .max()
+            .orElse(Double.NaN),
+        calm.isPresent()
+            ? (calmFrom - episode.since()) / 1e6
+            : "NEVER (" + (end - episode.since()) / Clock.SECOND + ")",
+        calm.isEmpty()
+            ? "-"
+            : lasted + (lapse.isEmpty() ? "+" : recovered(episode) ? "" : ", RELAPSED"),
+        100 * timeline.calmShare(calmFrom, end),
+        timeline.percentileMillis(100, start, end) / 1e3,
+        timeline.rate(Count.NODE_MICROS, episode.since(), end) / 1e6,
+        timeline.most(Count.GENERATOR_MICROS, start, end) / 1e6,
+        needless.stream().filter(each -> start <= each.start() && each.start() < end).count(),
+        episode.remark());
+  }
+}

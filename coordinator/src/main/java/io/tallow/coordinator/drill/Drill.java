@@ -3,11 +3,8 @@ package io.tallow.coordinator.drill;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.consensus.Consensus;
-import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.Committed;
-import io.tallow.coordinator.replica.Entry;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
@@ -15,7 +12,6 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.wire.Address;
-import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -57,7 +53,7 @@ public final class Drill {
         new Leader(
             new Environment(loop, nodes, volume),
             config,
-            new InstantLog(),
+            new InstantLog(loop, committed, this::leader),
             1,
             committed,
             new Committed(committed.snapshot()),
@@ -87,6 +83,10 @@ public final class Drill {
         .thenApply(
             _ -> committed.cluster().regions().all().stream().filter(r -> r.epoch() > 1).count())
         .whenComplete((_, _) -> leader.stop());
+  }
+
+  private Leader leader() {
+    return leader;
   }
 
   private CompletableFuture<?> startStorage(int host) {
@@ -131,33 +131,5 @@ public final class Drill {
   private static NodeIdentity identity(Role role, int host) {
     String name = role + "-" + host;
     return new NodeIdentity(name, role, "host-" + host, new Address(name, 0), PaperNodes.BOOT_ID);
-  }
-
-  private final class InstantLog implements Consensus {
-    @Override
-    public CompletableFuture<Void> propose(long term, byte[] bytes) {
-      return CompletableFuture.runAsync(
-          () -> {
-            Entry entry = Codec.decode(bytes, Entry.class);
-            if (committed.apply(entry, leader::touched)) {
-              leader.applied(entry);
-            }
-          },
-          loop);
-    }
-
-    @Override
-    public List<Member> members() {
-      return List.of();
-    }
-
-    @Override
-    public void start(Replica replica) {}
-
-    @Override
-    public void handOver(String member) {}
-
-    @Override
-    public void close() {}
   }
 }

@@ -68,6 +68,7 @@ public final class StorageNode {
                 () -> config.unflushedLimit() * 3 / 4 - engine.unflushedBytes()),
             new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
+    presence.reportRackLater(config.identity());
   }
 
   /** Call it on the loop. */

@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import io.tallow.model.KeyRange;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ public final class Reports {
       long silentMillis,
       int missingCopies,
       String health,
-      @Nullable String doubt) {}
+      @Nullable String doubt,
+      @Since(value = 3, hint = true) @Nullable String rack) {}
 
   public record Regions(List<Region> regions) implements SharedReply {}
 

@@ -139,6 +139,7 @@ final class ClusterFolder {
                           node.name(),
                           node.role(),
                           node.host(),
+                          node.rack(),
                           node.pid(),
                           data(node).toString(),
                           node.port(),

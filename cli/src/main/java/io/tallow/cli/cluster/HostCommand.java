@@ -139,6 +139,7 @@ public final class HostCommand implements Callable<Integer> {
     grow(planner, NodeKind.GATEWAY, gateways, existing.isEmpty() ? 1 : 0);
     grow(planner, NodeKind.DISK, disks, existing.isEmpty() ? 1 : 0);
     grow(planner, NodeKind.STORAGE, storage, existing.isEmpty() ? standardStorage : 0);
+    planner.setRacks(_ -> network.rack());
     List<Member> nodes = planner.nodes();
     Planner.checkPortsAreFree(nodes.subList(existing.size(), nodes.size()), network.listen());
     long memory = Objects.requireNonNullElse(memoryMegabytes, JvmSizing.machineMegabytes() * 3 / 4);

@@ -4,6 +4,7 @@ import io.tallow.cli.server.NodeKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a folder.
@@ -13,9 +14,20 @@ import java.util.Optional;
  * @param command how that process was started
  */
 record Member(
-    String name, String role, String host, long pid, String dir, int port, List<String> command) {
+    String name,
+    String role,
+    String host,
+    @Nullable String rack,
+    long pid,
+    String dir,
+    int port,
+    List<String> command) {
   NodeKind kind() {
     return NodeKind.valueOf(role.toUpperCase(Locale.ROOT));
+  }
+
+  Member inRack(@Nullable String label) {
+    return new Member(name, role, host, label, pid, dir, port, command);
   }
 
   /** Returns its process. Ids are reused, and the dead linger, so the command line is compared. */

@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.common.ConfigFile;
+import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.client.Pause;
@@ -30,7 +31,8 @@ final class NodeLauncher {
   private static final String DETACH = "set -m; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
   private static final List<String> OPTION_VARIABLES =
-      Stream.concat(Stream.of(ConfigFile.OPTION), SharedOptions.names().stream())
+      Stream.concat(
+              Stream.of(ConfigFile.OPTION, NetworkOptions.RACK), SharedOptions.names().stream())
           .map(ConfigFile::variable)
           .toList();
 
@@ -53,7 +55,14 @@ final class NodeLauncher {
     long pid = start(builder);
     var started =
         new Member(
-            node.name(), node.role(), node.host(), pid, folder.toString(), node.port(), command);
+            node.name(),
+            node.role(),
+            node.host(),
+            node.rack(),
+            pid,
+            folder.toString(),
+            node.port(),
+            command);
     Pause.until(
         node.name() + " to show its command line",
         Duration.ofSeconds(30),
@@ -92,6 +101,9 @@ final class NodeLauncher {
                 + layout.coordinators().stream()
                     .map(Address::toString)
                     .collect(Collectors.joining(","))));
+    if (node.rack() != null) {
+      arguments.add(NetworkOptions.RACK + "=" + node.rack());
+    }
     arguments.addAll(layout.options());
     return arguments;
   }

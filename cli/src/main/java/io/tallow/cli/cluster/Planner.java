@@ -8,7 +8,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gives new nodes their names and ports, and leaves those of existing nodes as they are. */
 final class Planner {
@@ -58,8 +60,13 @@ final class Planner {
     }
   }
 
+  /** A node that is running takes its label at its next start. */
+  void setRacks(Function<Member, @Nullable String> rack) {
+    nodes.replaceAll(node -> node.inRack(rack.apply(node)));
+  }
+
   void add(String name, NodeKind kind, String host, int port) {
-    nodes.add(new Member(name, kind.toString(), host, 0, "", port, List.of()));
+    nodes.add(new Member(name, kind.toString(), host, null, 0, "", port, List.of()));
   }
 
   /** Ports are stored with the data, so a clash has to be found before they are. */

@@ -7,7 +7,9 @@ import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -59,6 +61,12 @@ final class UpCommand implements Callable<Integer> {
       description =
           "Host labels to spread the nodes over. Default: one per disk node, and at least 3.")
   @Nullable Integer hosts;
+
+  @Option(
+      names = "--racks",
+      paramLabel = "N",
+      description = "Rack labels to spread the hosts over. Default: none.")
+  @Nullable Integer racks;
 
   @Option(
       names = "--port",
@@ -143,11 +151,12 @@ final class UpCommand implements Callable<Integer> {
         : coordinatorCount != planner.count(NodeKind.COORDINATOR)) {
       throw new IllegalArgumentException("--coordinators must be 1 or 3, and cannot change later");
     }
-    IntFunction<String> host = index -> "host-" + (index % hostCount + 1);
+    IntFunction<String> host = index -> hostName(index % hostCount);
     planner.grow(NodeKind.GATEWAY, wanted(planner, NodeKind.GATEWAY, gateways, 1), "", host);
     planner.grow(NodeKind.COORDINATOR, coordinatorCount, "", host);
     planner.grow(NodeKind.DISK, diskCount, "", host);
     planner.grow(NodeKind.STORAGE, wanted(planner, NodeKind.STORAGE, storage, 3), "", host);
+    spreadOverRacks(planner, existing, hostCount);
     List<Member> nodes = planner.nodes();
 
     int mostCopies = hostsOf(nodes.stream().filter(node -> node.kind() == NodeKind.DISK).toList());
@@ -171,6 +180,23 @@ final class UpCommand implements Callable<Integer> {
             ? memoryMegabytes
             : current.map(Layout::memoryMegabytes).orElse(JvmSizing.machineMegabytes() / 2),
         merged.arguments());
+  }
+
+  private void spreadOverRacks(Planner planner, List<Member> existing, int hostCount) {
+    long present = existing.stream().map(Member::rack).filter(Objects::nonNull).distinct().count();
+    long count = racks == null ? present : racks;
+    if (racks != null && (racks < 0 || racks > hostCount)) {
+      throw new IllegalArgumentException("--racks must be from 0 to the " + hostCount + " hosts");
+    }
+    Map<String, String> byHost = new HashMap<>();
+    for (int index = 0; count > 0 && index < Math.max(hostCount, hostsOf(existing)); index++) {
+      byHost.put(hostName(index), "rack-" + (index % count + 1));
+    }
+    planner.setRacks(node -> byHost.get(node.host()));
+  }
+
+  private static String hostName(int index) {
+    return "host-" + (index + 1);
   }
 
   private static int wanted(Planner planner, NodeKind kind, @Nullable Integer given, int standard) {

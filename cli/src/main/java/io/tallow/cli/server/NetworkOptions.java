@@ -7,11 +7,25 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** Where a machine's nodes listen, and where they find the coordinators. */
 public final class NetworkOptions {
   public static final String LOOPBACK = "127.0.0.1";
+  public static final String RACK = "--rack";
+
+  /** An unset variable in a script would otherwise put all hosts in one nameless rack. */
+  static final class ToRack implements ITypeConverter<String> {
+    @Override
+    public String convert(String name) {
+      if (name.isBlank()) {
+        throw new TypeConversionException("a rack needs a name");
+      }
+      return name.strip();
+    }
+  }
 
   @Option(
       names = "--address",
@@ -41,6 +55,14 @@ public final class NetworkOptions {
   @Nullable String host;
 
   @Option(
+      names = RACK,
+      paramLabel = "NAME",
+      converter = ToRack.class,
+      description =
+          "The hosts that may fail together. With three racks or more, no two copies share one.")
+  @Nullable String rack;
+
+  @Option(
       names = "--coordinators",
       paramLabel = "HOST:PORT",
       split = ",",
@@ -58,6 +80,10 @@ public final class NetworkOptions {
 
   public String host() {
     return Objects.requireNonNullElse(host, address);
+  }
+
+  public @Nullable String rack() {
+    return rack;
   }
 
   /** A machine often resolves its own name to loopback, where nobody else would reach it. */

@@ -129,7 +129,12 @@ final class NodeProcess {
 
   private NodeIdentity identity(String nodeName, Role role, Address address) {
     return new NodeIdentity(
-        nodeName, role, options.network.host(), address, new SecureRandom().nextLong());
+        nodeName,
+        role,
+        options.network.host(),
+        address,
+        new SecureRandom().nextLong(),
+        options.network.rack());
   }
 
   /** These are stored with the data, and leave room for the coordinator's second address. */

@@ -207,9 +207,7 @@ public final class Prober {
     if (node.role() == Role.STORAGE) {
       gone(node);
     } else {
-      listener.restarted(
-          new NodeIdentity(
-              known.name(), known.role(), known.host(), known.address(), reply.bootId()));
+      listener.restarted(known.withBootId(reply.bootId()));
     }
     return false;
   }

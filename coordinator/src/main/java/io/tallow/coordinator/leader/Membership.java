@@ -16,6 +16,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -127,15 +128,19 @@ final class Membership implements Prober.Listener {
     return workspace.answer(() -> new CoordinatorRequest.Lease(id, index));
   }
 
-  /** Returns false if this life of the node is already known. */
-  private boolean join(NodeIdentity identity) {
+  /** Returns false if this life of the node is already known, with its rack. */
+  private boolean join(NodeIdentity given) {
+    NodeIdentity identity = state.version() < NodeIdentity.RACKS_SINCE ? given.inRack(null) : given;
     Node known = state.findNode(identity.name());
     if (known != null && known.role() != identity.role()) {
       throw new TallowException(
           ErrorCode.DUPLICATE_OBJECT,
           "the name " + identity.name() + " belongs to a node with the role " + known.role());
     }
-    boolean isNews = known == null || !known.identity().equals(identity);
+    boolean isNews =
+        known == null
+            || !known.identity().equals(identity)
+            || !Objects.equals(known.identity().rack(), identity.rack());
     if (isNews) {
       workspace.change(new Change.NodeJoined(identity));
     }

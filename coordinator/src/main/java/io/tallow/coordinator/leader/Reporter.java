@@ -176,7 +176,8 @@ final class Reporter {
         liveness.silence(node.name()).toMillis(),
         node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0,
         finding.verdict().label(),
-        finding.verdict() == Verdict.HEALTHY ? null : finding.reason());
+        finding.verdict() == Verdict.HEALTHY ? null : finding.reason(),
+        node.identity().rack());
   }
 
   private int missingCopies(String disk, int regions) {

@@ -156,10 +156,7 @@ final class Transition {
 
   /** A segment must keep the boot id that its replica had when it was chosen (S12). */
   private static NodeIdentity readdress(NodeIdentity replica, NodeIdentity moved) {
-    return replica.name().equals(moved.name())
-        ? new NodeIdentity(
-            moved.name(), moved.role(), moved.host(), moved.address(), replica.bootId())
-        : replica;
+    return replica.name().equals(moved.name()) ? moved.withBootId(replica.bootId()) : replica;
   }
 
   private void grant(Change.LeaseGranted grant) {

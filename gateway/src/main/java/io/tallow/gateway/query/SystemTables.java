@@ -49,7 +49,8 @@ final class SystemTables {
           new Field<>("silent_ms", BIGINT, Node::silentMillis),
           new Field<>("missing_copies", BIGINT, Node::missingCopies),
           new Field<>("health", TEXT, Node::health),
-          new Field<>("doubt", TEXT, Node::doubt));
+          new Field<>("doubt", TEXT, Node::doubt),
+          new Field<>("rack", TEXT, Node::rack));
 
   private static final List<Field<Region>> REGIONS =
       List.of(

@@ -7,6 +7,7 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the leader's probes, and registers the node again whenever they stop coming. */
 public final class Presence {
@@ -17,6 +18,7 @@ public final class Presence {
   private final CoordinatorClient coordinator;
   private final Supplier<Probe.Reply> state;
   private boolean probed;
+  private @Nullable NodeIdentity rackToReport;
 
   public Presence(Loop loop, CoordinatorClient coordinator, Supplier<Probe.Reply> state) {
     this.loop = loop;
@@ -26,9 +28,22 @@ public final class Presence {
 
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
   public void register(NodeIdentity node) {
+    reportRackLater(node);
     coordinator
         .call(new CoordinatorRequest.Register(node), SILENCE)
         .whenComplete((_, failure) -> watch(node, failure == null));
+  }
+
+  /** The leader stores no rack before their version is on, so the node then registers once more. */
+  public void reportRackLater(NodeIdentity node) {
+    rackToReport = node.rack() == null ? null : node;
+  }
+
+  private void reportRack(NodeIdentity node) {
+    rackToReport = null;
+    coordinator
+        .call(new CoordinatorRequest.Register(node), SILENCE)
+        .whenComplete((_, failure) -> rackToReport = failure == null ? null : node);
   }
 
   private void watch(NodeIdentity node, boolean registered) {
@@ -48,6 +63,9 @@ public final class Presence {
     probed = true;
     coordinator.learnVersion(probe.version());
     coordinator.heardFrom(probe.leader());
+    if (rackToReport != null && probe.version() >= NodeIdentity.RACKS_SINCE) {
+      reportRack(rackToReport);
+    }
     return loop.sleep(Duration.ofMillis(probe.holdMillis()))
         .thenApply(_ -> state.get().at(loop.wallNanos()));
   }

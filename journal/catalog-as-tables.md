@@ -23,4 +23,5 @@ an `oid[]`, which it knows by heart. Described as `bigint[]`, that query would n
 quoted schema in a type's name from asyncpg, and `current_setting` of a column from psql.
 
 **postgres_fdw** begins every transaction with `REPEATABLE READ`, and has no option for less. Tallow has no snapshots, and refuses what it cannot honour. Accepting the level from everyone would
-mislead those who ask for it on purpose. So only a session named `postgres_fdw` is let in, and the docs say what it gets.
+mislead those who ask for it on purpose. At first any session named `postgres_fdw` was let in. That misled its users just the same: two counts in one transaction differed.
+Now a connection must ask for the weaker level by name, with `allow_weaker_isolation`, which postgres_fdw can pass on in its `options`.

@@ -3,6 +3,7 @@ package io.tallow.model;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored query. It is bound afresh at each use, but against its sources as they were named when
@@ -36,6 +37,14 @@ public record View(String query, String zone, List<Output> outputs, List<Source>
         : IntStream.range(0, view.outputs.size())
             .mapToObj(id -> new Input(id, view.outputs.get(id).name(), used.test(id)))
             .toList();
+  }
+
+  /** The source that the query names so, if there is one. */
+  public @Nullable Source source(String writtenAs) {
+    return sources.stream()
+        .filter(each -> each.writtenAs().equals(writtenAs))
+        .findAny()
+        .orElse(null);
   }
 
   public boolean reads(String table) {

@@ -17,6 +17,7 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.bind.Targets;
+import io.tallow.sql.bind.UpsertedKeys;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Name;
@@ -26,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Any number of rows on their way into a table, for COPY and INSERT ... SELECT. They are checked as
@@ -46,6 +49,7 @@ public final class Load {
   private final Session session;
   private final TableName name;
   private final Targets targets;
+  private final @Nullable UpsertedKeys keys;
   private final boolean holdsAll;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
@@ -60,6 +64,7 @@ public final class Load {
     this.session = session;
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
+    this.keys = targets.upsertedKeys();
     this.holdsAll = holdsAll;
     this.memory = session.backend().reserve(session.database());
     session.backend().keepCancellable();
@@ -139,8 +144,13 @@ public final class Load {
   }
 
   private CompletableFuture<?> checkAndAdd(Page page) {
-    IntStream.range(0, page.size())
-        .forEach(row -> check(position -> page.column(position).isNull(row)));
+    long keyBytes = 0;
+    for (int index = 0; index < page.size(); index++) {
+      Row row = new Row(page, index);
+      check(position -> page.column(position).isNull(row.index()));
+      keyBytes += keys == null ? 0 : keys.add(row.values(targets));
+    }
+    memory.charge(keyBytes);
     return add(page);
   }
 
@@ -205,7 +215,13 @@ public final class Load {
         });
   }
 
-  private record Row(Page page, int index) {}
+  private record Row(Page page, int index) {
+    IntFunction<Expression.Constant> values(Targets targets) {
+      return column ->
+          Expression.Constant.at(
+              ValueType.of(targets.columns().get(column).type()), page.column(column), index);
+    }
+  }
 
   private record Piece(Targets targets, List<Row> rows, long rowsBefore) implements InsertedRows {
     @Override
@@ -215,14 +231,7 @@ public final class Load {
 
     @Override
     public long fill(int position, RowBuilder builder) {
-      Row row = rows.get(position);
-      return targets.fill(
-          column ->
-              Expression.Constant.at(
-                  ValueType.of(targets.columns().get(column).type()),
-                  row.page().column(column),
-                  row.index()),
-          builder);
+      return targets.fill(rows.get(position).values(targets), builder);
     }
   }
 }

@@ -60,7 +60,7 @@ class CopyTest extends InDatabase {
   }
 
   @Test
-  void escapesLineEndsAndNanosecondsSurvive() throws IOException, SQLException {
+  void escapesAndLineEndsSurviveAndNanosecondsDoAsText() throws IOException, SQLException {
     copyIn(
         "COPY t (time, note) FROM STDIN",
         "2026-01-01 00:00:00.123456789Z\t\\101\\x42\\\tq\r\n\\.\r\n");
@@ -71,9 +71,17 @@ class CopyTest extends InDatabase {
     assertThat(
             copyOut(
                 connection,
-                "COPY (SELECT time, k, note FROM t ORDER BY 1) TO STDOUT CSV FORCE QUOTE note"))
+                "COPY (SELECT time::text, k, note FROM t ORDER BY 1) TO STDOUT CSV FORCE QUOTE note"))
         .asString(UTF_8)
         .isEqualTo("2026-01-01 00:00:00.123456789+00,,\"AB\tq\"\n2026-01-02 00:00:00+00,\"\",\n");
+    assertThat(
+            copyOut(
+                connection,
+                "COPY (SELECT time, time::time, time - '2026-01-01Z', ARRAY[time] FROM t ORDER BY 1 LIMIT 1) TO STDOUT"))
+        .asString(UTF_8)
+        .as("drivers misread more than six decimals")
+        .isEqualTo(
+            "2026-01-01 00:00:00.123456+00\t00:00:00.123456\t00:00:00.123457\t{\"2026-01-01 00:00:00.123456+00\"}\n");
   }
 
   @ParameterizedTest

@@ -17,7 +17,8 @@ class PostgresFdwTest extends WithSampleTables {
           local,
           """
           CREATE EXTENSION postgres_fdw;
-          CREATE SERVER tallow FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '%s', port '%s', dbname '%s', batch_size '100');
+          CREATE SERVER tallow FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '%s', port '%s', dbname '%s', batch_size '100',
+            options '-c allow_weaker_isolation=on');
           CREATE USER MAPPING FOR CURRENT_USER SERVER tallow;
           IMPORT FOREIGN SCHEMA public FROM SERVER tallow INTO public
           """
@@ -44,6 +45,14 @@ class PostgresFdwTest extends WithSampleTables {
           .hasToString("[[100], [99]]");
     }
     expect("SELECT count(*) FROM readings", "[[1001]]");
-    refuse("BEGIN ISOLATION LEVEL REPEATABLE READ", "0A000", "isolation level");
+  }
+
+  @Test
+  void aWeakerLevelIsGivenOnlyToASessionThatAllowsIt() throws SQLException {
+    run("SET application_name = 'postgres_fdw'");
+    refuse("BEGIN ISOLATION LEVEL REPEATABLE READ", "0A000", "allow_weaker_isolation");
+    run("SET allow_weaker_isolation = on");
+    run("BEGIN ISOLATION LEVEL SERIALIZABLE");
+    expect("SHOW transaction_isolation", "[[read committed]]");
   }
 }

@@ -40,7 +40,7 @@ final class RandomRelations {
 
   String next() {
     int depth = random.nextInt(3);
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(10)) {
       case 0 ->
           "SELECT "
               + expand(
@@ -63,8 +63,55 @@ final class RandomRelations {
                           + keys);
       case 2 -> windows(depth);
       case 3 -> ofWholeSeries();
+      case 4, 5 -> repeating();
       default -> step(depth, false);
     };
+  }
+
+  /**
+   * One expression in several clauses, on both sides of a step that turns its columns to null. It
+   * has a value even then, so reusing what was computed below that step shows.
+   */
+  private String repeating() {
+    String template =
+        expand(
+            pick(
+                "coalesce(power, {digit})",
+                "coalesce(status, {digit})",
+                "CASE WHEN running THEN status ELSE {digit} END",
+                "greatest(status, {digit})",
+                "(note IS NULL)::int",
+                "length(concat(farm, note))"));
+    String value = of("b", template);
+    String other = pick(of("a", template), "a.status");
+    String link = pick("b.farm = a.farm AND b.turbine = a.turbine", "b.time = a.time");
+    String compared = value + expand(" {compare} ") + other;
+    String nearest =
+        "(SELECT * FROM events b WHERE %s AND %s ORDER BY %s%s%s, %s LIMIT 1) b"
+            .formatted(
+                link,
+                pick(compared, "b.time < a.time"),
+                pick("", "time DESC, "),
+                value,
+                pick("", " DESC"),
+                ALL);
+    String sorted = "(SELECT * FROM events b ORDER BY %s, %s LIMIT 9) b".formatted(value, ALL);
+    String from =
+        " FROM events a "
+            + pick(
+                "%s %s ON %s AND %s".formatted(kind(), pick("events b", sorted), link, compared),
+                "%s readings b ON %s AND %s".formatted(kind(), link, compared),
+                "LEFT JOIN LATERAL " + nearest + " ON " + pick("true", compared))
+            + pick("", "", " WHERE " + value + expand(" {compare} {digit}"), " WHERE " + compared);
+    return pick(
+            "SELECT a.time, %1$s, %2$s%3$s",
+            "SELECT %1$s, %2$s%3$s ORDER BY %1$s, %2$s LIMIT 20",
+            "SELECT DISTINCT ON (%1$s) %1$s, %2$s%3$s ORDER BY %1$s, %2$s",
+            "SELECT count(%1$s), sum(%1$s), sum(%2$s)%3$s",
+            "SELECT %1$s, sum(%1$s), count(*)%3$s GROUP BY ROLLUP (%1$s)",
+            "SELECT %1$s AS x, %1$s AS y, count(*)%3$s GROUP BY x, ROLLUP (y)",
+            "SELECT %1$s, sum(%2$s) OVER (PARTITION BY %1$s ORDER BY %2$s)%3$s")
+        .formatted(value, other, from);
   }
 
   /** The shapes that storage nodes compute, and some that are nearly those. */

@@ -10,7 +10,9 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The dropped and truncated tables that one database keeps for UNDROP. */
 record DroppedTables(Context context, long databaseId) {
@@ -19,13 +21,19 @@ record DroppedTables(Context context, long databaseId) {
   }
 
   /**
-   * Those that had this name, or were truncated from the table that has it now. The oldest first.
+   * Those that had this name, or were truncated from a table that has or had it. The oldest first.
    */
   List<Table> under(String name) {
     Table live = context.catalog().findTable(databaseId, name);
+    Set<Long> named = new HashSet<>();
+    if (live != null) {
+      named.add(live.id());
+    }
+    all().stream()
+        .filter(kept -> kept.schema().name().equals(name))
+        .forEach(kept -> named.add(kept.id()));
     return all().stream()
-        .filter(kept ->
-            kept.schema().name().equals(name) || (live != null && origin(kept) == live.id()))
+        .filter(kept -> named.contains(kept.id()) || named.contains(origin(kept)))
         .toList();
   }
 
@@ -39,7 +47,10 @@ record DroppedTables(Context context, long databaseId) {
     }
   }
 
-  /** Takes a table's visible regions from it, to be kept or removed. They must be marked (S6). */
+  /**
+   * Takes a table's visible regions from it, to be kept or removed. They must be marked (S6). A
+   * purge also frees what its truncations left, but spares an earlier table of its name.
+   */
   List<Change> takeRegions(TableSchema table, boolean truncated, boolean purge) {
     List<Change> changes = new ArrayList<>();
     long keptId = context.state().nextId();
@@ -51,6 +62,11 @@ record DroppedTables(Context context, long databaseId) {
               SchemaEditor.heirOf(table, keptId, table.name()),
               new Dropped(now, truncated ? table.id() : 0, false)));
       changes.addAll(truncated ? List.of() : follow(table.id(), keptId));
+    }
+    for (Table kept : all()) {
+      if (purge && origin(kept) == table.id()) {
+        changes.add(new Change.TableRemoved(kept.id()));
+      }
     }
     for (Region region : visibleRegions(context, table.id())) {
       changes.add(

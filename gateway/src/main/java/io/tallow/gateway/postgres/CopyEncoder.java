@@ -3,7 +3,6 @@ package io.tallow.gateway.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.ByteSink;
-import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.ResultColumn;
@@ -14,10 +13,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes the rows of a COPY TO. As text, times keep their nanoseconds, so that they can be copied
- * back.
- */
+/** Writes the rows of a COPY TO, with the values that a query would give. */
 final class CopyEncoder implements RowWriter {
   /** The signature, no flags and no extension. */
   static final String BINARY_HEADER = "PGCOPY\n\377\r\n\0" + "\0".repeat(2 * Integer.BYTES);
@@ -29,8 +25,8 @@ final class CopyEncoder implements RowWriter {
 
   private final List<ResultColumn> columns;
   private final CopyFormat format;
-  private final ZoneId zone;
-  private final RowEncoder binary;
+
+  private final RowEncoder encoder;
   private final boolean[] alwaysQuoted;
   private final StringBuilder line = new StringBuilder();
 
@@ -40,8 +36,8 @@ final class CopyEncoder implements RowWriter {
   CopyEncoder(List<ResultColumn> columns, CopyFormat format, ZoneId zone) {
     this.columns = columns;
     this.format = format;
-    this.zone = zone;
-    binary = new RowEncoder(columns, List.of(true), zone);
+
+    encoder = new RowEncoder(columns, List.of(true), zone);
     alwaysQuoted = format.forceQuote().among(columns.stream().map(ResultColumn::name).toList());
     lacksHeader = format.kind() == CopyFormat.Kind.BINARY;
   }
@@ -67,7 +63,7 @@ final class CopyEncoder implements RowWriter {
         BINARY_HEADER.chars().forEach(output::putByte);
         lacksHeader = false;
       }
-      binary.writeValues(values, row, output);
+      encoder.writeValues(values, row, output);
     } else {
       byte[] bytes =
           line(column -> text(columns.get(column).type(), values[column], row), alwaysQuoted);
@@ -80,7 +76,7 @@ final class CopyEncoder implements RowWriter {
     if (values.isNull(row)) {
       return null;
     }
-    String text = ValueText.format(type, values, row, zone);
+    String text = encoder.text(type, values, row);
     return type == ValueType.BOOLEAN ? text.substring(0, 1) : text;
   }
 

@@ -94,7 +94,7 @@ final class RowEncoder implements RowWriter {
     }
   }
 
-  private String text(ValueType type, Vector values, int row) {
+  String text(ValueType type, Vector values, int row) {
     return type == ValueType.TEXT || type == ValueType.NUMERIC
         ? ((Vector.Texts) values).get(row)
         : ValueText.format(type, valueAt(type, values, row), zone);

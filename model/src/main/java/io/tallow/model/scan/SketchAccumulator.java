@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SketchAccumulator extends Accumulator {
   private @Nullable QuantileSketch[] sketches = {};
   private long heapBytes;
+  private int lastPacked;
 
   SketchAccumulator(Aggregate aggregate) {
     super(aggregate, 1, true);
@@ -54,12 +55,24 @@ final class SketchAccumulator extends Accumulator {
   }
 
   @Override
+  ScanResult.State stateOf(int group) {
+    texts[lastPacked] = null;
+    lastPacked = group;
+    pack(group);
+    return super.stateOf(group);
+  }
+
+  @Override
   ScanResult.State state(int groupCount) {
     for (int group = 0; group < sketches.length; group++) {
-      QuantileSketch sketch = sketches[group];
-      texts[group] = sketch == null ? null : sketch.pack();
+      pack(group);
     }
     return super.state(groupCount);
+  }
+
+  private void pack(int group) {
+    QuantileSketch sketch = group < sketches.length ? sketches[group] : null;
+    texts[group] = sketch == null ? null : sketch.pack();
   }
 
   @Override

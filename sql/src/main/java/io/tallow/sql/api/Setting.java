@@ -27,6 +27,8 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
 
   private static final Map<String, Setting> ALL =
       Map.ofEntries(
+          // For clients such as postgres_fdw, which cannot ask for less than REPEATABLE READ.
+          entry(Settings.WEAKER_ISOLATION, flag()),
           entry("application_name", anyText("")),
           // psql asks for SQL_ASCII in the C locale, which means that bytes pass unchanged.
           entry("client_encoding", fixed("UTF8", "'?(utf-?8|unicode|sql_ascii)'?")),
@@ -92,7 +94,10 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
     }
     String value = reader.apply(written);
     if (value == null) {
-      String what = name.endsWith("_isolation") ? "an isolation level" : "a value of " + name;
+      String what =
+          name.endsWith(Settings.ISOLATION)
+              ? "without the setting " + Settings.WEAKER_ISOLATION + ", an isolation level"
+              : "a value of " + name;
       throw Errors.unsupported(what + " other than " + allowed);
     }
     return value;

@@ -23,6 +23,7 @@ public final class Settings {
   public static final String READ_ONLY = "transaction_read_only";
   public static final String ISOLATION = "transaction_isolation";
   public static final String DEFERRABLE = "transaction_deferrable";
+  static final String WEAKER_ISOLATION = "allow_weaker_isolation";
   static final String ZONE = "timezone";
   static final String TIMEOUT = "statement_timeout";
 
@@ -121,10 +122,9 @@ public final class Settings {
     if (name.equals(USER) && !value.equals(get(USER))) {
       throw Errors.unsupported("becoming another user without connecting with its token");
     }
-    // postgres_fdw cannot ask for less. It gets what any session does, and SHOW says so.
-    if (name.equals(ISOLATION)
-        && value.equals("repeatable read")
-        && get("application_name").equals("postgres_fdw")) {
+    if (name.endsWith(ISOLATION)
+        && value.matches("(?i)repeatable read|serializable")
+        && get(WEAKER_ISOLATION).equals("on")) {
       return "read committed";
     }
     return Setting.named(name).read(name, value);

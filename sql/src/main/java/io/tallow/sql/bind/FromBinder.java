@@ -27,7 +27,8 @@ final class FromBinder {
   /** {@code lateral} also sees the items before this one. */
   private static Relation bind(Scope scope, Scope lateral, From from) {
     return switch (from) {
-      case From.Table(TableName name) -> table(scope, name).as(name, List.of());
+      case From.Table(TableName name, boolean qualified) ->
+          table(scope, name, qualified).as(name, List.of());
       case From.Subquery inner -> {
         Relation rows = QueryBinder.bind(inner.lateral() ? lateral : scope, inner.query());
         yield Relation.of(rows.node(), rows.names(), rows.values());
@@ -49,12 +50,14 @@ final class FromBinder {
     };
   }
 
-  private static Relation table(Scope scope, TableName name) {
+  private static Relation table(Scope scope, TableName name, boolean qualified) {
     WithQuery with = scope.withQuery(name);
-    if (with != null) {
+    ViewBinder view = scope.context().view();
+    // A view that an earlier release made may have taken public.t for the query t, and keeps that
+    // meaning.
+    if (with != null && (!qualified || (view != null && !view.knows(name)))) {
       return with.use();
     }
-    ViewBinder view = scope.context().view();
     return view != null
         ? view.source(scope, name)
         : rowsOf(scope, requireNonNull(scope.tables()).find(name));
@@ -74,7 +77,8 @@ final class FromBinder {
     if (function.call().name().equals("pg_get_keywords")) {
       return table(
               lateral,
-              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)))
+              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)),
+              true)
           .as(new TableName(null, alias), List.of());
     }
     Clause clause = new Clause(lateral.inner(Relation.oneRow()));

@@ -1,5 +1,7 @@
 package io.tallow.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -14,6 +16,7 @@ import io.tallow.sql.syntax.Errors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +65,7 @@ final class GapFilling {
     Expression time = buckets.time();
     if (buckets.stated() != null) {
       range = buckets.stated();
-      return Nodes.where(
-          rows,
-          List.of(
-              Expressions.test(
-                  Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())),
-              Expressions.test(
-                  Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last()))));
+      return within(rows, time);
     }
     for (Expression condition : conditions) {
       TimeRange stated = TimeRange.statedBy(condition, time);
@@ -79,6 +76,41 @@ final class GapFilling {
           "time_bucket_gapfill() needs a start and a finish, in WHERE or as its last arguments");
     }
     return rows;
+  }
+
+  /** Leaves out the rows of other times, but never the series that an outer join adds to them. */
+  private Node within(Node rows, Expression time) {
+    List<Expression> inRange =
+        List.of(
+            Expressions.test(
+                Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())),
+            Expressions.test(
+                Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last())));
+    if (!Nodes.any(rows, Node.Join.class::isInstance)) {
+      return Nodes.where(rows, inRange);
+    }
+    Predicate<Node> hasTime = side -> !Expressions.reads(time, Nodes.of(side).negate());
+    return switch (rows) {
+      case Node.Filter filter -> Nodes.where(within(filter.input(), time), filter.conditions());
+      case Node.Compute compute ->
+          Nodes.compute(
+              within(compute.input(), Expressions.replace(time, compute.values())),
+              compute.values());
+      case Node.Let let ->
+          new Node.Let(let.slot(), let.definition(), let.recursion(), within(let.body(), time));
+      case Node.Join join when hasTime.test(join.left()) ->
+          join.with(Node.Side.LEFT, within(join.left(), time));
+      case Node.Join join
+          when hasTime.test(join.right())
+              && join.kind() != Node.Kind.NEAREST
+              && join.kind() != Node.Kind.SINGLE ->
+          join.with(Node.Side.RIGHT, within(join.right(), time));
+      // Here the range must not decide which rows a step sees, so it can only follow that step.
+      default ->
+          Nodes.where(
+              rows,
+              List.of(Expressions.orElse(requireNonNull(Expressions.all(inRange)), Constant.TRUE)));
+    };
   }
 
   /**

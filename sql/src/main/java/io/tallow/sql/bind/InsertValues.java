@@ -21,6 +21,7 @@ public final class InsertValues implements InsertedRows {
     targets = new Targets(table, insert.into(), insert.rows().getFirst().size());
     List<Column> columns = targets.columns();
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
+    UpsertedKeys keys = targets.upsertedKeys();
     for (List<Syntax> written : insert.rows()) {
       if (written.size() != columns.size()) {
         throw Errors.syntax(
@@ -34,6 +35,9 @@ public final class InsertValues implements InsertedRows {
       }
       if (!context.describing()) {
         targets.check(position -> !row.get(position).hasValue());
+        if (keys != null) {
+          var _ = keys.add(row::get);
+        }
       }
       rows.add(row);
     }

@@ -115,12 +115,7 @@ final class JoinBinder {
             .filter(Objects::nonNull)
             .filter(comparison -> !comparison.isEquality())
             .toList();
-    if (bounds.isEmpty()) {
-      throw Errors.syntax(
-          "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
-    }
-    // The first inequality says what is nearest. Any other only limits the search.
-    Comparison bound = bounds.getFirst();
+    Comparison bound = NearestBound.among(bounds);
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);
@@ -142,11 +137,11 @@ final class JoinBinder {
     List<Relation.Named> merged = new ArrayList<>();
     List<Relation.Named> lefts = new ArrayList<>(left.columns());
     List<Relation.Named> rights = new ArrayList<>(right.columns());
+    Name near = written.asOf() ? nearIn(names) : null;
     for (Name name : names) {
       Relation.Named one = take(name, lefts, "left");
       List<Syntax> pair = List.of(one.syntax(), take(name, rights, "right").syntax());
-      // In an as-of join the last column is the one to be near in.
-      String symbol = written.asOf() && merged.size() == names.size() - 1 ? ">=" : "=";
+      String symbol = name.equals(near) ? ">=" : "=";
       conditions.add(binder.bind(new Syntax.Operator(symbol, pair)));
       List<Expression> values = binder.unify(pair, "JOIN/USING");
       Expression value =
@@ -158,6 +153,22 @@ final class JoinBinder {
       merged.add(new Relation.Named(one.name(), value));
     }
     return Expressions.concat(merged, Expressions.concat(lefts, rights));
+  }
+
+  /** The column of USING that an as-of join is near in: the last time, or else the last number. */
+  private Name nearIn(List<Name> names) {
+    Name number = null;
+    for (Name name : names.reversed()) {
+      ValueType type = take(name, new ArrayList<>(left.columns()), "left").value().type();
+      if (type.isTimestamp() || type == ValueType.DATE || type == ValueType.TIME) {
+        return name;
+      }
+      number = number == null && (type.isNumber() || type == ValueType.INTERVAL) ? name : number;
+    }
+    if (number == null) {
+      throw Errors.syntax("ASOF JOIN needs a time or a number in USING, to be near in");
+    }
+    return number;
   }
 
   private static Relation.Named take(Name name, List<Relation.Named> columns, String side) {

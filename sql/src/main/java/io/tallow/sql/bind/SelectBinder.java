@@ -56,6 +56,7 @@ final class SelectBinder {
       node = Nodes.where(node, Expressions.conjuncts(condition));
     }
     SelectList select = new SelectList(binder, scope, written.items());
+    select.keepApart(written.groupingSets());
     for (List<Syntax> set : written.groupingSets()) {
       grouping.addSet(set.stream().map(select::groupKey).toList());
     }

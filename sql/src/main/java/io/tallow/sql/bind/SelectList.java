@@ -5,14 +5,18 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -72,42 +76,75 @@ final class SelectList {
     return new Relation(rows, result, List.of());
   }
 
-  /** In GROUP BY a bare name is an input column if there is one, and else an output. */
+  /**
+   * A grouping set turns one key to null, even if another output has the same expression. So where
+   * the keys are several such outputs, each gets its own spelling of it.
+   */
+  void keepApart(List<List<Syntax>> sets) {
+    if (sets.size() < 2) {
+      return;
+    }
+    List<Expression> values = values();
+    Set<Integer> keys = new TreeSet<>();
+    for (Syntax key : sets.stream().flatMap(List::stream).distinct().toList()) {
+      int named = outputInGroupBy(key);
+      keys.add(named >= 0 ? named : values.indexOf(binder.bind(key)));
+    }
+    keys.remove(-1);
+    Set<Expression> taken = new HashSet<>();
+    for (int position : keys) {
+      Expression value = values.get(position);
+      while (!taken.add(value)) {
+        value = Expressions.orElse(value, Constant.nullOf(value.type()));
+        binder.context().charge(value, 0);
+      }
+      columns.set(position, new Relation.Named(columns.get(position).name(), value));
+    }
+  }
+
   Expression groupKey(Syntax syntax) {
+    return valueOf(syntax, outputInGroupBy(syntax));
+  }
+
+  /** In GROUP BY a bare name is an input column if there is one, and else an output. */
+  private int outputInGroupBy(Syntax syntax) {
     boolean namesInput =
         syntax instanceof Syntax.ColumnName name
             && !name.column().matches(scope.relation().columns(), Relation.Named::name).isEmpty();
-    Expression output = namesInput ? null : outputNamed(syntax, "GROUP BY");
-    return output == null ? binder.bind(syntax) : output;
+    return namesInput ? -1 : outputNamed(syntax, "GROUP BY");
   }
 
   /** In ORDER BY a bare name is an output if there is one. */
   RowOrder sortKey(Query.Order order) {
-    Expression output = outputNamed(order.value(), "ORDER BY");
-    Expression value = output == null ? binder.bind(order.value()) : output;
+    Expression value = valueOf(order.value(), outputNamed(order.value(), "ORDER BY"));
     return new RowOrder(value, order.descending(), order.nullsFirst());
   }
 
-  private @Nullable Expression outputNamed(Syntax syntax, String clause) {
+  private Expression valueOf(Syntax syntax, int output) {
+    return output < 0 ? binder.bind(syntax) : columns.get(output).value();
+  }
+
+  /** The position of the output, or -1 if the syntax names none. */
+  private int outputNamed(Syntax syntax, String clause) {
     if (syntax instanceof Syntax.Numeral(String digits)) {
       int position = digits.matches("\\d{1,9}") ? Integer.parseInt(digits) : 0;
       if (position < 1 || position > columns.size()) {
         throw new TallowException(
             ErrorCode.UNKNOWN_COLUMN, clause + " position " + digits + " is not in select list");
       }
-      return columns.get(position - 1).value();
+      return position - 1;
     }
     if (syntax instanceof Syntax.Untyped) {
       throw Errors.syntax("non-integer constant in " + clause);
     }
     if (!(syntax instanceof Syntax.ColumnName name) || name.table() != null) {
-      return null;
+      return -1;
     }
     List<Relation.Named> found = name.column().matches(columns, Relation.Named::name);
     if (found.stream().anyMatch(other -> !other.value().equals(found.getFirst().value()))) {
       throw Relation.ambiguous(name.column());
     }
-    return found.isEmpty() ? null : found.getFirst().value();
+    return found.isEmpty() ? -1 : columns.indexOf(found.getFirst());
   }
 
   static @Nullable String nameOf(Body.Item item) {

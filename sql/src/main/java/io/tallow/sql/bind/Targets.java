@@ -24,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The columns that a statement fills, in one version of its table. */
 public final class Targets {
@@ -31,6 +32,7 @@ public final class Targets {
   private final List<Column> columns;
   private final boolean ignoresCase;
   private final List<Column> required;
+  private final boolean upserts;
 
   /** The fields for which ON CONFLICT would store a NULL, where a merge keeps the old value. */
   private final Set<Column> replaced = new HashSet<>();
@@ -47,6 +49,7 @@ public final class Targets {
         IntStream.range(0, into.columns().size())
             .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
     required = table.hasTime() ? List.of(table.timeColumn()) : table.key();
+    upserts = into.onConflict() != null && !into.onConflict().updates().isEmpty();
     if (into.onConflict() != null) {
       requireMerge(into.onConflict());
     }
@@ -71,6 +74,11 @@ public final class Targets {
         later.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
     return later.id() == table.id()
         && columns.stream().allMatch(column -> types.get(column.id()) == column.type());
+  }
+
+  /** A check for one run of the statement, or null if its keys may repeat. */
+  public @Nullable UpsertedKeys upsertedKeys() {
+    return upserts ? new UpsertedKeys(columns) : null;
   }
 
   /** Refuses a row that lacks a value which it needs. */

@@ -47,6 +47,11 @@ public abstract sealed class ViewBinder {
 
   abstract Relation source(Scope scope, TableName name);
 
+  /** Whether the name can stand for a table here. */
+  boolean knows(TableName name) {
+    return true;
+  }
+
   /** Called with each column that the query names. */
   void note(Expression.Column column) {}
 
@@ -89,10 +94,6 @@ public abstract sealed class ViewBinder {
     return context.within(this, () -> QueryBinder.bind(context, tables, ids, query));
   }
 
-  private static String spelling(TableName name) {
-    return (name.qualifier() == null ? "" : name.qualifier() + ".") + name.name();
-  }
-
   private static final class Defining extends ViewBinder {
     private record Read(TableSchema table, List<Node.Table> steps) {}
 
@@ -118,7 +119,7 @@ public abstract sealed class ViewBinder {
       if (table.databaseId() != databaseId) {
         throw Errors.unsupported("a view of a table in another database");
       }
-      Read read = reads.computeIfAbsent(spelling(name), _ -> new Read(table, new ArrayList<>()));
+      Read read = reads.computeIfAbsent(name.spelling(), _ -> new Read(table, new ArrayList<>()));
       if (!table.isView()) {
         read.steps().add((Node.Table) rows.node());
       }
@@ -159,12 +160,13 @@ public abstract sealed class ViewBinder {
     }
 
     @Override
+    boolean knows(TableName name) {
+      return viewed.view().source(name.spelling()) != null;
+    }
+
+    @Override
     Relation source(Scope scope, TableName name) {
-      View.Source source =
-          viewed.view().sources().stream()
-              .filter(each -> each.writtenAs().equals(spelling(name)))
-              .findAny()
-              .orElseThrow();
+      View.Source source = requireNonNull(viewed.view().source(name.spelling()));
       Tables.Found found = requireNonNull(scope.tables()).source(viewed.schema(), source.table());
       Relation rows = FromBinder.rowsOf(scope, found);
       Map<Integer, Expression> byId = new HashMap<>();

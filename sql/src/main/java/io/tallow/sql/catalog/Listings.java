@@ -11,8 +11,10 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.parse.Keywords;
+import io.tallow.sql.parse.ViewText;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.List;
@@ -111,12 +113,20 @@ public final class Listings {
   private String definition(TableSchema table) {
     View view = table.view();
     if (view != null) {
+      Database home =
+          backend.databases().stream()
+              .filter(each -> each.id() == table.databaseId())
+              .findAny()
+              .orElseThrow(StaleSchemaException::new);
       String columns =
           view.outputs().stream()
               .map(column -> Keywords.quote(column.name()))
               .collect(joining(", "));
       return "CREATE VIEW %s (%s) AS %s"
-          .formatted(Keywords.quote(table.name()), columns, view.query());
+          .formatted(
+              Keywords.quote(table.name()),
+              columns,
+              ViewText.of(view, name -> backend.table(home, name)));
     }
     StringJoiner parts = new StringJoiner(",\n  ", " (\n  ", "\n)");
     for (Column column : table.visibleColumns()) {

@@ -42,10 +42,13 @@ final class NewTable {
       String name = column.name().text();
       // Without PRIMARY KEY, the only time column is the key's.
       boolean impliedTime = create.key().isEmpty() && times.equals(List.of(column));
-      if ((column.inKey() || impliedTime) && !key.contains(name)) {
+      if ((column.isTag() || impliedTime) && !key.contains(name)) {
         key.add(name);
       }
       columns.add(column(name, column, key.contains(name), times.isEmpty()));
+    }
+    if (!create.key().isEmpty() && key.size() > create.key().size()) {
+      throw invalid("tag \"" + key.getLast() + "\" must be in the primary key");
     }
     if (times.isEmpty() && key.isEmpty()) {
       throw invalid(
@@ -57,7 +60,7 @@ final class NewTable {
           "the primary key must have exactly one TIMESTAMP column, as in PRIMARY KEY (farm, time)");
     }
     if (key.size() == 1
-        && create.columns().stream().noneMatch(Definition.NewColumn::inKey)
+        && create.columns().stream().noneMatch(Definition.NewColumn::isTag)
         && create.key().isEmpty()) {
       // Rows of different devices at one time would silently merge.
       throw invalid("a table needs a PRIMARY KEY of its tags and its time column");

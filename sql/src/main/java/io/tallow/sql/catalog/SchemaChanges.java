@@ -245,7 +245,7 @@ public final class SchemaChanges {
       case Definition.AddColumn add -> {
         String name = newName(add.column().name(), columns.find(add.column().name()));
         columns.add(name);
-        ColumnDefinition column = NewTable.column(name, add.column(), add.column().inKey(), false);
+        ColumnDefinition column = NewTable.column(name, add.column(), add.column().isTag(), false);
         if (column.role() == ColumnRole.TIME) {
           throw NewTable.invalid("only a text column can be added as a tag");
         }

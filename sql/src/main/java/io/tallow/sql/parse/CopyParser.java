@@ -50,7 +50,7 @@ final class CopyParser {
             ? Stream.of(new Syntax.Star(null))
             : columns.stream().map(name -> new Syntax.ColumnName(null, name));
     return new Statement.CopyOut(
-        Query.of(Body.Select.ofAll(items.toList(), new From.Table(table))), format(false));
+        Query.of(Body.Select.ofAll(items.toList(), new From.Table(table, true))), format(false));
   }
 
   private CopyFormat format(boolean in) {

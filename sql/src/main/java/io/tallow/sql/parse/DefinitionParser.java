@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** CREATE, ALTER, TRUNCATE, DROP, UNDROP and PURGE. */
 final class DefinitionParser {
@@ -110,36 +111,47 @@ final class DefinitionParser {
         }
       }
       if (tokens.accept("primary", "key")) {
-        if (!key.isEmpty()) {
-          throw new TallowException(
-              ErrorCode.INVALID_DEFINITION, "multiple primary keys are not allowed");
-        }
-        key.addAll(tokens.inParentheses(tokens::name));
+        declare(key, tokens.inParentheses(tokens::name));
       } else {
-        columns.add(column());
+        columns.add(column(only -> declare(key, List.of(only))));
       }
     } while (tokens.accept(","));
     tokens.expect(")");
     return new Definition.CreateTable(name, columns, key, withOptions(), ifNotExists);
   }
 
-  private Definition.NewColumn column() {
+  private static void declare(List<Name> key, List<Name> columns) {
+    if (!key.isEmpty()) {
+      throw secondKey();
+    }
+    key.addAll(columns);
+  }
+
+  private static TallowException secondKey() {
+    return new TallowException(
+        ErrorCode.INVALID_DEFINITION, "multiple primary keys are not allowed");
+  }
+
+  /** {@code asKey} hears of PRIMARY KEY after the type. */
+  private Definition.NewColumn column(Consumer<Name> asKey) {
     refuseConstraint();
     Name name = tokens.name();
     TypeName type = TypeNames.expect(tokens);
     if (type.array()) {
       throw Errors.unsupported("an array column");
     }
-    boolean inKey = false;
+    boolean isTag = false;
     boolean notNull = false;
     while (true) {
-      if (tokens.accept("tag") || tokens.accept("primary", "key")) {
-        inKey = true;
+      if (tokens.accept("tag")) {
+        isTag = true;
+      } else if (tokens.accept("primary", "key")) {
+        asKey.accept(name);
       } else if (tokens.accept("not", "null")) {
         notNull = true;
       } else if (!tokens.accept("null")) {
         refuseConstraint();
-        return new Definition.NewColumn(name, type, inKey, notNull);
+        return new Definition.NewColumn(name, type, isTag, notNull);
       }
     }
   }
@@ -155,7 +167,11 @@ final class DefinitionParser {
     if (tokens.accept("add")) {
       tokens.accept("column");
       boolean ifNotExists = tokens.accept("if", "not", "exists");
-      return new Definition.AddColumn(column(), ifNotExists);
+      return new Definition.AddColumn(
+          column(_ -> {
+            throw secondKey();
+          }),
+          ifNotExists);
     }
     if (tokens.accept("drop")) {
       tokens.accept("column");

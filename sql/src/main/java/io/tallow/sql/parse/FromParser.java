@@ -5,7 +5,6 @@ import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.From.JoinKind;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
-import io.tallow.sql.syntax.TableName;
 import java.util.List;
 import java.util.Set;
 
@@ -74,13 +73,18 @@ final class FromParser {
     queries.countPart();
     boolean lateral = tokens.accept("lateral");
     From item = tokens.peek(0).is("(") ? parenthesized(lateral) : tableOrFunction(lateral);
-    if (tokens.accept("as") || (Keywords.canBeBareAlias(tokens.peek(0)) && !atJoin())) {
+    if (atAlias()) {
+      tokens.accept("as");
       item = new From.Aliased(item, tokens.name(), tokens.namesInParentheses());
     }
     if (tokens.accept("tablesample")) {
       throw Errors.unsupported("TABLESAMPLE");
     }
     return item;
+  }
+
+  private boolean atAlias() {
+    return tokens.peek(0).is("as") || (Keywords.canBeBareAlias(tokens.peek(0)) && !atJoin());
   }
 
   private From parenthesized(boolean lateral) {
@@ -97,6 +101,7 @@ final class FromParser {
   }
 
   private From tableOrFunction(boolean lateral) {
+    int from = tokens.position();
     // No table inherits from another, so ONLY always holds.
     boolean only = tokens.accept("only");
     if (!Keywords.canBeName(tokens.peek(0))) {
@@ -104,7 +109,7 @@ final class FromParser {
     }
     List<Name> name = tokens.separatedBy(".", tokens::name);
     if (only || !(lateral || tokens.peek(0).is("("))) {
-      return queries.table(TableName.of(name));
+      return queries.table(name, from, atAlias());
     }
     if (!(new CallParser(tokens, queries.expressions(), queries).parse(name)
             instanceof Syntax.Call call)

@@ -9,6 +9,7 @@ import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.syntax.Window;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,9 +28,14 @@ final class QueryParser {
 
   private static final Set<String> CHANGES = Keywords.words("insert update delete merge");
 
+  /** A table's name, between two positions of the tokens. ONLY or TABLE before it is included. */
+  record Mention(TableName name, int from, int to, boolean aliased) {}
+
   private final Tokens tokens;
   private final ExpressionParser expressions;
   private final Map<String, Integer> tableMentions = new HashMap<>();
+  private final List<Mention> storedTables = new ArrayList<>();
+  private final List<String> queriesInSight = new ArrayList<>();
   private int parts;
   private int depth;
 
@@ -71,6 +77,7 @@ final class QueryParser {
 
   Query query() {
     depth++;
+    int outerQueries = queriesInSight.size();
     List<Query.With> with = tokens.accept("with") ? with() : List.of();
     Body body = unions();
     List<Query.Order> orderBy = orderBy();
@@ -85,6 +92,7 @@ final class QueryParser {
       throw Errors.unsupported("FOR " + tokens.peek(0).inCapitals());
     }
     depth--;
+    queriesInSight.subList(outerQueries, queriesInSight.size()).clear();
     return with.isEmpty() && orderBy.isEmpty() && limit == null && offset == null
         ? Query.of(body)
         : new Query(
@@ -118,7 +126,11 @@ final class QueryParser {
           // A hint for the planner, which changes no answer.
           var _ = tokens.accept("materialized") || tokens.accept("not", "materialized");
           int before = mentions(name);
+          if (recursive) {
+            queriesInSight.add(name.text());
+          }
           Query query = subquery();
+          queriesInSight.add(name.text());
           int after = mentions(name);
           return new Query.With(name, columns, query, recursive && after > before, after);
         });
@@ -134,9 +146,22 @@ final class QueryParser {
     return tableMentions.getOrDefault(table.text(), 0);
   }
 
-  From table(TableName name) {
-    tableMentions.merge(name.name().text(), 1, Integer::sum);
-    return new From.Table(name);
+  /** Takes the names of a name that has just been read, from that position on. */
+  From table(List<Name> names, int from, boolean aliased) {
+    TableName name = TableName.of(names);
+    boolean qualified = names.size() > 1;
+    if (!qualified) {
+      tableMentions.merge(name.name().text(), 1, Integer::sum);
+    }
+    if (qualified || !queriesInSight.contains(name.name().text())) {
+      storedTables.add(new Mention(name, from, tokens.position(), aliased));
+    }
+    return new From.Table(name, qualified);
+  }
+
+  /** The names read so far that are not those of WITH queries. */
+  List<Mention> storedTables() {
+    return storedTables;
   }
 
   private Body unions() {
@@ -177,7 +202,9 @@ final class QueryParser {
           tokens.separatedBy(",", () -> tokens.inParentheses(expressions::parse)));
     }
     if (tokens.accept("table")) {
-      return Body.Select.of(new Syntax.Star(null), table(tokens.tableName()));
+      int from = tokens.position() - 1;
+      return Body.Select.of(
+          new Syntax.Star(null), table(tokens.separatedBy(".", tokens::name), from, false));
     }
     if (tokens.peek(0).isWordIn(CHANGES)) {
       throw Errors.unsupported(tokens.peek(0).inCapitals() + " inside a query, or after WITH,");

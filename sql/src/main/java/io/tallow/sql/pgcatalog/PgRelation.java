@@ -6,6 +6,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.model.expression.Identifiers;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.parse.ViewText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -37,8 +38,12 @@ public record PgRelation(
     }
   }
 
-  /** A table or a view of users. */
-  public record Table(String database, TableSchema schema, int regions) {
+  /** A table or a view of users. {@code others} finds those of its database by name. */
+  public record Table(
+      String database,
+      TableSchema schema,
+      int regions,
+      Function<String, @Nullable TableSchema> others) {
     public long oid() {
       return Oids.of(schema.id());
     }
@@ -62,7 +67,7 @@ public record PgRelation(
 
     public @Nullable String query() {
       View view = schema.view();
-      return view == null ? null : view.query();
+      return view == null ? null : ViewText.of(view, others);
     }
 
     /** The key's columns, as they are written in SQL. */

@@ -1,10 +1,13 @@
 package io.tallow.sql.pgcatalog;
 
 import io.tallow.model.Database;
+import io.tallow.model.TableSchema;
 import io.tallow.sql.api.Backend;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What one client may see of the catalog, at one moment. Any thread may read it. */
@@ -13,10 +16,12 @@ public record Snapshot(List<String> databases, List<PgRelation.Table> tables) {
   public static Snapshot of(Backend backend, Collection<Database> databases) {
     List<PgRelation.Table> tables = new ArrayList<>();
     for (Database database : databases) {
-      backend
-          .tables(database)
-          .forEach(table ->
-              tables.add(new PgRelation.Table(database.name(), table, backend.regionCount(table))));
+      Map<String, TableSchema> byName = new HashMap<>();
+      for (TableSchema table : backend.tables(database)) {
+        byName.put(table.name(), table);
+        tables.add(
+            new PgRelation.Table(database.name(), table, backend.regionCount(table), byName::get));
+      }
     }
     return new Snapshot(databases.stream().map(Database::name).toList(), tables);
   }

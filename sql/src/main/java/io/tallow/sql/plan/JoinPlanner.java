@@ -93,7 +93,7 @@ final class JoinPlanner {
 
   private Layout pairs(Layout streamed, Layout unsorted) {
     Layout held = unsorted.including(Expressions.keys(order));
-    Layout both = streamed.from(streamed.plan(), held.held());
+    Layout both = streamed.from(streamed.plan(), held.held()).forgettingComputed(ids);
     UnaryOperator<Comparison> resolve =
         each ->
             new Comparison(

@@ -52,8 +52,14 @@ final class Layout {
     return position;
   }
 
-  /** The expression with positions in place of ids. */
+  /**
+   * The expression with positions in place of ids, and of what has been computed already. A
+   * constant stays, since some operations take nothing else.
+   */
   Expression resolve(Expression expression) {
+    if (expression instanceof Expression.Constant) {
+      return expression;
+    }
     return expression instanceof Column || (!onlyColumns && positions.containsKey(expression))
         ? new Column(positionOf(expression), expression.type())
         : expression.mapChildren(this::resolve);
@@ -61,6 +67,15 @@ final class Layout {
 
   List<Expression> resolve(Collection<? extends Expression> expressions) {
     return Expressions.map(expressions, this::resolve);
+  }
+
+  /**
+   * The same columns, with those of computed values under ids that nothing reads. Where a step
+   * turns them to null, they no longer hold what their expressions give.
+   */
+  Layout forgettingComputed(ColumnIds ids) {
+    return new Layout(
+        plan, Expressions.map(held, each -> each instanceof Column ? each : ids.next(each.type())));
   }
 
   /** Exactly these values. */

@@ -36,11 +36,7 @@ final class GapFiller {
   static Page fill(Execution execution, Plan.FillGaps plan, Page input) {
     List<Plan.SortKey> order = new ArrayList<>(plan.seriesKeys());
     order.add(Plan.SortKey.ascending(plan.bucket(), ValueType.TIMESTAMP));
-    Vector inputTimes = input.column(plan.bucket());
-    Page timed =
-        input.take(
-            IntStream.range(0, input.size()).filter(row -> !inputTimes.isNull(row)).toArray());
-    Page groups = Sorter.sort(timed, order, timed.size());
+    Page groups = Sorter.sort(input, order, input.size());
     int[] starts =
         plan.seriesKeys().isEmpty() ? new int[] {0} : Sorter.runStarts(groups, plan.seriesKeys());
     long[] buckets = buckets(execution, plan.range());
@@ -89,7 +85,9 @@ final class GapFiller {
         .toArray();
   }
 
-  private void addSeries(int from, int to, long[] buckets) {
+  private void addSeries(int from, int end, long[] buckets) {
+    // A group without a time comes last. It shows only that its series exists.
+    int to = end > from && groupTimes.isNull(end - 1) ? end - 1 : end;
     int group = from;
     int bucket = 0;
     while (group < to || bucket < buckets.length) {

@@ -38,8 +38,7 @@ public sealed interface Definition extends Statement {
 
   record DropView(TableName name, boolean ifExists, boolean cascade) implements Definition {}
 
-  /** {@code inKey} is set by TAG or PRIMARY KEY after the type. */
-  record NewColumn(Name name, TypeName type, boolean inKey, boolean notNull) {}
+  record NewColumn(Name name, TypeName type, boolean isTag, boolean notNull) {}
 
   /** One part of ALTER TABLE. */
   sealed interface Action {}

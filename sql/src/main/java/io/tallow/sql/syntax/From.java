@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** What FROM names. A list with commas is a chain of inner joins without conditions. */
 public sealed interface From {
 
-  /** A table, or a query of a WITH clause. */
-  record Table(TableName name) implements From {}
+  /** A table, or unless it is {@code qualified}, as in public.t, a query of a WITH clause. */
+  record Table(TableName name, boolean qualified) implements From {}
 
   record Subquery(Query query, boolean lateral) implements From {}
 

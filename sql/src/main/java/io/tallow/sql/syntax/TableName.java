@@ -22,6 +22,11 @@ public record TableName(@Nullable Name qualifier, Name name) {
     return new TableName(qualifiers.isEmpty() ? null : qualifiers.getFirst(), parts.getLast());
   }
 
+  /** How a view knows a table that its query names. */
+  public String spelling() {
+    return (qualifier == null ? "" : qualifier + ".") + name;
+  }
+
   public boolean isIn(String schema) {
     return qualifier != null && qualifier.text().equals(schema);
   }

@@ -1,0 +1,114 @@
+package io.tallow.sql.parse;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.View;
+import io.tallow.sql.syntax.Name;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a view's query as text that means today what it meant when it was written. Where a table
+ * has changed since, a subquery with its old name and columns takes its place.
+ */
+public final class ViewText {
+  private final List<Token> tokens;
+  private final Function<String, @Nullable TableSchema> tables;
+
+  private ViewText(String text, Function<String, @Nullable TableSchema> tables) {
+    this.tokens = Lexer.tokens(text);
+    this.tables = tables;
+  }
+
+  /** {@code tables} finds those of the view's database by their present names. */
+  public static String of(View view, Function<String, @Nullable TableSchema> tables) {
+    return new ViewText(view.query(), tables).rewrite(view);
+  }
+
+  private String rewrite(View view) {
+    QueryParser parser = new QueryParser(new Tokens(tokens, view.query(), view.query().length()));
+    var _ = parser.query();
+    StringBuilder text = new StringBuilder(view.query());
+    for (QueryParser.Mention mention : parser.storedTables().reversed()) {
+      View.Source source = view.source(mention.name().spelling());
+      String standIn = source == null ? null : standIn(mention.name().name(), source);
+      if (standIn != null) {
+        Token first = tokens.get(mention.from());
+        text.replace(
+            first.start(),
+            mention.to() < tokens.size() ? tokens.get(mention.to()).start() : view.query().length(),
+            (first.is("table") ? "SELECT * FROM " : "")
+                + standIn
+                + (mention.aliased()
+                    ? " "
+                    : " " + Keywords.quote(mention.name().name().text()) + " "));
+      }
+    }
+    return text.toString().strip();
+  }
+
+  /** Null while the name will do. */
+  private @Nullable String standIn(Name written, View.Source source) {
+    TableSchema table = tables.apply(source.table());
+    if (table == null) {
+      return null;
+    }
+    List<View.Input> present = View.inputsOf(table, _ -> true);
+    boolean found =
+        written.text().equals(table.name())
+            || (written.find(List.of(table), TableSchema::name) != null
+                && tables.apply(written.text()) == null);
+    if (found && seesNoChange(source.columns(), present)) {
+      return null;
+    }
+    Map<Integer, String> names =
+        present.stream().collect(toMap(View.Input::id, each -> Keywords.quote(each.name())));
+    return source.columns().stream()
+        .map(old -> {
+          // A column that is gone was not used, but keeps its place for lists of aliases.
+          String value = names.getOrDefault(old.id(), "NULL");
+          String name = Keywords.quote(old.name());
+          return value.equals(name) ? name : value + " AS " + name;
+        })
+        .collect(joining(", ", "(SELECT ", " FROM public." + Keywords.quote(table.name()) + ")"));
+  }
+
+  /**
+   * Whether columns were at most added at the end, and nothing in the query could stand for one.
+   */
+  private boolean seesNoChange(List<View.Input> old, List<View.Input> present) {
+    if (present.size() < old.size()
+        || IntStream.range(0, old.size())
+            .anyMatch(i ->
+                old.get(i).id() != present.get(i).id()
+                    || !old.get(i).name().equals(present.get(i).name()))) {
+      return false;
+    }
+    Set<String> added =
+        present.stream()
+            .skip(old.size())
+            .map(each -> each.name().toLowerCase(Locale.ROOT))
+            .collect(toSet());
+    return added.isEmpty()
+        || IntStream.range(0, tokens.size())
+            .noneMatch(i ->
+                takesEveryColumn(i)
+                    || added.contains(tokens.get(i).text().toLowerCase(Locale.ROOT)));
+  }
+
+  /** A product counts too, which costs only a longer text. */
+  private boolean takesEveryColumn(int position) {
+    Token token = tokens.get(position);
+    return token.is("natural")
+        || token.is("table")
+        || (token.is("*") && !tokens.get(position - 1).is("("));
+  }
+}

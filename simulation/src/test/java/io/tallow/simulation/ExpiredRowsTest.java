@@ -118,6 +118,15 @@ final class ExpiredRowsTest {
     assertThat(count("whole")).isBetween(after, before).isPositive();
   }
 
+  @Test
+  void aLeaderWhoseClockIsAheadRefusesNoRestore() {
+    backUp();
+    stage.leader().shiftWallClock(Duration.ofDays(365));
+
+    assertThat(restore("copy", null).failure()).isNull();
+    assertThat(count("copy")).isEqualTo(2400);
+  }
+
   private void backUp() {
     assertThat(stage.run(new Operation.Backup(DATABASE, folder.toString())).failure()).isNull();
   }

@@ -122,7 +122,7 @@ final class Census {
     var groups =
         new ScanPlan.Groups(
             keys, List.of(new Aggregate(Aggregate.Function.MAX, time, null)), Integer.MAX_VALUE);
-    long oldest = schema.oldestLiveTime(services.clock().wallNanosOrOwn());
+    long oldest = schema.oldestLiveTime(services.clock().wallNanos());
     return ScanPlan.of(schema, oldest, Long.MAX_VALUE, List.of(), null, null, groups);
   }
 

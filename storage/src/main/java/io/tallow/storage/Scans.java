@@ -119,7 +119,7 @@ final class Scans {
       // Pinned before the version check, so that no row of a later version is seen (S5).
       List<RegionStore.Snapshot> snapshots =
           targets.stream().map(region -> region.store().pin()).toList();
-      long now = services.clock().wallNanosOrOwn();
+      long now = services.clock().wallNanos();
       CompletableFuture<Boolean> stillOwner =
           log.confirmOpen().handle((_, failure) -> confirmed = failure == null); // S13
       checked = Outcome.BUSY;

@@ -173,19 +173,26 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   CompletableFuture<Outcome> scan(long version) {
+    return countRows(version).thenApply(StorageRequest.Scanned::outcome);
+  }
+
+  CompletableFuture<StorageRequest.Scanned> countRows(long version) {
     ScanPlan.Output count =
         new ScanPlan.Groups(
             List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
     ScanPlan plan =
         ScanPlan.of(schema(version), 0, Long.MAX_VALUE - 1, List.of(), null, null, count);
-    return send(new StorageRequest.Scan(targets(version), plan, Caller.NONE, vouched))
-        .thenApply(StorageRequest.Scanned::outcome);
+    return send(new StorageRequest.Scan(targets(version), plan, Caller.NONE, vouched));
   }
 
   /** Tells the node the time, as the leader's probes do. */
   void witnessTime() {
+    witnessTime(Duration.ZERO);
+  }
+
+  void witnessTime(Duration ahead) {
     Address leader = world.machine("coordinator").address();
-    world.await(send(new Probe(leader, 0, lease, 1, world.wallNanos())));
+    world.await(send(new Probe(leader, 0, lease, 1, world.wallNanos() + ahead.toNanos())));
   }
 
   Outcome flush() {

@@ -95,6 +95,20 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aClockThatNoOtherHasConfirmedHidesNoRow() {
+    bench.ttlNanos = Duration.ofDays(1).toNanos();
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    var stored = world.await(bench.countRows(1));
+
+    world.machine("storage").shiftWallClock(Duration.ofDays(365));
+    assertThat(world.await(bench.countRows(1))).usingRecursiveComparison().isEqualTo(stored);
+
+    bench.witnessTime(Duration.ofDays(365));
+    assertThat(world.await(bench.countRows(1))).usingRecursiveComparison().isNotEqualTo(stored);
+  }
+
+  @Test
   void aScanThatWaitedIsNotAnsweredUnderALaterVersionsTtl() {
     world.await(bench.command(10, Goal.SERVE, Mark.FULL));
     bench.coordinatorAnswers = new CompletableFuture<>();

@@ -20,6 +20,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.Placement;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
@@ -255,7 +256,11 @@ public sealed interface Restore extends Task {
     }
 
     private Outcome<Task, Change> judge(Context context, TableSchema table, long oldestStored) {
-      long oldestLive = table.oldestLiveTime(context.wallNanos());
+      long now = context.expiryTime();
+      if (now == Probe.UNKNOWN_TIME) {
+        return context.waitForNodes("the clock of a second host");
+      }
+      long oldestLive = table.oldestLiveTime(now);
       if (Math.max(oldestStored, table.expiredBefore()) < oldestLive) {
         throw new TallowException(
             ErrorCode.INVALID_VALUE,

@@ -118,7 +118,7 @@ public final class Router {
 
   /** The time by which rows are past their TTL. Collectors drop the lines that are refused. */
   public long expiryNanos() {
-    return clock.wallNanosOrOwn();
+    return clock.wallNanos();
   }
 
   /** See {@link CoordinatorClient#isVersionOn}. */

@@ -124,6 +124,7 @@ class WriterTest {
 
   @Test
   void aRowPastTheTtlIsABadLine() {
+    cluster.probe();
     cluster.coordinator.addDatabase(
         "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0, null));
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2"));
@@ -136,6 +137,7 @@ class WriterTest {
   void aRowPastTheTtlMakesNoTable() {
     cluster.coordinator.addDatabase(
         "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0, null));
+    cluster.probe();
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1"));
 
     assertThat(outcome.refusals().describe()).contains("line 1", "TTL");
@@ -151,6 +153,17 @@ class WriterTest {
     WriteOutcome outcome = cluster.world.await(cluster.send("brief", "m v=1 1\nm v=2 " + now));
 
     assertThat(outcome.refusals().count()).isEqualTo(1);
+    assertThat(cluster.owner.firstValues()).isEqualTo(Map.of(now, 2.0));
+  }
+
+  @Test
+  void aClockThatNoOtherHasConfirmedRefusesNoRow() {
+    cluster.coordinator.addDatabase(
+        "brief", new Database.Options(true, Duration.ofHours(1).toNanos(), 0, 0, 0, 0, 0, 0, null));
+    long now = cluster.world.wallNanos();
+    cluster.gatewayMachine.shiftWallClock(Duration.ofDays(365));
+    cluster.world.await(cluster.send("brief", "m v=2 " + now));
+
     assertThat(cluster.owner.firstValues()).isEqualTo(Map.of(now, 2.0));
   }
 

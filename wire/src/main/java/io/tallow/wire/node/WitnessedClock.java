@@ -32,11 +32,7 @@ public final class WitnessedClock {
     }
   }
 
-  /** For what deletes nothing: the node's own clock will do until there is a witness. */
-  public long wallNanosOrOwn() {
-    return reading == Probe.UNKNOWN_TIME ? loop.wallNanos() : wallNanos();
-  }
-
+  /** Until there is a witness this is {@link Probe#UNKNOWN_TIME}, by which nothing has expired. */
   public long wallNanos() {
     return reading == Probe.UNKNOWN_TIME
         ? Probe.UNKNOWN_TIME

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work that is too much for one storage node must not be handed on until it has killed them all.
@@ -34,14 +36,37 @@ class FatalWorkTest {
   }
 
   @Test
-  void aFlushOfInheritedRowsThatKillsItsOwnerIsHeldAfterTwoHeirs() {
+  void aFlushOfInheritedRowsThatKillsItsOwnerIsTriedEverMoreSeldom() {
     long poisoned = stage.region().id();
     List<Machine> killed =
         killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() != null);
     stage.world.runFor(Duration.ofSeconds(60));
+    assertThat(killed).as("the first owner, one heir and two trials").hasSize(4);
 
-    assertThat(killed).hasSize(3);
+    stage.stopLoad();
+    stage.world.runFor(Duration.ofMinutes(4));
+    assertThat(killed).hasSize(5);
     stage.settle();
+  }
+
+  /** Each owner dies in its flush, but only if that begins soon after it has taken over. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void crashesThatAFlushDidNotCauseHoldItForLessThanThePromise(int crashes) {
+    Region region = stage.region();
+    stage.cluster.dropStorageCalls(
+        (_, request) -> request instanceof CoordinatorRequest.CommitManifest);
+    for (int crash = 0; crash <= crashes; crash++) {
+      Machine owner = stage.owner(stage.now(region));
+      stage.until("the region opens", () -> stage.now(region).tenure().isConfirmed());
+      stage.world.runFor(Duration.ofMillis(2500));
+      stage.killForAWhile(owner, Duration.ofSeconds(1));
+      stage.until("an heir is named", () -> !stage.owner(stage.now(region)).equals(owner));
+    }
+    stage.cluster.dropStorageCalls((_, _) -> false);
+
+    assertThat(stage.now(region).contents().replay()).isNotEmpty();
+    stage.until("its rows are flushed", () -> stage.now(region).contents().replay().isEmpty());
   }
 
   private List<Machine> killOnCommit(Predicate<CoordinatorRequest.CommitManifest> isFatal) {

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.state.Tenure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,16 +7,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds back the flushes or the compactions of a region once two of its owners were lost in the
- * middle of one, so that work which kills a node does not go on to kill the rest. Only this leader
- * knows.
+ * Holds back the flushes or the compactions of a region whose owners were lost in the middle of
+ * one, so that work which kills a node does not go on to kill the rest. Only this leader knows.
+ *
+ * <p>A held flush stops writes in the end, and a loss may be chance. So a flush is held for longer
+ * than a failover may take only after two trials, at times of the leader's choosing, were lost too.
  */
 final class FatalRewrites {
   private static final Logger LOG = LoggerFactory.getLogger(FatalRewrites.class);
-  private static final int MOST_LOSSES = 2;
 
-  /** Then one more owner may try. */
-  private static final Duration HOLD = Duration.ofHours(1);
+  /** Nodes that crash as they take regions over must not be counted against those regions. */
+  private static final Duration SETTLING = Duration.ofSeconds(2);
+
+  private static final Duration FIRST_FLUSH_HOLD = Duration.ofSeconds(16);
+  private static final Duration LONGEST_HOLD = Duration.ofHours(1);
 
   private final Workspace workspace;
 
@@ -29,41 +32,47 @@ final class FatalRewrites {
     String kind() {
       return isFlush ? "flush" : "compaction";
     }
+
+    Duration holdAfter(int losses) {
+      if (losses < 2) {
+        return Duration.ZERO;
+      }
+      Duration growing = FIRST_FLUSH_HOLD.multipliedBy(1L << (2 * Math.min(losses - 2, 8)));
+      return isFlush && growing.compareTo(LONGEST_HOLD) < 0 ? growing : LONGEST_HOLD;
+    }
   }
 
-  private record Attempt(long lease, int losses, long heldUntil) {}
+  /** The owner that asked last, and whether it was let begin. */
+  private record Attempt(long lease, boolean begun, int losses, long heldUntil) {}
 
   FatalRewrites(Workspace workspace) {
     this.workspace = workspace;
   }
 
   boolean mayBegin(long leaseId, Work work) {
-    Attempt last = attempts.getOrDefault(work, new Attempt(leaseId, 0, Long.MIN_VALUE));
-    if (isHeld(last)) {
-      return false;
-    }
-    boolean wasLost =
-        last.lease != Tenure.NO_OWNER
-            && last.lease != leaseId
-            && workspace.state().leases().findLive(last.lease) == null;
-    int losses = last.losses + (wasLost ? 1 : 0);
-    if (!wasLost || losses < MOST_LOSSES) {
-      attempts.put(work, new Attempt(leaseId, losses, Long.MIN_VALUE));
+    long now = workspace.term().nanoTime();
+    Attempt last = attempts.get(work);
+    if (last == null || (last.begun && workspace.state().leases().findLive(last.lease) != null)) {
+      // An owner that has outlived its attempt speaks for the work.
+      attempts.put(work, new Attempt(leaseId, true, 0, now));
       return true;
     }
-    LOG.warn(
-        "region {} gets no {} for {} minutes: {} owners were lost during one",
-        work.regionId,
-        work.kind(),
-        HOLD.toMinutes(),
-        losses);
-    attempts.put(
-        work, new Attempt(Tenure.NO_OWNER, losses, workspace.term().nanoTime() + HOLD.toNanos()));
-    return false;
-  }
-
-  private boolean isHeld(Attempt attempt) {
-    return workspace.term().nanoTime() < attempt.heldUntil;
+    int losses = last.losses + (last.begun ? 1 : 0);
+    long until = last.heldUntil;
+    if (last.begun && work.holdAfter(losses).isPositive()) {
+      until = now + work.holdAfter(losses).toNanos();
+      LOG.warn(
+          "region {} gets no {} for {} s: {} owners were lost during one",
+          work.regionId,
+          work.kind(),
+          work.holdAfter(losses).toSeconds(),
+          losses);
+    }
+    if (last.lease != leaseId) {
+      until = Math.max(until, now + SETTLING.toNanos());
+    }
+    attempts.put(work, new Attempt(leaseId, now >= until, losses, until));
+    return now >= until;
   }
 
   void committed(Work work) {
@@ -72,6 +81,7 @@ final class FatalRewrites {
 
   int held() {
     attempts.keySet().removeIf(work -> workspace.state().regions().find(work.regionId) == null);
-    return (int) attempts.values().stream().filter(this::isHeld).count();
+    long now = workspace.term().nanoTime();
+    return (int) attempts.values().stream().filter(attempt -> now < attempt.heldUntil).count();
   }
 }

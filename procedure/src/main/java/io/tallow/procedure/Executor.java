@@ -100,6 +100,10 @@ public final class Executor<P extends Step<P>, C> {
 
   /** Starts to roll a procedure back. Returns false if it is past its commit point. */
   public boolean cancel(long id) {
+    return cancel(id, "cancelled by an operator");
+  }
+
+  public boolean cancel(long id, String reason) {
     Procedure<P> procedure = ledger.get(id);
     if (procedure.failure() == null && procedure.step().undo() instanceof Undo.Impossible<P>) {
       return false;
@@ -109,11 +113,16 @@ public final class Executor<P extends Step<P>, C> {
     }
     if (procedure.failure() == null) {
       for (long child : scheduler.childrenOf(id)) {
-        cancel(child);
+        cancel(child, reason);
       }
-      abandon(ledger.get(id), new Failure(Failure.CANCELLED, "cancelled by an operator"));
+      abandon(ledger.get(id), new Failure(Failure.CANCELLED, reason));
     }
     return true;
+  }
+
+  /** The nearest earlier procedure that asks for one of this one's locks. */
+  public @Nullable Procedure<P> blockerOf(Procedure<P> procedure) {
+    return scheduler.blockerOf(procedure);
   }
 
   /** Stops a procedure before its next step, or lets it go on. It keeps its locks meanwhile. */

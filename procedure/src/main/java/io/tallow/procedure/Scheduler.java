@@ -136,6 +136,11 @@ final class Scheduler<P extends Step<P>> {
     return held ? "operator (held at " + procedure.step().name() + ")" : null;
   }
 
+  @Nullable Procedure<P> blockerOf(Procedure<P> procedure) {
+    LockTable.Blocker blocker = locks.blocker(procedure.id(), procedure.locks());
+    return blocker == null ? null : ledger.get(blocker.procedure());
+  }
+
   boolean holdsLocks(Procedure<P> procedure) {
     return locks.blocker(procedure.id(), procedure.locks()) == null;
   }

@@ -26,6 +26,7 @@ final class Flusher {
   private int running;
   private int eventsSinceSurvey;
   private boolean isWaking;
+  private boolean lastFailed;
   private boolean stopped;
 
   private final class Unflushed {
@@ -69,8 +70,9 @@ final class Flusher {
     stopped = true;
   }
 
-  boolean isIdle() {
-    return running == 0 && !stopped;
+  /** Flushes that fail may lack the very space that a compaction would free. */
+  boolean leavesRoomForCompaction() {
+    return (running == 0 || lastFailed) && !stopped;
   }
 
   /** Must be told of every region that takes rows, since the log is trimmed by these alone. */
@@ -147,6 +149,7 @@ final class Flusher {
 
   private void ended(Unflushed flushed, long began, boolean committed) {
     running--;
+    lastFailed = !committed;
     if (committed) {
       flushed.since = began;
     } else {

@@ -33,7 +33,7 @@ final class Housekeeper {
     policy = new FlushPolicy(services, regions);
     flusher =
         new Flusher(services, policy, new LogTrimmer(services, lease), regions, this::rewriterOf);
-    compactor = new Compactor(services, flusher::isIdle, this::rewriterOf);
+    compactor = new Compactor(services, flusher::leavesRoomForCompaction, this::rewriterOf);
     warmer = new Warmer(services.loop());
     regions.tell(this::changed);
     nextRound = services.loop().schedule(PERIOD, this::round);

@@ -41,13 +41,7 @@ public final class SegmentDisks {
         && request.keep().isEmpty()
         && request.avoid().isEmpty()) {
       // Full disks take no writes, but a log must be open on some before queries can be served.
-      disks =
-          extend(
-              context,
-              disks,
-              context.state().nodes(Role.DISK).stream()
-                  .filter(disk -> !disk.draining() && context.liveness().isUp(disk.name()))
-                  .toList());
+      disks = extend(context, disks, context.liveness().disksFullOrNot());
     }
     if (disks.size() < config.fewestCopies()) {
       throw new TallowException(

@@ -120,6 +120,13 @@ public final class Liveness {
     return state.nodes(role).stream().filter(this::isUsable).toList();
   }
 
+  /** The disk nodes that answer and are not being drained. */
+  public List<Node> disksFullOrNot() {
+    return state.nodes(Role.DISK).stream()
+        .filter(disk -> !disk.draining() && isUp(disk.name()))
+        .toList();
+  }
+
   public boolean isUsable(Node node) {
     return !node.draining() && isHealthy(node.name());
   }

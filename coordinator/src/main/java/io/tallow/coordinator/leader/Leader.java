@@ -88,6 +88,7 @@ public final class Leader {
     new Evacuation(term, workspace.state(), workspace.liveness(), newWork()).start();
     new HeirNamer(workspace).start();
     new DroppedTableKeeper(workspace).start();
+    new FullDisks(workspace).start();
     term.every(
         RestoreCopies.CHECK_PERIOD,
         () ->

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.NearbyDisks;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
@@ -60,7 +61,18 @@ final class NewRegions {
     List<Change> changes = new ArrayList<>();
     for (KeyRange range : ranges) {
       long owner = owners.applyAsLong(new Region.Group(table.databaseId(), range.first()));
-      List<String> names = disks.choose(owner).stream().map(NodeIdentity::name).toList();
+      List<NodeIdentity> chosen = disks.choose(owner);
+      if (chosen.size() < context.config().fewestCopies()) {
+        // A new region takes no space. Waiting for some would hold up the drops that free it.
+        chosen =
+            DiskChooser.forRegions(
+                    context.state(),
+                    context.liveness().disksFullOrNot(),
+                    context.config().copies(),
+                    context.random())
+                .choose(chosen);
+      }
+      List<String> names = chosen.stream().map(NodeIdentity::name).toList();
       if (names.size() < context.config().fewestCopies()) {
         return context.waitForNodes("disk nodes on " + context.config().fewestCopies() + " hosts");
       }

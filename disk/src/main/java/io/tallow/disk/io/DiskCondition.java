@@ -98,9 +98,12 @@ public final class DiskCondition {
     claim(bytes, reserveBytes);
   }
 
-  /** Objects may use most of the reserve, because a flush is what lets the log be trimmed. */
+  /**
+   * Objects may use most of the reserve, because a flush is what lets the log be trimmed. The
+   * smaller they are the deeper they may go, which leaves room for a manifest that drops others.
+   */
   public void claimRoomForObject(int bytes) {
-    claim(bytes, reserveBytes / 4);
+    claim(bytes, Math.min(reserveBytes / 4, reserveBytes / 8 + 128L * bytes));
   }
 
   /** A fast writer could use up the reserve between two measurements, so each write is counted. */

@@ -1,0 +1,139 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whatever frees space never waits behind something that needs space. */
+final class FullDisksTest {
+  private static final String DATABASE = "south";
+
+  /** Too little for rows, in the log or out of it. */
+  private static final long FULL = 250 << 10;
+
+  private final Stage stage = new Stage(1);
+  private final TextClient client = new TextClient(stage.world, stage.cluster);
+  private List<Long> regions = List.of();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void storeOldRows() {
+    stage.stopLoad();
+    run("CREATE DATABASE south WITH (regions = 2)");
+    write("big", Duration.ofDays(2));
+    stage.world.runFor(Duration.ofSeconds(30));
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.database(DATABASE).id(), "big").id();
+    regions = stage.state().regions().ofTable(table).stream().map(region -> region.id()).toList();
+    assertThat(storedFiles()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, TRUNCATE big PURGE, false",
+    "SELECT 1, TRUNCATE big PURGE, true",
+    "TRUNCATE big, PURGE TABLE big, false",
+    "DROP TABLE big, PURGE TABLE big, true",
+    "'CREATE TABLE more (time TIMESTAMP, n BIGINT, PRIMARY KEY (time))', DROP DATABASE south, false",
+    "'CREATE TABLE more (time TIMESTAMP, n BIGINT, PRIMARY KEY (time))', DROP DATABASE south, true"
+  })
+  void noSchemaChangeNeedsSpace(String first, String freeing, boolean restart) {
+    fill();
+    if (restart) {
+      stage.cluster.machines().forEach(Machine::kill);
+      stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+      stage.world.runFor(Duration.ofSeconds(15));
+    }
+    run(first);
+    run(freeing);
+    awaitDeletion();
+  }
+
+  @Test
+  void aCollectorsNewTableHoldsUpNoDrop() {
+    fill();
+    client.write(DATABASE, "big,farm=f0 n=1i");
+    client.write(DATABASE, "newcomer n=1i");
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    run("DROP DATABASE south");
+    awaitDeletion();
+  }
+
+  @Test
+  void aRestoreThatHasNoRoomGivesWayToTheDropOfItsDatabase() {
+    assertThat(stage.run(new Operation.Backup(DATABASE, folder.toString())).failure()).isNull();
+    fill();
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(1));
+    long restore =
+        stage.await(stage.start(new Operation.Restore("copy", folder.toString(), null))).id();
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.ledger().result(restore)).isNull();
+
+    CompletableFuture<Answer> between = client.sql(DATABASE, "CREATE DATABASE copy");
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(between).isNotDone();
+    run("DROP DATABASE copy");
+
+    assertThat(stage.ledger().result(restore).failure().message()).contains("disks are full");
+  }
+
+  @Test
+  void aShorterTtlFreesSpaceWhileFlushesFail() {
+    int before = storedFiles();
+    for (int table = 0; table < 12; table++) {
+      write("busy" + table, Duration.ZERO);
+    }
+    fill();
+    stage.world.runFor(Duration.ofSeconds(30));
+    run("ALTER TABLE big SET (ttl = '1 day')");
+
+    stage.until("the expired rows are deleted", () -> storedFiles() < before);
+  }
+
+  private void fill() {
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(FULL));
+    stage.world.runFor(Duration.ofSeconds(3));
+  }
+
+  private void awaitDeletion() {
+    stage.until("the rows are deleted", () -> storedFiles() == 0);
+  }
+
+  private int storedFiles() {
+    return (int)
+        stage.cluster.machines(Role.DISK).stream()
+            .flatMap(disk -> disk.volume().paths().stream())
+            .filter(path -> regions.stream().anyMatch(id -> path.contains("/" + id + "/")))
+            .count();
+  }
+
+  private void write(String table, Duration age) {
+    long start = stage.world.wallNanos() - age.toNanos();
+    String lines =
+        IntStream.range(0, 400)
+            .mapToObj(i ->
+                "%s,farm=f%d n=%di %d"
+                    .formatted(table, i % 8, stage.world.random().nextLong(), start + i))
+            .collect(Collectors.joining("\n"));
+    assertThat(client.untilDecided(() -> client.write(DATABASE, lines)).error()).isEmpty();
+  }
+
+  private void run(String statement) {
+    assertThat(client.decide(DATABASE, statement).error()).isEmpty();
+  }
+}

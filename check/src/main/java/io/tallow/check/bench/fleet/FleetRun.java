@@ -152,6 +152,8 @@ public final class FleetRun implements AutoCloseable {
     steady =
         new Steady(
             start, start + (long) (seconds * 1e6), options.cores, rate, generatorCores, roles);
+    // A start that was slow to calm down has failed the run, but the faults can still be measured.
+    collapsed &= load.measurements.timeline.calm(start, settled()).isEmpty();
     if (!roles.isEmpty()) {
       say(
           "%s of %d cores are busy",

@@ -3,6 +3,7 @@ package io.tallow.cli.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tallow.wire.Metric;
+import io.tallow.wire.netty.Costs;
 import io.tallow.wire.netty.StatusPage;
 import io.tallow.wire.netty.Transport;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ final class Monitoring {
   }
 
   private List<Metric> metrics() throws InterruptedException, ExecutionException, TimeoutException {
-    List<Metric> metrics = new ArrayList<>();
+    List<Metric> metrics = new ArrayList<>(Costs.metrics());
     askEach(node -> node.metrics().get()).forEach(metrics::addAll);
     metrics.add(Metric.of("tallow_ready", "1 while the node can do its job", isReady() ? 1 : 0));
     metrics.add(

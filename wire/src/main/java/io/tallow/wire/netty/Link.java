@@ -45,6 +45,7 @@ abstract class Link extends ChannelInboundHandlerAdapter {
       frame.release();
       return;
     }
+    Costs.MESSAGES.increment();
     to.write(frame, to.voidPromise());
     if (!flushDue) {
       flushDue = true;
@@ -55,6 +56,7 @@ abstract class Link extends ChannelInboundHandlerAdapter {
   /** Sends at once, for a peer that should work while this node does. */
   final void sendNow(ByteBuf frame) {
     ChannelHandlerContext to = requireNonNull(context);
+    Costs.MESSAGES.increment();
     to.writeAndFlush(frame, to.voidPromise());
   }
 

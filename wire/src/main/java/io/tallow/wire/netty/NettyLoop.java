@@ -52,6 +52,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
+    Costs.TIMERS.increment();
     Future<?> scheduled =
         eventLoop.schedule(() -> runLogged(task), NANOSECONDS.convert(delay), NANOSECONDS);
     return () -> scheduled.cancel(false);

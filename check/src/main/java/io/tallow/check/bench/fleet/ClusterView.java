@@ -24,6 +24,8 @@ final class ClusterView {
   private final boolean counting;
   private final Map<Long, Failover> failovers = new ConcurrentHashMap<>();
 
+  private volatile List<Failover> earlier = List.of();
+
   ClusterView(Load load) {
     this.gateways = load.gateways;
     this.counting = load.shard.index() == 0;
@@ -51,6 +53,11 @@ final class ClusterView {
     return column("SELECT node FROM system.nodes WHERE role = 'storage' AND state = 'up'");
   }
 
+  /** The nodes' internal ports. */
+  List<String> addresses() throws IOException {
+    return column("SELECT address FROM system.nodes");
+  }
+
   String leader() throws IOException {
     return column("SELECT node FROM system.nodes WHERE is_leader").getFirst();
   }
@@ -58,6 +65,11 @@ final class ClusterView {
   boolean isHealthy() throws IOException {
     return column("SELECT node FROM system.nodes WHERE state <> 'up'").isEmpty()
         && column("SELECT region_id FROM system.regions WHERE state <> 'open'").isEmpty();
+  }
+
+  /** Leaves the failovers up to now out of all later answers. */
+  void forgetFailovers() throws IOException {
+    earlier = failovers();
   }
 
   /** The node failovers seen so far. Only the latest 2,000 results are listed, so ask often. */
@@ -76,7 +88,7 @@ final class ClusterView {
 
   /** As above, without asking. */
   List<Failover> knownFailovers() {
-    return List.copyOf(failovers.values());
+    return failovers.values().stream().filter(each -> !earlier.contains(each)).toList();
   }
 
   private List<String> column(String query) throws IOException {

@@ -98,6 +98,9 @@ public final class FleetCommand implements Callable<Integer> {
           "--fault needs a local cluster. With --url, give --outside-faults, make the faults yourself,"
               + " and pass their times to `tallow bench report`");
     }
+    if (!urls.isEmpty() && options.counts) {
+      throw new IllegalArgumentException("--counts needs a local cluster");
+    }
     if (!urls.isEmpty()) {
       return run(urls, null);
     }

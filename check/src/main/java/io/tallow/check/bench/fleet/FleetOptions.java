@@ -85,6 +85,19 @@ public final class FleetOptions {
       description = "How long a surge or a hog lasts.")
   public int surgeSeconds = 60;
 
+  @Option(
+      names = "--highest",
+      paramLabel = "STEP",
+      description =
+          "After the faults, raise the load by this share, such as 0.2, each --duration until its p99 passes --calm-under.")
+  public double highestStep;
+
+  @Option(
+      names = "--counts",
+      description =
+          "At the end, count wake-ups, messages, syncs, timers and bytes for each write and query.")
+  public boolean counts;
+
   @Option(names = "--repeat", description = "How often to inject each kind of fault.")
   public int repeat = 1;
 
@@ -115,7 +128,8 @@ public final class FleetOptions {
   @Option(
       names = "--outside-faults",
       paramLabel = "SECONDS",
-      description = "After the steady load, keep probing this long, while you make faults.")
+      description =
+          "After the steady load, keep probing this long, while you make faults. With --peak, it finds them itself.")
   public int outsideFaultSeconds;
 
   @Option(
@@ -159,8 +173,9 @@ public final class FleetOptions {
     require(hastyPercent >= 0 && hastyPercent <= 100, "--hasty must be from 0 to 100");
     require(cores > 0 && surgeSeconds > 0, "--cores and --surge must be at least 1");
     require(
-        controlRoom == 0 || !injects(FaultKind.Action.SURGE),
-        "--control-room cannot check its answers in a surge");
+        controlRoom == 0 || !(injects(FaultKind.Action.SURGE) || highestStep > 0 || counts),
+        "--control-room does not go with a surge, --highest or --counts");
+    require(highestStep == 0 || highestStep >= 0.01, "--highest must be at least 0.01");
     require(
         storedSeconds >= ControlRoomLoad.LEAST_STORED_SECONDS || !injects(FaultKind.Action.HOG),
         "a hog needs --stored of at least " + ControlRoomLoad.LEAST_STORED_SECONDS);

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -58,13 +59,15 @@ public final class FleetReport {
    */
   public boolean passed() {
     return Stream.of(Problem.values()).allMatch(kind -> count(kind) == 0)
-        && episodes.stream().allMatch(peak::recovered)
+        && episodes.stream().allMatch(Episode::recovered)
         && faults.stream().allMatch(fault -> BlindTime.of(fault, rounds) <= promisedSeconds(fault));
   }
 
   /** The promise is for the failure of one host. */
   private static double promisedSeconds(Fault fault) {
-    return fault.kind().equals("blackout") ? Double.MAX_VALUE : PROMISED_SECONDS;
+    return Set.of("blackout", Watch.OUTSIDE).contains(fault.kind())
+        ? Double.MAX_VALUE
+        : PROMISED_SECONDS;
   }
 
   void printTimeline(PrintWriter out) {
@@ -81,6 +84,9 @@ public final class FleetReport {
     }
     if (!faults.isEmpty()) {
       out.println(blindTimes());
+    }
+    if (!results.getFirst().costs().isEmpty()) {
+      out.println(costs());
     }
     if (!episodes.isEmpty()) {
       out.println(peak.table(episodes));
@@ -132,8 +138,15 @@ public final class FleetReport {
                   cores > 0 ? "%.0f%% busy, ".formatted(100 * cores / steady.cores()) : "",
                   100 * timeline.calmShare(steady.start(), steady.end())));
       episodes.stream()
-          .filter(each -> !peak.recovered(each))
+          .filter(each -> !each.recovered())
           .forEach(each -> figures.add("did not calm down after " + each.kind()));
+    }
+    double highest = results.stream().mapToDouble(FleetResult::highestMultiple).min().orElseThrow();
+    if (highest >= 0) {
+      figures.add(
+          highest == 0
+              ? "does not hold this load"
+              : "holds " + format(highest) + " times this load");
     }
     double backlog = results.stream().mapToDouble(FleetResult::backlogSeconds).max().orElse(0);
     if (backlog > 0) {
@@ -181,6 +194,16 @@ public final class FleetReport {
             used.cores(),
             used.memoryBytes() / GIGABYTE,
             used.diskBytes() / GIGABYTE));
+    return table;
+  }
+
+  private TextTable costs() {
+    var table = new TextTable("Cost", "A write", "A query", "A second, idle", "A second, loaded");
+    results
+        .getFirst()
+        .costs()
+        .forEach(
+            cost -> table.add(cost.name(), cost.write(), cost.query(), cost.idle(), cost.loaded()));
     return table;
   }
 

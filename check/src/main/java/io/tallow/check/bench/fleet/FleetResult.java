@@ -21,6 +21,7 @@ import org.HdrHistogram.Histogram;
  * @param failedOver the node failovers that began during the run
  * @param seconds the timeline, by Unix second
  * @param episodes those of a run at peak
+ * @param highestMultiple of the load that was held; 0 if none was, and negative if none was tried
  */
 public record FleetResult(
     History history,
@@ -36,6 +37,8 @@ public record FleetResult(
     Map<Long, Timeline.Saved> seconds,
     int calmMillis,
     List<Episode> episodes,
+    List<Cost> costs,
+    double highestMultiple,
     double backlogSeconds) {
 
   /** What the cluster holds afterwards, from which a later run can go on. */
@@ -56,9 +59,21 @@ public record FleetResult(
    * A disturbance, and the time for which it was watched.
    *
    * @param since from when the time until calm counts
+   * @param recovered whether it became calm in time, and did so again after any lapse
    * @param remark a figure that only this kind has
    */
-  public record Episode(String kind, long start, long since, long end, String remark) {}
+  public record Episode(
+      String kind, long start, long since, long end, boolean recovered, String remark) {
+    Episode until(long later) {
+      return new Episode(kind, start, since, later, recovered, remark);
+    }
+  }
+
+  /**
+   * How many of something the nodes spend: on a write, on a query, and in a second without and with
+   * load.
+   */
+  public record Cost(String name, double write, double query, double idle, double loaded) {}
 
   /** The figures of the stretch without faults. */
   public record Steady(

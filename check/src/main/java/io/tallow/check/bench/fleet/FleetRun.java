@@ -30,7 +30,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +56,11 @@ public final class FleetRun implements AutoCloseable {
   private final List<TenantProbe> probes;
   private final List<Fault> faults = new ArrayList<>();
   private Steady steady = new Steady(0, 0, 0, 0, 0, Map.of());
-  private final List<Episode> episodes = new ArrayList<>();
+  private final Watch watch;
   private final Surges surges;
-  private boolean collapsed;
-  private List<Failover> earlierFailovers = List.of();
+  private List<FleetResult.Cost> costs = List.of();
+  private double highestMultiple = -1;
+
   private double backlogSeconds;
   private long lastProgress = Clock.now();
 
@@ -78,6 +78,7 @@ public final class FleetRun implements AutoCloseable {
     queries = new QueryLoad(load, random.split());
     schemaChanges = new SchemaLoad(load, random.split());
     controlRoom = new ControlRoomLoad(load, random.split());
+    watch = new Watch(load, options, this::tell);
     surges = new Surges(load, writes, queries, controlRoom, options);
     boolean probing =
         options.outsideFaultSeconds > 0
@@ -106,7 +107,7 @@ public final class FleetRun implements AutoCloseable {
     Parallel.forEach(
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
-    earlierFailovers = view.failovers();
+    view.forgetFailovers();
     if (options.peak) {
       Pause.sleep(LATE_START);
     }
@@ -118,7 +119,7 @@ public final class FleetRun implements AutoCloseable {
     schemaChanges.start(options.changes);
     repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::failovers);
     if (options.peak) {
-      watch("start", start, start, 0, "");
+      watch.follow("start", start, start, 0, "");
     }
   }
 
@@ -152,8 +153,7 @@ public final class FleetRun implements AutoCloseable {
     steady =
         new Steady(
             start, start + (long) (seconds * 1e6), options.cores, rate, generatorCores, roles);
-    // A start that was slow to calm down has failed the run, but the faults can still be measured.
-    collapsed &= load.measurements.timeline.calm(start, settled()).isEmpty();
+
     if (!roles.isEmpty()) {
       say(
           "%s of %d cores are busy",
@@ -164,29 +164,43 @@ public final class FleetRun implements AutoCloseable {
   /** Sends the backlog and injects the faults that the options ask for. */
   public void disturb() throws IOException {
     try {
-      if (options.backlog && !collapsed) {
+      if (options.backlog && !watch.isCollapsed()) {
         sendBacklog();
       }
       if (options.outsideFaultSeconds > 0) {
         probeThroughOutsideFaults();
       }
-      var injector =
-          cluster == null ? null : new FaultInjector(load, cluster, probes, schemaChanges, options);
-      for (int round = 0; round < options.repeat; round++) {
-        for (FaultKind kind : options.faults) {
-          if (collapsed) {
-            return;
-          }
-          if (kind.action().isLoad()) {
-            addLoad(kind);
-          } else {
-            inject(Objects.requireNonNull(injector), kind);
-          }
-        }
+      injectFaults();
+      if (options.highestStep > 0) {
+        long start = Clock.now();
+        highestMultiple = surges.highest(line -> say("%s", line));
+        load.measurements.endPhase();
+        settle("highest", start, Clock.now(), "held " + format(highestMultiple) + "x");
+      }
+      if (options.counts && cluster != null) {
+        costs = new CostMeter(load, writes, queries, cluster).measure(options.steadySeconds);
       }
     } catch (IOException failure) {
       // What was measured up to here is still worth a report.
       load.measurements.problem(failure);
+    }
+  }
+
+  private void injectFaults() throws IOException {
+    var injector =
+        cluster == null ? null : new FaultInjector(load, cluster, probes, schemaChanges, options);
+    for (int round = 0; round < options.repeat; round++) {
+      for (FaultKind kind : options.faults) {
+        if (watch.isCollapsed()) {
+          return;
+        }
+        say("%s begins", kind);
+        if (kind.action().isLoad()) {
+          addLoad(kind);
+        } else {
+          inject(Objects.requireNonNull(injector), kind);
+        }
+      }
     }
   }
 
@@ -200,7 +214,6 @@ public final class FleetRun implements AutoCloseable {
   }
 
   private void addLoad(FaultKind kind) throws IOException {
-    say("%s begins", kind);
     long start = Clock.now();
     String figure = kind.action() == FaultKind.Action.SURGE ? surges.surge(steady) : surges.hog();
     load.measurements.endPhase();
@@ -208,28 +221,27 @@ public final class FleetRun implements AutoCloseable {
   }
 
   private void inject(FaultInjector injector, FaultKind kind) throws IOException {
-    say("%s begins", kind);
     List<Fault> injected = injector.inject(kind);
     faults.addAll(injected);
     if (options.peak) {
-      watch(
+      watch.follow(
           kind.toString(),
           injected.getFirst().start(),
           injected.getLast().since(),
           options.faultGapSeconds,
           "");
     }
-    if (!collapsed) {
+    if (!watch.isCollapsed()) {
       Pause.until("every node and region to be back", HEALING_LIMIT, view::isHealthy);
     }
     load.measurements.endPhase();
     if (!options.peak) {
       Pause.sleep(Duration.ofSeconds(options.faultGapSeconds));
-      injected.forEach(this::tell);
+      injected.forEach(this::tellFault);
     }
   }
 
-  private void tell(Fault fault) {
+  private void tellFault(Fault fault) {
     say(
         "%s (%s) at %s: blind for %s s, p99 %s ms, calm after %s s",
         fault.kind(),
@@ -242,61 +254,25 @@ public final class FleetRun implements AutoCloseable {
 
   private void settle(String kind, long start, long since, String figure) throws IOException {
     if (options.peak) {
-      watch(kind, start, since, options.faultGapSeconds, figure);
+      watch.follow(kind, start, since, options.faultGapSeconds, figure);
     } else {
       say("%s: %s", kind, figure);
     }
   }
 
-  /** Waits for calm, watches for a while, and ends in calm again, or else notes a collapse. */
-  private void watch(String kind, long start, long since, int seconds, String remark)
-      throws IOException {
-    OptionalLong calm = awaitCalm(since);
-    if (calm.isPresent()) {
-      long watched = Math.max(settled(), calm.getAsLong() + seconds * Clock.SECOND);
-      calm = awaitCalm(watched - Timeline.CALM_SECONDS * Clock.SECOND);
-    }
-    collapsed = calm.isEmpty();
-    var episode =
-        new Episode(
-            kind,
-            start,
-            since,
-            collapsed ? settled() : calm.getAsLong() + Timeline.CALM_SECONDS * Clock.SECOND,
-            remark);
-    episodes.add(episode);
-    var report =
-        new PeakReport(
-            load.measurements.timeline,
-            faults,
-            rounds(),
-            FalseFailovers.among(failovers(view.knownFailovers()), faults));
-    say("%s", report.line(episode));
-  }
-
-  private OptionalLong awaitCalm(long since) throws IOException {
-    long limit = since + options.calmLimitSeconds * Clock.SECOND;
-    while (true) {
-      OptionalLong calm = load.measurements.timeline.calm(since, settled());
-      if (calm.isPresent() || settled() >= limit) {
-        return calm;
-      }
-      Pause.sleep(Duration.ofMillis(500));
-    }
-  }
-
-  /** The time up to which the timeline can tell calm. */
-  private static long settled() {
-    return Clock.now() - Sampler.SETTLING;
-  }
-
-  private List<Failover> failovers(List<Failover> all) {
-    return all.stream().filter(each -> !earlierFailovers.contains(each)).toList();
+  private void tell(Episode episode) {
+    List<Failover> needless = FalseFailovers.among(view.knownFailovers(), faults);
+    say("%s", new PeakReport(load.measurements.timeline, faults, rounds(), needless).line(episode));
   }
 
   private void probeThroughOutsideFaults() throws IOException {
     say("probing for %d s; make the faults now", options.outsideFaultSeconds);
     load.measurements.beginPhase(_ -> true, "while probing for faults from outside", "");
+    if (options.peak) {
+      watch.findFaults(
+          Clock.now() + options.outsideFaultSeconds * Clock.SECOND, writes, probes, view, faults);
+      return;
+    }
     for (TenantProbe probe : probes) {
       long offsetMillis = Hashes.below(options.probeMillis, options.seed, probe.tenant().index());
       repeat(Clock.now() + offsetMillis * 1000, options.probeMillis, probe::round);
@@ -347,10 +323,12 @@ public final class FleetRun implements AutoCloseable {
         measured.problems(),
         rounds(),
         faults,
-        failovers(view.knownFailovers()),
+        view.knownFailovers(),
         measured.timeline.pack(),
         options.calmMillis,
-        episodes,
+        watch.episodes(),
+        costs,
+        highestMultiple,
         backlogSeconds);
   }
 

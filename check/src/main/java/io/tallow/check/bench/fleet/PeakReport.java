@@ -22,6 +22,7 @@ record PeakReport(
           "At peak",
           "Began",
           "Blind, s",
+          "Caught up after, s",
           "Calm after, s",
           "Calm lasted, s",
           "Calm since, %",
@@ -30,12 +31,6 @@ record PeakReport(
           "Generator's, most",
           "False failovers",
           "Remark");
-
-  /** It became calm, and was calm again after any lapse. */
-  boolean recovered(Episode episode) {
-    long lastSeconds = episode.end() - (2 * Timeline.CALM_SECONDS + 1) * Clock.SECOND;
-    return timeline.calm(Math.max(episode.since(), lastSeconds), episode.end()).isPresent();
-  }
 
   TextTable table(List<Episode> episodes) {
     var table = new TextTable(HEADINGS.toArray());
@@ -50,13 +45,19 @@ record PeakReport(
         .collect(Collectors.joining("; "));
   }
 
+  private static Object timeUntil(OptionalLong time, Episode episode) {
+    return time.isPresent()
+        ? (time.getAsLong() - episode.since()) / 1e6
+        : "NEVER (" + (episode.end() - episode.since()) / Clock.SECOND + ")";
+  }
+
   private List<Object> figures(Episode episode) {
     long start = episode.start();
     long end = episode.end();
     OptionalLong calm = timeline.calm(episode.since(), end);
     long calmFrom = calm.orElse(end);
     OptionalLong lapse = timeline.lapse(calmFrom, end);
-    long lasted = (lapse.orElse(end) - calmFrom) / Clock.SECOND;
+    long lasted = lapse.orElse(end) / Clock.SECOND - calmFrom / Clock.SECOND;
     return List.of(
         episode.kind(),
         Timeline.clockTime(start),
@@ -65,12 +66,11 @@ record PeakReport(
             .mapToDouble(fault -> BlindTime.of(fault, rounds))
             .max()
             .orElse(Double.NaN),
-        calm.isPresent()
-            ? (calmFrom - episode.since()) / 1e6
-            : "NEVER (" + (end - episode.since()) / Clock.SECOND + ")",
+        timeUntil(timeline.caughtUp(episode.since(), end), episode),
+        timeUntil(calm, episode),
         calm.isEmpty()
             ? "-"
-            : lasted + (lapse.isEmpty() ? "+" : recovered(episode) ? "" : ", RELAPSED"),
+            : lasted + (lapse.isEmpty() ? "+" : episode.recovered() ? "" : ", RELAPSED"),
         100 * timeline.calmShare(calmFrom, end),
         timeline.percentileMillis(100, start, end) / 1e3,
         timeline.rate(Count.NODE_MICROS, episode.since(), end) / 1e6,

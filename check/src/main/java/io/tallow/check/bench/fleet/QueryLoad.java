@@ -29,10 +29,14 @@ final class QueryLoad {
 
   void start(double referenceRate) {
     if (referenceRate > 0) {
-      load.startAtRate(() -> multiple * load.shareOf(referenceRate), random, this::next);
+      load.startAtRate(
+          () -> Math.max(1, multiple) * load.shareOf(referenceRate),
+          random,
+          due -> multiple == 0 ? () -> {} : next(due));
     }
   }
 
+  /** The factor is at least 1, or else 0 for no queries. */
   void multiplyBy(double factor) {
     multiple = factor;
   }

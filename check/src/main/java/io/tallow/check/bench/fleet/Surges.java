@@ -8,9 +8,10 @@ import io.tallow.check.bench.load.Clock;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 
-/** Disturbances that are only more load. Each returns its figure, in words. */
+/** Disturbances that are only more load. */
 record Surges(
     Load load,
     WriteLoad writes,
@@ -18,13 +19,14 @@ record Surges(
     ControlRoomLoad controlRoom,
     FleetOptions options) {
   private static final int SURGE_MULTIPLE = 3;
+  private static final long NEW_SERIES_TIME = 3 * Clock.SECOND;
   private static final int HEAVY_QUERIES_AT_ONCE = 32;
   private static final String BESIDE_HOG = "other tenants beside heavy queries";
 
   /** Capacity is the steady load, scaled up until it would keep all the cores busy. */
   String surge(Steady steady) throws IOException {
     load.measurements.beginPhase(_ -> true, "during a surge", "");
-    long start = Clock.now();
+    long start = (Clock.second() + 1) * Clock.SECOND;
     raiseTo(SURGE_MULTIPLE);
     Clock.sleepUntil(start + options.surgeSeconds * Clock.SECOND);
     subside();
@@ -43,6 +45,32 @@ record Surges(
     // More of one kind does not make up for starving the other.
     double share = (Math.min(written, capacity) + Math.min(answered, capacity)) / 2 / capacity;
     return "%s: %.0f%% of a capacity of %sx".formatted(figure, 100 * share, format(capacity));
+  }
+
+  /** The highest multiple of the load that was held for a whole step, or 0 if not even 1 was. */
+  double highest(Consumer<String> progress) throws IOException {
+    load.measurements.beginPhase(_ -> true, "while the load was raised", "");
+    Timeline timeline = load.measurements.timeline;
+    double held = 0;
+    for (double multiple = 1; ; multiple += options.highestStep) {
+      raiseTo(multiple);
+      long start = Clock.now() + NEW_SERIES_TIME;
+      long end = start + options.steadySeconds * Clock.SECOND;
+      Clock.sleepUntil(end + Sampler.SETTLING);
+      double p99 = timeline.percentileMillis(99, start, end);
+      progress.accept(
+          "%s times the load: p99 %s ms, %s busy cores, and %s of the generator's"
+              .formatted(
+                  format(multiple),
+                  format(p99),
+                  format(timeline.rate(Count.NODE_MICROS, start, end) / 1e6),
+                  format(timeline.rate(Count.GENERATOR_MICROS, start, end) / 1e6)));
+      if (p99 >= options.calmMillis || timeline.most(Count.BEHIND, start, end) > 0) {
+        subside();
+        return held;
+      }
+      held = multiple;
+    }
   }
 
   String hog() throws IOException {

@@ -75,6 +75,11 @@ final class TenantProbe {
   }
 
   void round() throws IOException {
+    roundSince(Clock.now());
+  }
+
+  /** A round whose time counts from an earlier moment. */
+  void roundSince(long since) throws IOException {
     long start = Clock.now();
     Window hour = load.lastHour();
     long written =
@@ -91,7 +96,7 @@ final class TenantProbe {
     for (Future<Reply> answer : answers) {
       Parallel.join(answer);
     }
-    rounds.add(new Round(tenant.database(), start, Clock.now()));
+    rounds.add(new Round(tenant.database(), since, Clock.now()));
     for (int index = 0; index < answers.size(); index++) {
       requireEarlierRounds(questions.get(index).check(Parallel.join(answers.get(index))), written);
     }

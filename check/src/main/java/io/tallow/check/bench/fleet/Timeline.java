@@ -124,14 +124,27 @@ final class Timeline {
   }
 
   boolean isCalm(long second) {
-    return count(second, Count.BEHIND) == 0 && p99Millis(second) < calmMillis;
+    return keepsUp(second, calmMillis);
+  }
+
+  private boolean keepsUp(long second, int millis) {
+    return count(second, Count.BEHIND) == 0 && p99Millis(second) < millis;
   }
 
   /** When the first calm between two times began. */
   OptionalLong calm(long from, long to) {
+    return firstRun(from, to, calmMillis);
+  }
+
+  /** As {@link #calm}, but with a p99 of up to a second. It tells a long tail from a collapse. */
+  OptionalLong caughtUp(long from, long to) {
+    return firstRun(from, to, Math.max(calmMillis, 1000));
+  }
+
+  private OptionalLong firstRun(long from, long to, int millis) {
     int running = 0;
     for (long second : span(from, to).toArray()) {
-      running = isCalm(second) ? running + 1 : 0;
+      running = keepsUp(second, millis) ? running + 1 : 0;
       if (running == CALM_SECONDS) {
         return OptionalLong.of(Math.max(from, (second + 1 - running) * Clock.SECOND));
       }
@@ -158,14 +171,14 @@ final class Timeline {
   String line(long second) {
     return String.format(
         Locale.ROOT,
-        "%s %7d %7d %7d %8d %8d %7.0f %6d %6.1f %9.1f%s",
+        "%s %7d %7d %7d %8d %8d %7s %6d %6.1f %9.1f%s",
         clockTime(second * Clock.SECOND),
         count(second, Count.WRITES),
         count(second, Count.QUERIES),
         count(second, Count.REFUSED),
         count(second, Count.NO_REPLY),
         count(second, Count.GIVEN_UP),
-        p99Millis(second),
+        (count(second, Count.WAITING) > 0 ? ">" : "") + Math.round(p99Millis(second)),
         count(second, Count.BEHIND),
         count(second, Count.NODE_MICROS) / 1e6,
         count(second, Count.GENERATOR_MICROS) / 1e6,

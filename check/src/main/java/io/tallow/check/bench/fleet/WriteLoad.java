@@ -136,8 +136,13 @@ final class WriteLoad {
     return nextDueTimes().filter(due -> due <= time).count();
   }
 
+  /** When the batch that has waited longest was due. */
+  long oldestUnacknowledged() {
+    return nextDueTimes().min().orElse(Long.MAX_VALUE);
+  }
+
   /** When the first batch that each live collector has not had acknowledged was or is due. */
-  LongStream nextDueTimes() {
+  private LongStream nextDueTimes() {
     return lastBatches.entrySet().stream()
         .filter(each -> each.getKey().acknowledged() < each.getValue())
         .mapToLong(each -> each.getKey().dueTime(each.getKey().acknowledged() + 1));

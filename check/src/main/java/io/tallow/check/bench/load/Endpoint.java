@@ -17,9 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -48,13 +47,6 @@ public final class Endpoint implements AutoCloseable {
   private static final int FIRST_BUFFER_BYTES = 4 << 10;
   private static final int LARGEST_SPARE_BYTES = 4 << 20;
   private static final Queue<byte[]> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
-
-  private static final ScheduledThreadPoolExecutor ALARMS =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().factory());
-
-  static {
-    ALARMS.setRemoveOnCancelPolicy(true);
-  }
 
   private final URI url;
   private final int timeoutMillis;
@@ -109,16 +101,19 @@ public final class Endpoint implements AutoCloseable {
     DefaultBHttpClientConnection reused = idle.pollFirst();
     DefaultBHttpClientConnection connection = reused != null ? reused : connect(millis);
     // A socket's time-out covers neither sending nor a reply that trickles in.
-    Future<?> alarm =
-        ALARMS.schedule(
-            () -> Thread.startVirtualThread(() -> connection.close(CloseMode.IMMEDIATE)),
-            millis,
-            TimeUnit.MILLISECONDS);
+    var inTime =
+        new CompletableFuture<Boolean>().completeOnTimeout(false, millis, TimeUnit.MILLISECONDS);
+    var _ =
+        inTime.thenAccept(ended -> {
+          if (!ended) {
+            Thread.startVirtualThread(() -> connection.close(CloseMode.IMMEDIATE));
+          }
+        });
     try {
       ClassicHttpResponse response =
           EXECUTOR.execute(message, connection, HttpCoreContext.create());
       Reply reply = read(response);
-      if (!alarm.cancel(false)) {
+      if (!inTime.complete(true)) {
         return reply;
       }
       if (response.containsHeader("Connection")
@@ -135,7 +130,7 @@ public final class Endpoint implements AutoCloseable {
       return reply;
     } catch (IOException | HttpException failure) {
       connection.close(CloseMode.IMMEDIATE);
-      if (!alarm.cancel(false) || failure instanceof SocketTimeoutException) {
+      if (!inTime.complete(true) || failure instanceof SocketTimeoutException) {
         throw new IOException("no reply from " + url + ": timed out", failure);
       }
       // The server has probably gone, and taken the idle connections with it.

@@ -3,6 +3,9 @@ package io.tallow.check.bench.load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the operating system says that a process uses. */
 public final class ProcessUsage {
@@ -18,10 +21,22 @@ public final class ProcessUsage {
 
   /** Zero once the process is gone, and on systems other than Linux. */
   public static long residentBytes(long pid) {
+    return 1024 * status(Path.of("/proc/" + pid), "VmRSS:");
+  }
+
+  /** How often each of its threads has gone to sleep, and so has had to be woken. Linux only. */
+  public static Map<String, Long> sleepsByThread(long pid) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      return threads.collect(
+          Collectors.toMap(Path::toString, thread -> status(thread, "voluntary_ctxt_switches:")));
+    }
+  }
+
+  private static long status(Path process, String label) {
     try {
-      return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+      return Files.readAllLines(process.resolve("status")).stream()
+          .filter(line -> line.startsWith(label))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .sum();
     } catch (IOException gone) {
       return 0;

@@ -3,8 +3,12 @@ package io.tallow.check.bench.fleet;
 import static io.tallow.check.bench.load.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.check.bench.fleet.FleetResult.Episode;
 import io.tallow.check.bench.fleet.FleetResult.Failover;
 import io.tallow.check.bench.fleet.FleetResult.Fault;
+import io.tallow.check.bench.fleet.FleetResult.History;
+import io.tallow.check.bench.fleet.Timeline.Count;
+import io.tallow.check.bench.load.Gateways;
 import io.tallow.check.bench.load.GaveUpException;
 import io.tallow.check.bench.load.WrongAnswerException;
 import java.io.IOException;
@@ -13,6 +17,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,7 +74,34 @@ class FleetReportTest {
     assertThat(printed.toString()).containsPattern("delay .* 251 [| ]+3\\.00");
   }
 
-  private static FleetResult resultOf(Measurements measured) {
+  @Test
+  void aClusterThatDoesNotCalmDownFailsWithEveryAnswerRight() {
+    var collapse = new Episode("freeze", 0, 10 * SECOND, 70 * SECOND, false, "");
+    var measured = new Measurements(100);
+    LongStream.range(0, 70)
+        .forEach(second -> measured.timeline.add(second * SECOND, Count.BEHIND, 1));
+    var report = new FleetReport(List.of(resultOf(measured, collapse)), List.of());
+    var printed = new StringWriter();
+    report.print(new PrintWriter(printed));
+
+    assertThat(report.passed()).isFalse();
+    assertThat(printed.toString()).contains("NEVER (60)", "did not calm down after freeze");
+  }
+
+  @Test
+  void aResumedCollectorGoesOnFromWhatItHadAcknowledged() {
+    var options = new FleetOptions();
+    options.scale = 0.002;
+    var gaveUp = new FleetResult.Progress(130, 160);
+    var finished = new FleetResult.Progress(300, 300);
+    var history = new History("", 100, Map.of("farm0000", finished, "farm0001", gaveUp));
+
+    try (var load = new Load(options, new Gateways(List.of()), history)) {
+      assertThat(load.collectors).map(Collector::progress).containsExactly(finished, gaveUp);
+    }
+  }
+
+  private static FleetResult resultOf(Measurements measured, Episode... episodes) {
     return new FleetResult(
         new FleetResult.History("fleet", 0, Map.of()),
         new FleetResult.Steady(0, 1, 1, 0, 0, Map.of()),
@@ -83,7 +115,9 @@ class FleetReportTest {
         List.of(),
         measured.timeline.pack(),
         100,
+        List.of(episodes),
         List.of(),
+        -1,
         0);
   }
 }

@@ -251,7 +251,8 @@ final class UndropTest {
             "TRUNCATE t",
             "ALTER TABLE t SET (ttl = 'none')",
             "INSERT INTO t (time, n) VALUES ('1990-01-01', 1)",
-            "TRUNCATE t PURGE",
+            "TRUNCATE t",
+            "UNDROP TABLE t AS aside",
             "UNDROP TABLE t")) {
       scene.run(statement);
     }

@@ -11,10 +11,12 @@ import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -116,6 +118,35 @@ final class BackupsTest {
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     assertThat(scene.objects().keySet()).doesNotContainAnyElementsOf(first.keySet());
     assertThat(scene.restore(0, null)).isEqualTo("[[10]]");
+  }
+
+  @Test
+  void copiesThatOutlastEveryTimeOutStillEnd() {
+    Scene scene = new Scene(5, folders);
+    Stage stage = scene.stage;
+    stage.stopLoad();
+    scene.write("east", "t", 0, 100);
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofMinutes(3)));
+
+    for (Operation operation :
+        List.of(scene.add("east", 0), new Operation.Restore("copy", scene.folder, null))) {
+      long id = stage.await(stage.start(operation)).id();
+      stage.world.runUntil(() -> stage.ledger().result(id) != null, Duration.ofMinutes(20));
+      assertThat(stage.ledger().result(id)).as("%s", operation).isNotNull();
+    }
+    assertThat(scene.ask("SELECT count(*) FROM copy.t")).isEqualTo("[[100]]");
+  }
+
+  @Test
+  void aFolderWhoseFirstBackupLeftItsFilesTakesTheNext() throws IOException {
+    Scene scene = new Scene(6, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    Files.delete(folders.resolve("data/header"));
+    scene.write("east", "t", 100, 150);
+
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    assertThat(scene.restore(0, null)).isEqualTo("[[150]]");
   }
 
   @Test

@@ -21,12 +21,14 @@ final class ProcedureWork {
   private final Regions regions;
   private final Housekeeper housekeeper;
   private final Briefer briefer;
+  private final BackupCopies copies;
 
   ProcedureWork(Services services, Regions regions, Housekeeper housekeeper, Briefer briefer) {
     this.briefer = briefer;
     this.services = services;
     this.regions = regions;
     this.housekeeper = housekeeper;
+    copies = new BackupCopies(services);
   }
 
   CompletableFuture<?> handle(RegionRequest<?> request) {
@@ -40,13 +42,12 @@ final class ProcedureWork {
       case RegionRequest.WarmUp warmUp ->
           briefer.warmUp(require(warmUp.region(), RegionState.SERVING), warmUp.node());
       case RegionRequest.HandDown handDown -> handDown(handDown);
-      case RegionRequest.Export export -> export(export);
-      case RegionRequest.FindOldest find -> findOldest(find);
-      case RegionRequest.Import copy ->
-          new BackupFolder(services.loop(), copy.folder())
-              .read(BackupFolder.objectFile(copy.sourceId(), copy.object()))
-              .thenCompose(bytes ->
-                  services.objects().put(copy.placement(), copy.regionId(), copy.object(), bytes));
+      case RegionRequest.Export export -> {
+        Region region = require(export.region(), RegionState.SERVING);
+        yield copies.export(export, region, () -> flush(region));
+      }
+      case RegionRequest.FindOldest find -> copies.findOldest(find);
+      case RegionRequest.Import copy -> copies.importObject(copy);
     };
   }
 
@@ -77,53 +78,6 @@ final class ProcedureWork {
                       .toArray(CompletableFuture<?>[]::new))
               .thenApply(_ -> reply);
         });
-  }
-
-  private CompletableFuture<RegionRequest.Exported> export(RegionRequest.Export request) {
-    Region region = require(request.region(), RegionState.SERVING);
-    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
-    return folder
-        .checkClaim(request.backupId())
-        .thenCompose(_ -> flush(region))
-        .thenCompose(_ -> copyObjects(region, folder));
-  }
-
-  private CompletableFuture<RegionRequest.Exported> copyObjects(
-      Region region, BackupFolder folder) {
-    RegionStore.Snapshot pinned = region.store().pin();
-    // Newest first: the manifest is the one object that the next flush deletes despite the pin.
-    List<ObjectName> objects =
-        region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
-    var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
-    CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
-    for (ObjectName object : objects) {
-      copied = copied.thenCompose(_ -> copy(region, object, folder));
-    }
-    return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
-  }
-
-  private static CompletableFuture<Done> copy(Region region, ObjectName object, BackupFolder to) {
-    String file = BackupFolder.objectFile(region.spec().regionId(), object);
-    return to.has(file)
-        .thenCompose(present ->
-            present
-                ? CompletableFuture.completedFuture(Done.DONE)
-                : region.folder().read(object, 0, -1).thenCompose(b -> to.write(file, b)));
-  }
-
-  private CompletableFuture<RegionRequest.Oldest> findOldest(RegionRequest.FindOldest request) {
-    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
-    CompletableFuture<Long> oldest = CompletableFuture.completedFuture(Long.MAX_VALUE);
-    for (RegionRequest.Source region : request.regions()) {
-      String file = BackupFolder.objectFile(region.regionId(), region.manifest());
-      oldest =
-          oldest.thenCompose(soFar ->
-              folder
-                  .read(file)
-                  .thenApply(bytes ->
-                      Math.min(soFar, services.engine().oldestTime(region.manifest(), bytes))));
-    }
-    return oldest.thenApply(RegionRequest.Oldest::new);
   }
 
   private CompletableFuture<Done> flush(Region region) {

@@ -1,5 +1,12 @@
 package io.tallow.acceptance.coordinator;
 
+import java.util.ArrayList;
+import java.util.concurrent.Future;
+import java.time.Duration;
+import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
+import io.tallow.client.Json;
+import io.tallow.acceptance.Relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -34,10 +41,15 @@ class S3BackupTest {
   private static final String KEY = "archivist";
   private static final String SECRET = "not-a-real-secret";
 
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
   @TempDir static Path folder;
   private static String endpoint;
   private static ServerProcess minio;
   private static S3Client s3;
+  private static Relay link;
+  private static SingleServer source;
+  private static SingleServer target;
 
   @BeforeAll
   static void startMinio() throws IOException {
@@ -79,21 +91,24 @@ class S3BackupTest {
             .credentialsProvider(() -> AwsBasicCredentials.create(KEY, SECRET))
             .build();
     s3.createBucket(request -> request.bucket("archive"));
+    link = new Relay(URI.create(endpoint));
+    source = start("source", link.url(), SECRET);
+    target = start("target", link.url(), SECRET);
+    source.client().execute(null, "CREATE DATABASE north");
   }
 
   @AfterAll
-  static void stopMinio() {
-    if (minio != null) {
-      minio.close();
+  static void stopMinio() throws Exception {
+    for (AutoCloseable started : new AutoCloseable[] {source, target, link, minio}) {
+      if (started != null) {
+        started.close();
+      }
     }
   }
 
   @Test
   void aClusterIsBackedUpInStepsAndRestoredElsewhere() throws IOException {
     String place = "s3://archive/plant 1/";
-    try (SingleServer source = start("source", endpoint, SECRET);
-        SingleServer target = start("target", endpoint, SECRET)) {
-      source.client().execute(null, "CREATE DATABASE north");
       source
           .client()
           .post("/admin/tokens/create?name=meters&db=north&right=write", new byte[0])
@@ -133,30 +148,105 @@ class S3BackupTest {
           .hasMessageContaining("is damaged");
       assertThat(target.client().execute(null, "SHOW DATABASES").rows())
           .hasToString("[[earlier], [north]]");
+  }
+
+  @Test
+  void aWrongKeyIsNamed() throws IOException {
+    expectRefusal(
+        start("keyless", endpoint, ""), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    expectRefusal(start("guessing", endpoint, "wrong"), "403");
+  }
+
+  @Test
+  void anOutageCostsTimeAndIsNamed() throws IOException {
+    source.client().execute(null, "CREATE DATABASE waiting");
+    try {
+      source.client().store("waiting", "t,farm=a n=1i 1");
+      link.cut();
+      long backup = begin(source, "backup?db=waiting&folder=s3://archive/outage&incremental=true");
+      awaitError(backup, "plan");
+      link.holdAt("PUT /archive/outage/data/regions/");
+      link.mend();
+      Pause.until("an upload", LIMIT, () -> link.held() > 0);
+      link.cut();
+      awaitError(backup, "copy");
+      link.release();
+      link.mend();
+      assertThat(awaitEnd(source, backup)).isEqualTo("succeeded");
+      assertThat(tallow(target, "backups", "s3://archive/outage")).contains("waiting");
+    } finally {
+      link.release();
+      link.mend();
+      source.client().execute(null, "DROP DATABASE waiting");
     }
   }
 
   @Test
-  void aWrongKeyOrAddressIsNamed() throws IOException {
-    expectRefusal(
-        start("keyless", endpoint, ""), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-    expectRefusal(start("guessing", endpoint, "wrong"), "403");
-    // A server of this test that hangs up on every caller.
-    try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> hangUp(listener));
-      String deaf = "http://127.0.0.1:" + listener.getLocalPort();
-      expectRefusal(start("lost", deaf, SECRET), deaf + " cannot be used");
+  void aRepeatedStepSendsNoObjectAgainAndACancelledBackupLeavesTheFolderUsable() throws IOException {
+    source.client().execute(null, "CREATE DATABASE slow WITH (regions = 1)");
+    try {
+      source.client().store("slow", "t,farm=a n=1i 1");
+      link.holdAt("PUT /archive/slow/data/regions/");
+      long backup = begin(source, "backup?db=slow&folder=s3://archive/slow&incremental=true");
+      Pause.until("an upload", LIMIT, () -> link.held() > 0);
+      for (int repeat = 0; repeat < 3; repeat++) {
+        administer(source, "procedures/suspend?id=" + backup);
+        administer(source, "procedures/resume?id=" + backup);
+        Pause.sleep(Duration.ofMillis(300));
+      }
+      assertThat(link.held()).isEqualTo(1);
+
+      administer(source, "procedures/cancel?id=" + backup);
+      assertThat(awaitEnd(source, backup)).isEqualTo("rolled_back");
+      link.release();
+      Pause.until(
+          "the late upload",
+          LIMIT,
+          () -> s3.listObjectsV2(r -> r.bucket("archive").prefix("slow/data/")).keyCount() > 0);
+      assertThatThrownBy(() -> tallow(target, "backup", "--all", "s3://archive/slow"))
+          .hasMessageContaining("another cluster");
+      tallow(source, "backup", "--db=slow", "--incremental", "s3://archive/slow");
+    } finally {
+      link.release();
+      source.client().execute(null, "DROP DATABASE slow");
     }
   }
 
-  private static void hangUp(ServerSocket listener) {
-    try {
-      while (true) {
-        listener.accept().close();
-      }
-    } catch (IOException closed) {
-      // The test is over.
-    }
+  @Test
+  void ofTwoClustersThatFindAPrefixEmptyOneGetsIt() throws IOException {
+    link.holdAt("PUT /archive/contested/");
+    long first = begin(source, "backup?all=true&folder=s3://archive/contested");
+    long second = begin(target, "backup?all=true&folder=s3://archive/contested");
+    Pause.until("both claims", LIMIT, () -> link.held() == 2);
+    link.release();
+    assertThat(List.of(awaitEnd(source, first), awaitEnd(target, second)))
+        .containsExactlyInAnyOrder("succeeded", "rolled_back");
+    assertThat(tallow(target, "backups", "s3://archive/contested")).containsPattern("(?m)^\\W*1 ");
+  }
+
+  private static long begin(SingleServer server, String call) throws IOException {
+    return Json.MAPPER.readTree(administer(server, call + "&wait=0")).get("id").asLong();
+  }
+
+  private static String administer(SingleServer server, String call) throws IOException {
+    return server.client().post("/admin/" + call, new byte[0]).orThrow().text();
+  }
+
+  private static String column(SingleServer server, long procedure, String expression) throws IOException {
+    String query = "SELECT " + expression + " FROM system.procedures WHERE id = " + procedure;
+    return server.client().execute(null, query).text(0, 0);
+  }
+
+  private static void awaitError(long procedure, String step) throws IOException {
+    Pause.until("an error", LIMIT, () -> !column(source, procedure, "coalesce(error, '')").isEmpty());
+    assertThat(column(source, procedure, "concat_ws(' ', state, step, error)"))
+        .startsWith("running " + step)
+        .contains(link.url() + " cannot be used");
+  }
+
+  private static String awaitEnd(SingleServer server, long procedure) throws IOException {
+    Pause.until("the end", LIMIT, () -> !column(server, procedure, "state").matches("queued|running"));
+    return column(server, procedure, "state");
   }
 
   private static void expectRefusal(SingleServer server, String reason) {

@@ -59,7 +59,8 @@ public final class AdminApi {
               Procedure.class);
       String progress =
           procedure.step()
-              + (procedure.waitingFor() == null ? "" : ", waiting for " + procedure.waitingFor());
+              + (procedure.waitingFor() == null ? "" : ", waiting for " + procedure.waitingFor())
+              + (procedure.error() == null ? "" : " (" + procedure.error() + ")");
       if (procedure.finishedAtMillis() == 0 && !progress.equals(shown)) {
         System.err.println("procedure " + procedure.id() + ": " + progress);
         shown = progress;

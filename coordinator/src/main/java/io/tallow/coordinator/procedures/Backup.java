@@ -1,5 +1,7 @@
 package io.tallow.coordinator.procedures;
 
+import java.util.Optional;
+import io.tallow.model.version.Since;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -37,14 +39,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a database, or all, to a folder, with every write acknowledged before it began. It locks
- * no table, so that writes can go on adding columns. That is safe because stored data is keyed by
- * column id: the schemas are read last, and so describe everything that was copied.
+ * no table, so that schemas can go on changing. It copies the tables that were there at its start,
+ * and then catches up with what has become of them ({@link BackupContents}). Stored data is keyed by
+ * column id, and the schemas are read last, so they describe everything that was copied.
  */
 public sealed interface Backup extends Task {
   int REGIONS_AT_ONCE = 16;
-
-  /** A try that runs out of time keeps the objects that it has copied. */
-  Duration EXPORT_TIMEOUT = Duration.ofSeconds(30);
 
   static Submission<Task> of(Operation.Backup request) {
     String database = request.database();
@@ -65,11 +65,12 @@ public sealed interface Backup extends Task {
   }
 
   /**
-   * One backup. It covers the tables with ids below {@code idBound} that were visible in time, and
-   * the rows that had not expired at {@code expiryTime}.
+   * One backup. It covers the rows that had not expired at {@code expiryTime}.
    *
    * @param databaseId 0 for the whole cluster
+   * @param idBound tables and regions with lower ids were there at its start
    * @param earlier the number of the backup before it in the folder, or 0
+   * @param catchUps how often it has gone back for what it lacked
    */
   record Job(
       long databaseId,
@@ -79,26 +80,24 @@ public sealed interface Backup extends Task {
       long expiryTime,
       long startedAtMillis,
       int earlier,
-      int keep) {
+      int keep,
+      @Since(value = 3, hint = true) int catchUps) {
     boolean isWholeCluster() {
       return databaseId == 0;
     }
 
     Job after(int number) {
-      return new Job(databaseId, folder, id, idBound, expiryTime, startedAtMillis, number, keep);
+      return new Job(databaseId, folder, id, idBound, expiryTime, startedAtMillis, number, keep, 0);
     }
 
-    /**
-     * A later backup has its own, which a deposed leader's late write for an earlier one cannot
-     * reach.
-     */
-    String partsFolder() {
-      return earlier == 0 ? "parts" : "parts-" + id;
+    Job catchingUp() {
+      return new Job(
+          databaseId, folder, id, idBound, expiryTime, startedAtMillis, earlier, keep, catchUps + 1);
     }
 
     List<Database> databases(Context context) {
       if (isWholeCluster()) {
-        return context.catalog().databases().stream().filter(each -> each.id() < idBound).toList();
+        return List.copyOf(context.catalog().databases());
       }
       Database database = context.catalog().findDatabase(databaseId);
       if (database == null) {
@@ -107,16 +106,9 @@ public sealed interface Backup extends Task {
       return List.of(database);
     }
 
-    List<Table> tables(Context context) {
+    Stream<Table> tables(Context context) {
       return databases(context).stream()
-          .flatMap(database -> tablesOf(context, database))
-          .sorted(Comparator.comparingLong(Table::id))
-          .toList();
-    }
-
-    Stream<Table> tablesOf(Context context, Database database) {
-      return context.catalog().tablesOf(database.id()).stream()
-          .filter(table -> table.id() < idBound);
+          .flatMap(database -> context.catalog().tablesOf(database.id()).stream());
     }
   }
 
@@ -139,28 +131,26 @@ public sealed interface Backup extends Task {
       long now = TimeUnit.NANOSECONDS.toMillis(context.wallNanos());
       Job job =
           new Job(
-              databaseId, folder, id, context.state().nextId(), context.expiryTime(), now, 0, keep);
-      if (!incremental) {
-        return context.next(new Claim(job));
-      }
+              databaseId, folder, id, context.state().nextId(), context.expiryTime(), now, 0, keep, 0);
       String clusterId = context.config().clusterId();
-      return context.call(
-          "folder " + folder,
-          io -> findEarlier(new BackupIndex(io, folder), clusterId, databaseId),
+      FolderCalls calls = context.folders();
+      return calls.call(
+          folder,
+          index -> calls.forAWhile(folder, findEarlier(index, clusterId, databaseId)),
           earlier -> context.next(new Claim(job.after(earlier))));
     }
 
     /**
      * An object is known by its region's id and its name, which are unique only within one cluster.
      */
-    private static CompletableFuture<Integer> findEarlier(
+    private CompletableFuture<Integer> findEarlier(
         BackupIndex index, String clusterId, long databaseId) {
       return index
           .folder()
           .create()
           .thenCompose(_ -> index.numbers())
           .thenCompose(numbers ->
-              numbers.isEmpty()
+              numbers.isEmpty() || !incremental
                   ? completedFuture(0)
                   : index
                       .readHeader(numbers.getLast())
@@ -180,24 +170,37 @@ public sealed interface Backup extends Task {
   record Claim(Job job) implements Writing {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.call(
-          "folder " + job.folder(),
-          io -> {
-            var folder = new BackupFolder(io.loop(), job.folder());
-            return job.earlier() == 0 ? folder.claim(job.id()) : folder.join(job.id());
-          },
+      // An earlier release would take the file that names the cluster for a stranger's.
+      String clusterId = context.state().version() >= 3 ? context.config().clusterId() : null;
+      Set<String> names = BackupContents.names(context, job);
+      return context.folders().call(
+          job.folder(),
+          index -> index.begin(job, clusterId, names),
           _ -> tableAfter(context, job, 0));
     }
   }
 
-  /** Copies a few more regions. A split only divides ranges, so the parts so far stay good. */
-  record Copy(Job job, long tableId, long truncations, List<BackupIndex.Part> parts)
+  /**
+   * Copies a few more regions. A split only divides ranges, so the parts so far stay good.
+   *
+   * @param stamp the table's, when its copy began; null if 0.2.0 began it
+   */
+  record Copy(
+      Job job,
+      long tableId,
+      long truncations,
+      List<BackupIndex.Part> parts,
+      @Since(value = 3, hint = true) BackupContents.@Nullable Stamp stamp)
       implements Writing {
+    static Copy of(Context context, Job job, Table table) {
+      return new Copy(job, table.id(), table.truncations(), List.of(), BackupContents.stamp(context, job, table));
+    }
+
     @Override
     public Outcome<Task, Change> run(Context context) {
       Table table = context.catalog().findTable(tableId);
       if (table == null || table.truncations() != truncations) {
-        return tableAfter(context, job, tableId - 1);
+        return tableAfter(context, job, tableId);
       }
       if (!table.visible()) {
         return context.waitOn(tableId, "creation of table " + table.schema().name());
@@ -208,15 +211,18 @@ public sealed interface Backup extends Task {
               .filter(region -> parts.stream().noneMatch(p -> p.range().overlaps(region.range())))
               .limit(REGIONS_AT_ONCE)
               .toList();
-      List<Table> tables = job.tables(context);
       String progress =
           "table %d of %d (%s), %d regions copied"
               .formatted(
-                  tables.indexOf(table) + 1, tables.size(), table.schema().name(), parts.size());
+                  job.tables(context).filter(each -> each.id() <= tableId).count(),
+                  job.tables(context).count(),
+                  table.schema().name(),
+                  parts.size());
       if (next.isEmpty()) {
+        int version = context.state().version();
         return context.call(
             progress,
-            io -> new BackupIndex(io, job.folder()).writeParts(job, tableId, parts),
+            io -> new BackupIndex(io, job.folder()).writeParts(this, version),
             _ -> tableAfter(context, job, tableId));
       }
       return context.whenConfirmed(next, () -> export(context, next, progress));
@@ -225,20 +231,18 @@ public sealed interface Backup extends Task {
     private Outcome<Task, Change> export(Context context, List<Region> regions, String progress) {
       List<Function<Environment, CompletableFuture<BackupIndex.Part>>> exports = new ArrayList<>();
       for (Region region : regions) {
-        Address owner = context.state().leases().get(region.lease()).node().address();
         var request =
             new RegionRequest.Export(RegionSteps.target(context, region), job.folder(), job.id());
-        exports.add(io ->
-            io.network()
-                .call(owner, request, EXPORT_TIMEOUT)
-                .thenApply(copy -> new BackupIndex.Part(region.id(), region.range(), copy)));
+        exports.add(
+            context.folders().copy(region.lease(), request)
+                .andThen(reply -> reply.thenApply(copy -> new BackupIndex.Part(region.id(), region.range(), copy))));
       }
       return context.callAll(
           progress,
           exports,
           copied -> {
             List<BackupIndex.Part> all = Stream.concat(parts.stream(), copied.stream()).toList();
-            return context.next(new Copy(job, tableId, truncations, all));
+            return context.next(new Copy(job, tableId, truncations, all, stamp));
           });
     }
   }
@@ -246,17 +250,25 @@ public sealed interface Backup extends Task {
   record WriteSchemas(Job job) implements Writing {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
-      for (Database database : job.databases(context)) {
-        schemas.put(
-            database,
-            Views.selfContained(
-                job.tablesOf(context, database)
-                    .map(Table::schema)
-                    .map(table ->
-                        table.withExpiry(table.ttlNanos(), table.oldestLiveTime(job.expiryTime())))
-                    .toList()));
-      }
+      return context.folders().call(
+          job.folder(),
+          index -> index.progress(job),
+          progress -> {
+            var contents = new BackupContents(context, job, progress);
+            return contents
+                .lacking()
+                .map(table -> context.next(Copy.of(context, job.catchingUp(), table)))
+                .orElseGet(() -> complete(context, contents));
+          });
+    }
+
+    private Outcome<Task, Change> complete(Context context, BackupContents contents) {
+      SequencedMap<Database, List<TableSchema>> schemas = contents.schemas();
+      Set<String> held =
+          schemas.values().stream()
+              .flatMap(List::stream)
+              .map(table -> BackupContents.nameOf(context, table))
+              .collect(Collectors.toSet());
       Set<Long> ids = schemas.keySet().stream().map(Database::id).collect(Collectors.toSet());
       List<Token> tokens =
           context.catalog().tokens().stream()
@@ -264,10 +276,19 @@ public sealed interface Backup extends Task {
                   token.databaseId() == Token.ALL_DATABASES || ids.contains(token.databaseId()))
               .toList();
       String clusterId = context.config().clusterId();
-      return context.call(
-          "folder " + job.folder(),
-          io -> new BackupIndex(io, job.folder()).complete(job, clusterId, schemas, tokens),
-          _ -> job.earlier() == 0 ? context.done() : context.next(new Prune(job)));
+      FolderCalls calls = context.folders();
+      return calls.call(
+          job.folder(),
+          index -> index.writeTables(job, clusterId, schemas, contents::latestCopy, tokens),
+          // That can take minutes, in which a table that was dropped by mistake is brought back.
+          header ->
+              contents.hasRegained(held)
+                  ? calls.call(
+                      job.folder(), index -> index.deleteTables(header), _ -> context.next(this))
+                  : calls.call(
+                      job.folder(),
+                      index -> index.complete(job, header),
+                      _ -> context.next(new Prune(job))));
     }
   }
 
@@ -279,7 +300,7 @@ public sealed interface Backup extends Task {
           context,
           job,
           index ->
-              leave(index, job)
+              index.leave(job)
                   .thenCompose(
                       _ -> job.keep() == 0 ? completedFuture(Done.DONE) : index.prune(job.keep())));
     }
@@ -298,37 +319,38 @@ public sealed interface Backup extends Task {
           index ->
               job.earlier() == 0
                   ? index.folder().discard(job.id())
-                  : index.deleteHeader(job.earlier() + 1).thenCompose(_ -> leave(index, job)));
+                  : index.deleteHeader(job.earlier() + 1).thenCompose(_ -> index.leave(job)));
     }
-  }
-
-  private static CompletableFuture<Done> leave(BackupIndex index, Job job) {
-    return index
-        .folder()
-        .deleteFolder(job.partsFolder())
-        .thenCompose(_ -> index.folder().leave(job.id()));
   }
 
   private static Outcome<Task, Change> tidy(
       Context context, Job job, Function<BackupIndex, CompletableFuture<Done>> work) {
-    return context.call(
-        "folder " + job.folder(),
-        io ->
-            work.apply(new BackupIndex(io, job.folder()))
+    FolderCalls calls = context.folders();
+    return calls.call(
+        job.folder(),
+        index ->
+            calls
+                .forAWhile(job.folder(), work.apply(index))
                 .exceptionally(failure -> {
+                  TallowException error = TallowException.of(failure);
+                  if (error.code().isTemporary()) {
+                    throw error;
+                  }
                   LoggerFactory.getLogger(Backup.class)
-                      .warn("Could not tidy up: {}", TallowException.of(failure).getMessage());
+                      .warn("Could not tidy up: {}", error.getMessage());
                   return Done.DONE;
                 }),
         _ -> context.done());
   }
 
+  /** The next of the tables that were there at the start, until it is catching up. */
   private static Outcome<Task, Change> tableAfter(Context context, Job job, long tableId) {
     return context.next(
-        job.tables(context).stream()
-            .filter(table -> table.id() > tableId)
-            .findFirst()
-            .<Task>map(table -> new Copy(job, table.id(), table.truncations(), List.of()))
+        job.tables(context)
+            .filter(table ->
+                job.catchUps() == 0 && tableId < table.id() && table.id() < job.idBound())
+            .min(Comparator.comparingLong(Table::id))
+            .<Task>map(table -> Copy.of(context, job, table))
             .orElse(new WriteSchemas(job)));
   }
 }

@@ -1,5 +1,11 @@
 package io.tallow.coordinator.procedures;
 
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.disk.backup.BackupFolder;
@@ -34,6 +40,7 @@ record BackupIndex(BackupFolder folder) {
   private static final int FORMAT = 2;
   private static final String FIRST_HEADER = "header";
   private static final String LATER_HEADERS = "headers";
+  private static final String NAMES_AT_START = "names";
   private static final CompletableFuture<Done> DONE = CompletableFuture.completedFuture(Done.DONE);
 
   /**
@@ -71,6 +78,26 @@ record BackupIndex(BackupFolder folder) {
 
   record Parts(List<Part> parts) {}
 
+  /** A file of {@link Parts}. Its name says enough to tell whether the table has changed since. */
+  record Copied(long tableId, int catchUps, BackupContents.Stamp stamp, long oldestRegion) {
+    private static final Pattern NAME = Pattern.compile("\\d+(_-?\\d+){4}");
+
+    static Copied parse(String name) {
+      long[] parts = Stream.of(name.split("_", -1)).mapToLong(Long::parseLong).toArray();
+      return new Copied(
+          parts[0], (int) parts[1], new BackupContents.Stamp((int) parts[2], parts[3]), parts[4]);
+    }
+
+    String file(Backup.Job job) {
+      return LongStream.of(tableId, catchUps, stamp.name(), stamp.changes(), oldestRegion)
+          .mapToObj(Long::toString)
+          .collect(Collectors.joining("_", notesOf(job) + "/", ""));
+    }
+  }
+
+  /** What a running backup has noted in the folder. One that 0.2.0 began has noted no names. */
+  record Progress(Set<String> namesAtStart, List<Copied> copies) {}
+
   /** {@code member} is the place of its database in the header. */
   record TableCopy(TableSchema schema, List<Part> parts, int member) {
     /** The regions that hold rows. */
@@ -90,15 +117,56 @@ record BackupIndex(BackupFolder folder) {
     this(new BackupFolder(environment.loop(), path));
   }
 
-  CompletableFuture<Done> writeParts(Backup.Job job, long tableId, List<Part> parts) {
-    return folder.write(job.partsFolder() + "/" + tableId, Codec.encode(new Parts(parts)));
+  /** Claims the folder, or joins the backups in it. */
+  CompletableFuture<Done> begin(Backup.Job job, @Nullable String clusterId, Set<String> names) {
+    CompletableFuture<Done> entered =
+        job.earlier() > 0
+            ? folder.join(job.id())
+            : folder
+                .create()
+                .thenCompose(_ -> numbers())
+                .thenCompose(numbers -> {
+                  if (!numbers.isEmpty()) {
+                    throw folder.unusable("it is not empty; --incremental adds to the backups in it");
+                  }
+                  return folder.claim(job.id(), clusterId);
+                });
+    byte[] noted = Codec.encode(names.stream().sorted().toArray(String[]::new));
+    return entered.thenCompose(_ -> folder.write(notesOf(job) + "/" + NAMES_AT_START, noted));
   }
 
-  /** Numbers the tables, joins each one's schema to its parts, and writes the header. */
-  CompletableFuture<Done> complete(
+  CompletableFuture<Done> writeParts(Backup.Copy copy, int clusterVersion) {
+    Backup.Job job = copy.job();
+    long oldestRegion = copy.parts().stream().mapToLong(Part::regionId).min().orElse(0);
+    var stamp = requireNonNullElse(copy.stamp(), new BackupContents.Stamp(0, 0));
+    var copied = new Copied(copy.tableId(), job.catchUps(), stamp, oldestRegion);
+    byte[] bytes = Codec.encode(new Parts(copy.parts()));
+    // A leader of 0.2.0 that takes the backup over looks for them here.
+    String former = (job.earlier() == 0 ? "parts" : notesOf(job)) + "/" + copy.tableId();
+    return (clusterVersion < 3 ? folder.write(former, bytes) : DONE)
+        .thenCompose(_ ->
+            folder.write(copied.file(job), bytes));
+  }
+
+  CompletableFuture<Progress> progress(Backup.Job job) {
+    return folder
+        .checkClaim(job.id())
+        .thenCompose(_ -> folder.list(notesOf(job)))
+        .thenCompose(files -> {
+          List<Copied> copies = files.stream().filter(Copied.NAME.asMatchPredicate()).map(Copied::parse).toList();
+          return files.contains(NAMES_AT_START)
+              ? read(notesOf(job) + "/" + NAMES_AT_START, String[].class)
+                  .thenApply(names -> new Progress(Set.of(names), copies))
+              : CompletableFuture.completedFuture(new Progress(Set.of(), copies));
+        });
+  }
+
+  /** Numbers the tables, and joins each one's schema to its parts. Gives the header to write. */
+  CompletableFuture<Header> writeTables(
       Backup.Job job,
       String clusterId,
       SequencedMap<Database, List<TableSchema>> databases,
+      LongFunction<Copied> copies,
       List<Token> tokens) {
     String edition = Long.toHexString(folder.loop().random().nextLong());
     List<Member> members = new ArrayList<>();
@@ -111,7 +179,10 @@ record BackupIndex(BackupFolder folder) {
         String file = tableFile(edition, tables++);
         written =
             written
-                .thenCompose(_ -> read(job.partsFolder() + "/" + schema.id(), Parts.class))
+                .thenCompose(_ ->
+                    schema.isView()
+                        ? CompletableFuture.completedFuture(new Parts(List.of()))
+                        : read(copies.apply(schema.id()).file(job), Parts.class))
                 .thenCompose(copied ->
                     folder.write(
                         file, Codec.encode(new TableCopy(schema, copied.parts(), member))));
@@ -130,8 +201,22 @@ record BackupIndex(BackupFolder folder) {
                 job.startedAtMillis(),
                 null,
                 null);
-    return written.thenCompose(
-        _ -> folder.write(headerFile(job.earlier() + 1), Codec.encode(header)));
+    return written.thenApply(_ -> header);
+  }
+
+  CompletableFuture<Done> complete(Backup.Job job, Header header) {
+    return folder
+        .checkClaim(job.id())
+        .thenCompose(_ -> folder.write(headerFile(job.earlier() + 1), Codec.encode(header)));
+  }
+
+  CompletableFuture<Done> deleteTables(Header header) {
+    return folder.deleteFolder("tables/" + header.edition());
+  }
+
+  /** Deletes what only the running backup needed. */
+  CompletableFuture<Done> leave(Backup.Job job) {
+    return folder.deleteFolder(notesOf(job)).thenCompose(_ -> folder.leave(job.id()));
   }
 
   /** The numbers of the complete backups, rising. */
@@ -221,7 +306,7 @@ record BackupIndex(BackupFolder folder) {
                   objects.removeAll(needed);
                   return deleteHeader(number).thenCompose(_ -> folder.delete(objects));
                 })
-                .thenCompose(_ -> folder.deleteFolder("tables/" + header.edition())));
+                .thenCompose(_ -> deleteTables(header)));
   }
 
   private CompletableFuture<Set<String>> objectsOf(Header header) {
@@ -263,6 +348,11 @@ record BackupIndex(BackupFolder folder) {
       done = done.thenCompose(_ -> work.apply(number)).thenApply(_ -> Done.DONE);
     }
     return done;
+  }
+
+  /** Each backup has its own, which a deposed leader's late write for another cannot reach. */
+  private static String notesOf(Backup.Job job) {
+    return "parts-" + job.id();
   }
 
   private static String headerFile(int number) {

@@ -30,6 +30,7 @@ public final class Context {
   private final CoordinatorConfig config;
   private final Environment environment;
   private final Heirs heirs;
+  private final FolderCalls folders = new FolderCalls(this);
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -85,6 +86,10 @@ public final class Context {
 
   Environment environment() {
     return environment;
+  }
+
+  FolderCalls folders() {
+    return folders;
   }
 
   public Heirs heirs() {

@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Restore extends Task {
   int REGIONS_AT_ONCE = 16;
-  Duration IMPORT_TIMEOUT = Duration.ofSeconds(30);
 
   static Submission<Task> of(Operation.Restore request) {
     String database = request.database();
@@ -111,9 +110,10 @@ public sealed interface Restore extends Task {
       implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.call(
-          "folder " + folder,
-          io -> new BackupIndex(io, folder).readHeader(number),
+      FolderCalls calls = context.folders();
+      return calls.call(
+          folder,
+          index -> calls.forAWhile(folder, index.readHeader(number)),
           header -> begin(context, header));
     }
 
@@ -145,9 +145,9 @@ public sealed interface Restore extends Task {
   record PlanAll(Operation.RestoreAll request) implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.call(
-          "folder " + request.folder(),
-          io -> new BackupIndex(io, request.folder()).readHeader(request.number()),
+      return context.folders().call(
+          request.folder(),
+          index -> index.readHeader(request.number()),
           header -> begin(context, header));
     }
 
@@ -241,17 +241,11 @@ public sealed interface Restore extends Task {
       if (workers == null) {
         return context.waitForNodes("a storage node");
       }
-      Address worker =
-          context
-              .state()
-              .leases()
-              .get(workers.choose(new Region.Group(job.databaseId(), 0)))
-              .node()
-              .address();
+      long worker = workers.choose(new Region.Group(job.databaseId(), 0));
       var request = new RegionRequest.FindOldest(job.folder(), copy.sources());
       return context.call(
           job.progress(number),
-          io -> io.network().call(worker, request, IMPORT_TIMEOUT),
+          context.folders().copy(worker, request),
           oldest -> judge(context, copy.schema(), oldest.time()));
     }
 
@@ -341,8 +335,7 @@ public sealed interface Restore extends Task {
       for (Region stale : regions) {
         Region region = context.regions().get(stale.id());
         BackupIndex.Part part = parts.get(Math.toIntExact(region.id() - tableId - 1));
-        Address worker =
-            context.state().leases().get(workers.choose(region.group())).node().address();
+        long worker = workers.choose(region.group());
         Placement placement = context.state().placement(region);
         imports.add(io -> {
           CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
@@ -350,7 +343,8 @@ public sealed interface Restore extends Task {
             var request =
                 new RegionRequest.Import(
                     job.folder(), part.regionId(), object, region.id(), placement);
-            copied = copied.thenCompose(_ -> io.network().call(worker, request, IMPORT_TIMEOUT));
+            var call = context.folders().copy(worker, request);
+            copied = copied.thenCompose(_ -> call.apply(io));
           }
           return copied.thenApply(_ -> new Filled(region, part.contents().manifest()));
         });
@@ -394,9 +388,9 @@ public sealed interface Restore extends Task {
       Whole whole = job.whole();
       return whole == null
           ? show(context, List.of())
-          : context.call(
-              "folder " + job.folder(),
-              io -> new BackupIndex(io, job.folder()).readHeader(whole.number()),
+          : context.folders().call(
+              job.folder(),
+              index -> index.readHeader(whole.number()),
               header -> show(context, tokens(context, job, header)));
     }
 

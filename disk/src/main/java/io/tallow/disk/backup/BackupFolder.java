@@ -1,5 +1,7 @@
 package io.tallow.disk.backup;
 
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
@@ -21,10 +23,15 @@ import java.util.zip.CRC32C;
 /**
  * A place for backups that all nodes reach under one name: a folder, or a prefix in S3. Each file
  * appears whole or not at all, and ends with a checksum. The work runs off the loop, and fails with
- * a coded error.
+ * a coded error, which is a temporary one while the store is away.
  */
 public record BackupFolder(Loop loop, String path) {
   private static final String DATA = "data";
+  private static final String OWNERS_MARK = "backup-";
+
+  /** Names the cluster that has the folder. It stays when a first backup fails. */
+  private static final String CLUSTER = "cluster";
+
   private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private interface Work<T> {
@@ -44,19 +51,38 @@ public record BackupFolder(Loop loop, String path) {
     });
   }
 
-  /** Makes the folder this backup's own. It must be missing, empty or already claimed by it. */
-  public CompletableFuture<Done> claim(String backupId) {
+  /**
+   * Makes a folder without a complete backup this backup's own. It must be empty, or hold only what
+   * the cluster's earlier tries have left. Of two clusters that try at once, one is refused.
+   *
+   * @param clusterId null to leave the cluster unnamed, and take an empty folder only
+   */
+  public CompletableFuture<Done> claim(String backupId, @Nullable String clusterId) {
+    String mark = ownersMark(backupId);
     return run(store -> {
-      store.create();
       List<String> present = store.list("");
-      if (!present.isEmpty() && !present.contains(ownersMark(backupId))) {
-        throw new IOException(
-            present.contains(DATA)
-                ? "it is not empty; --incremental adds to the backups in it"
-                : "it is not empty");
+      boolean isNamed = present.contains(CLUSTER);
+      if (!present.isEmpty() && !isNamed && !present.contains(mark)) {
+        throw new IOException("it is not empty");
+      }
+      if (clusterId != null && !isNamed) {
+        store.writeIfAbsent(CLUSTER, clusterId.getBytes(UTF_8));
+      }
+      if (clusterId != null || isNamed) {
+        if (!new String(store.read(CLUSTER), UTF_8).equals(clusterId)) {
+          throw new IOException("another cluster has claimed it");
+        }
+        for (String abandoned : rivals(present, mark)) {
+          store.deleteFile(abandoned);
+        }
       }
       store.keepPrivate();
-      store.write(ownersMark(backupId), new byte[0]);
+      store.write(mark, new byte[0]);
+      // Not every server heeds a condition. Of two that mark and then look, one sees the other.
+      if (!rivals(store.list(""), mark).isEmpty()) {
+        store.deleteFile(mark);
+        throw new IOException("another cluster has claimed it");
+      }
       return Done.DONE;
     });
   }
@@ -91,9 +117,13 @@ public record BackupFolder(Loop loop, String path) {
   /** Deletes what a backup wrote, if the folder is that backup's own. */
   public CompletableFuture<Done> discard(String backupId) {
     return run(store -> {
-      if (store.has(ownersMark(backupId))) {
-        store.deleteFolder(DATA);
-        store.deleteFile(ownersMark(backupId));
+      String mark = ownersMark(backupId);
+      List<String> present = store.list("");
+      if (present.contains(mark)) {
+        if (rivals(present, mark).isEmpty()) {
+          store.deleteFolder(DATA);
+        }
+        store.deleteFile(mark);
       }
       return Done.DONE;
     });
@@ -155,6 +185,9 @@ public record BackupFolder(Loop loop, String path) {
       try {
         return work.on(
             path.startsWith("s3:") ? S3Store.at(path) : new FolderStore(Path.of(path), writer));
+      } catch (Store.AwayException away) {
+        throw new TallowException(
+            ErrorCode.UNAVAILABLE, unusable(String.valueOf(away.getMessage())).getMessage());
       } catch (NoSuchFileException missing) {
         throw unusable(missing.getFile() + " is missing");
       } catch (AccessDeniedException denied) {
@@ -168,7 +201,11 @@ public record BackupFolder(Loop loop, String path) {
   }
 
   private static String ownersMark(String backupId) {
-    return "backup-" + backupId;
+    return OWNERS_MARK + backupId;
+  }
+
+  private static List<String> rivals(List<String> present, String mark) {
+    return present.stream().filter(name -> name.startsWith(OWNERS_MARK) && !name.equals(mark)).toList();
   }
 
   private static String guestsMark(String backupId) {

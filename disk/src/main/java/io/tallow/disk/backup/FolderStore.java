@@ -1,5 +1,7 @@
 package io.tallow.disk.backup;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.file.FileAlreadyExistsException;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
@@ -51,6 +53,16 @@ record FolderStore(Path root, long writer) implements Store {
     }
     volume.rename(partial, file);
     volume.syncFolder(file.substring(0, Math.max(0, file.lastIndexOf('/'))));
+  }
+
+  @Override
+  public void writeIfAbsent(String file, byte[] bytes) throws IOException {
+    try {
+      Files.write(
+          existing().resolve(file), bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    } catch (FileAlreadyExistsException _) {
+      // The caller reads whose it is.
+    }
   }
 
   @Override

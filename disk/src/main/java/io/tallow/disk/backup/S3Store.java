@@ -1,5 +1,10 @@
 package io.tallow.disk.backup;
 
+import java.io.UncheckedIOException;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLException;
+import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayInputStream;
@@ -39,6 +44,14 @@ record S3Store(String bucket, String prefix) implements Store {
   private static final Pattern ADDRESS =
       Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,62})((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/*");
   private static final int ATTEMPTS = 6;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
+
+  /** Time-outs, a write that met another, overload, and a server that is down behind its proxy. */
+  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 409, 429, 500, 502, 503, 504);
+
+  /** An upload that the network held up or cut short is answered with a 400. */
+  private static final Set<String> PASSING_CODES = Set.of("RequestTimeout", "IncompleteBody");
 
   private static @Nullable S3Client shared;
 
@@ -96,6 +109,24 @@ record S3Store(String bucket, String prefix) implements Store {
 
   @Override
   public void write(String file, byte[] bytes) throws IOException {
+    put(file, bytes, null);
+  }
+
+  @Override
+  public void writeIfAbsent(String file, byte[] bytes) throws IOException {
+    try {
+      put(file, bytes, "*");
+    } catch (IOException failure) {
+      int status = failure.getCause() instanceof S3Exception refused ? refused.statusCode() : 0;
+      if (status == NOT_IMPLEMENTED) {
+        write(file, bytes);
+      } else if (status != PRECONDITION_FAILED) {
+        throw failure;
+      }
+    }
+  }
+
+  private void put(String file, byte[] bytes, @Nullable String ifNoneMatch) throws IOException {
     // The server checks the digest, so what it has stored is what was sent.
     String digest = Md5Utils.md5AsBase64(bytes);
     RequestBody body =
@@ -105,7 +136,7 @@ record S3Store(String bucket, String prefix) implements Store {
         file,
         s3 ->
             s3.putObject(
-                request -> request.bucket(bucket).key(prefix + file).contentMD5(digest), body));
+                request -> request.bucket(bucket).key(prefix + file).contentMD5(digest).ifNoneMatch(ifNoneMatch), body));
   }
 
   @Override
@@ -138,12 +169,22 @@ record S3Store(String bucket, String prefix) implements Store {
     } catch (S3Exception refused) {
       String reason =
           requireNonNullElse(refused.awsErrorDetails().errorMessage(), "no reason was given");
-      throw new IOException("the server answered " + refused.statusCode() + ": " + reason, refused);
-    } catch (SdkException | IllegalArgumentException failure) {
-      throw new IOException(
-          requireNonNullElse(endpoint(), "S3") + " cannot be used: " + failure.getMessage(),
-          failure);
+      String message = "the server answered " + refused.statusCode() + ": " + reason;
+      throw PASSING_STATUSES.contains(refused.statusCode())
+              || PASSING_CODES.contains(String.valueOf(refused.awsErrorDetails().errorCode()))
+          ? new AwayException(message, refused)
+          : new IOException(message, refused);
+    } catch (SdkException | IllegalArgumentException | UncheckedIOException failure) {
+      String message =
+          requireNonNullElse(endpoint(), "S3") + " cannot be used: " + failure.getMessage();
+      throw isCausedBy(failure, IOException.class) && !isCausedBy(failure, CertificateException.class)
+          ? new AwayException(message, failure)
+          : new IOException(message, failure);
     }
+  }
+
+  private static boolean isCausedBy(@Nullable Throwable failure, Class<? extends Throwable> type) {
+    return failure != null && (type.isInstance(failure) || isCausedBy(failure.getCause(), type));
   }
 
   private static synchronized S3Client client() throws IOException {
@@ -176,7 +217,8 @@ record S3Store(String bucket, String prefix) implements Store {
             .httpClientBuilder(
                 UrlConnectionHttpClient.builder()
                     .connectionTimeout(Duration.ofSeconds(3))
-                    .socketTimeout(Duration.ofSeconds(20)))
+                    // On a slow link, buffers hold an upload long after its last byte was written.
+ .socketTimeout(Duration.ofMinutes(2)))
             .overrideConfiguration(all ->
                 all.retryStrategy(
                     AwsRetryStrategy.standardRetryStrategy().toBuilder()

@@ -5,6 +5,15 @@ import java.util.List;
 
 /** The files under one place. Names have slashes between their parts. Every call may block. */
 interface Store {
+  /** The place cannot be reached, or is too busy. A later try may succeed. */
+  final class AwayException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    AwayException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   /** Makes the place if it is missing. */
   void create() throws IOException;
 
@@ -20,6 +29,9 @@ interface Store {
 
   /** The file appears whole or not at all, and is durable on return. */
   void write(String file, byte[] bytes) throws IOException;
+
+  /** Of several that try at once, one writes the file. The others leave it as it is. */
+  void writeIfAbsent(String file, byte[] bytes) throws IOException;
 
   void deleteFile(String file) throws IOException;
 

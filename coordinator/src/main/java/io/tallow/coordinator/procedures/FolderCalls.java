@@ -1,0 +1,92 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** How backups and restores wait for a folder that is slow or away. It lasts for one term. */
+final class FolderCalls {
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Bounds what a deposed leader goes on asking. After that the step runs again. */
+  private static final int MOST_ASKS = 120;
+
+  /** A step is repeated sooner than this, so a longer gap lies between two procedures. */
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+
+  private record Outage(long firstTry, long lastFailure) {}
+
+  private final Context context;
+  private final Map<String, Outage> outages = new HashMap<>();
+
+  FolderCalls(Context context) {
+    this.context = context;
+  }
+
+  /** Works on the folder, however long it is away. */
+  <R> Outcome<Task, Change> call(
+      String folder,
+      Function<BackupIndex, CompletableFuture<R>> work,
+      Function<R, Outcome<Task, Change>> then) {
+    return context.call("folder " + folder, io -> work.apply(new BackupIndex(io, folder)), then);
+  }
+
+  /**
+   * Makes the work's failure final once the folder has been away for {@link #PATIENCE}. That suits
+   * a first step, whose address may be wrong, and tidying, which nobody can cancel.
+   */
+  <R> CompletableFuture<R> forAWhile(String folder, CompletableFuture<R> work) {
+    long began = context.environment().loop().nanoTime();
+    return work.handle((result, failure) -> {
+      Outage outage = outages.remove(folder);
+      if (failure == null) {
+        return result;
+      }
+      TallowException error = TallowException.of(failure);
+      if (!error.code().isTemporary()) {
+        throw error;
+      }
+      long now = context.environment().loop().nanoTime();
+      
+      boolean isNew = outage == null || began - outage.lastFailure() > LONGEST_PAUSE.toNanos();
+      long firstTry = outage == null || isNew ? began : outage.firstTry();
+      if (now - firstTry > PATIENCE.toNanos()) {
+        throw new TallowException(ErrorCode.INVALID_VALUE, error.getMessage());
+      }
+      outages.put(folder, new Outage(firstTry, now));
+      throw error;
+    });
+  }
+
+  /**
+   * Has a storage node copy something. It is asked again after each time-out, and joins the copy
+   * that it has begun, so that the calls beside this one keep their replies.
+   */
+  <R> Function<Environment, CompletableFuture<R>> copy(long lease, RegionRequest<R> request) {
+    Lease worker = context.state().leases().get(lease);
+    return io -> ask(io, worker, request, 1);
+  }
+
+  private <R> CompletableFuture<R> ask(
+      Environment io, Lease worker, RegionRequest<R> request, int asks) {
+    long began = io.loop().nanoTime();
+    return io.network()
+        .call(worker.node().address(), request, COPY_TIMEOUT)
+        .exceptionallyCompose(failure -> {
+          boolean timedOut = io.loop().nanoTime() - began >= COPY_TIMEOUT.toNanos();
+          return timedOut && asks < MOST_ASKS && context.state().leases().findLive(worker.id()) != null
+              ? ask(io, worker, request, asks + 1)
+              : CompletableFuture.failedFuture(failure);
+        });
+  }
+}

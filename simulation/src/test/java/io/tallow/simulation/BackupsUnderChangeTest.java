@@ -1,0 +1,263 @@
+package io.tallow.simulation;
+
+import io.tallow.coordinator.procedures.Backup;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.Database;
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables change their ids, names, regions and columns while a backup copies them. */
+final class BackupsUnderChangeTest {
+  private static final int SEEDS = Integer.getInteger("tallow.backup.seeds", 12);
+  private static final int TABLES = 4;
+  private static final String COLUMNS = "(time TIMESTAMP, k TEXT, v BIGINT, PRIMARY KEY (k, time))";
+
+  /**
+   * Each leaves the table @ and its view with the rows that they had. # is a name that is free. A
+   * backup may take several steps between any two statements.
+   */
+  private static final List<List<String>> DETOURS =
+      List.of(
+          List.of(
+              "DROP TABLE @ CASCADE", "UNDROP TABLE @", "CREATE VIEW @_view AS SELECT k, v FROM @"),
+          List.of("TRUNCATE @", "UNDROP TABLE @"),
+          List.of("ALTER TABLE @ RENAME TO #", "ALTER TABLE # RENAME TO @"),
+          List.of(
+              "CREATE TABLE # " + COLUMNS,
+              "INSERT INTO # (time, k, v) SELECT time, k, v FROM @",
+              "CREATE OR REPLACE VIEW @_view AS SELECT k, v FROM #",
+              "ALTER TABLE @ RENAME TO #_old",
+              "ALTER TABLE # RENAME TO @",
+              "DROP TABLE #_old PURGE"),
+          List.of(
+              "ALTER TABLE @ ADD COLUMN # BIGINT",
+              "INSERT INTO @ (time, k, #) SELECT time, k, v FROM @",
+              "ALTER TABLE @ DROP COLUMN v CASCADE",
+              "ALTER TABLE @ RENAME COLUMN # TO v",
+              "CREATE VIEW @_view AS SELECT k, v FROM @"),
+          List.of("CREATE TABLE # " + COLUMNS, "DROP TABLE #"));
+
+  @TempDir Path folders;
+
+  @Test
+  void aBackupHoldsEveryTableWhateverBecomesOfItMeanwhile() {
+    IntStream.range(0, SEEDS).parallel().forEach(seed -> new Scene(seed).takeRandomDetours());
+  }
+
+  @Test
+  void aTableThatWasCopiedBeforeItWasFilledIsCopiedAgain() {
+    Scene scene = new Scene(-4);
+    scene.begin("east");
+    scene.sql("CREATE TABLE fresh " + COLUMNS);
+    // This one has it go back once more, after it has copied the empty table.
+    scene.sql("CREATE TABLE later " + COLUMNS + " WITH (regions = 40)");
+    long later = scene.stage.state().catalog().findTable(scene.eastId(), "later").id();
+    while (!(scene.stage.running("backup").step() instanceof Backup.Copy copy
+        && copy.tableId() == later)) {
+      scene.step(1);
+    }
+    scene.sql("INSERT INTO fresh SELECT time, k, v FROM t0");
+    scene.sql("DROP TABLE t0 CASCADE");
+    scene.halfwayAtTheEnd = "t0";
+    scene.finish();
+    scene.assertRestoresWhole();
+    assertThat(scene.sql("SELECT count(*) FROM copy.fresh")).isEqualTo("[[8]]");
+  }
+
+  @Test
+  void aDatabaseThatIsMadeAgainIsInABackupOfTheCluster() {
+    Scene scene = new Scene(-1);
+    scene.begin(null);
+    scene.step(3);
+    scene.sql("DROP DATABASE east");
+    scene.fill();
+    scene.finish();
+    scene.assertRestoresWhole();
+  }
+
+  @Test
+  void aTableThatComesBackWhileTheHeaderIsWrittenIsInTheBackup() {
+    Scene scene = new Scene(-2);
+    scene.begin("east");
+    scene.sql("DROP TABLE t0 CASCADE");
+    scene.suspend(false);
+    scene.stage.until("the header", () -> scene.stage.isAt("backup", "write_schemas"));
+    scene.stage.leader().slowDisk(Duration.ofMillis(500));
+    scene.stage.world.runFor(Duration.ofSeconds(1));
+    scene.sql("UNDROP TABLE t0");
+    scene.sql("CREATE VIEW t0_view AS SELECT k, v FROM t0");
+    assertThat(scene.isCopying()).isTrue();
+    scene.finish();
+    scene.assertRestoresWhole();
+  }
+
+  @Test
+  void aBackupEndsThoughTablesNeverStopChanging() {
+    Scene scene = new Scene(-3);
+    scene.begin("east");
+    for (int round = 0; scene.isRunning(); round++) {
+      assertThat(round).isLessThan(500);
+      scene.sql("CREATE TABLE new" + (round + 1) + " " + COLUMNS + " WITH (regions = 1)");
+      scene.sql("DROP TABLE IF EXISTS new" + round + " PURGE");
+      scene.sql("ALTER TABLE t0 ADD COLUMN spare BIGINT");
+      scene.sql("ALTER TABLE t0 DROP COLUMN spare");
+      if (round == 100) {
+        scene.detour(DETOURS.get(3), "t1", () -> {});
+        scene.detour(DETOURS.get(1), "t2", () -> {});
+      }
+      scene.step(1);
+    }
+    scene.assertRestoresWhole();
+  }
+
+  private final class Scene {
+    final Stage stage;
+    final TextClient client;
+    final Random random;
+    final String folder;
+    final List<String> story = new ArrayList<>();
+    long backup;
+
+    /** The one table that may have been away when the backup became complete. */
+    String halfwayAtTheEnd;
+
+    Scene(int seed) {
+      stage = new Stage(seed);
+      stage.stopLoad();
+      client = new TextClient(stage.world, stage.cluster);
+      random = new Random(seed * 7919L);
+      folder = folders.resolve("seed" + seed).toString();
+      fill();
+      story.clear();
+      story.add("seed " + seed);
+    }
+
+    void fill() {
+      sql("CREATE DATABASE east WITH (regions = 2)");
+      for (int table = 0; table < TABLES; table++) {
+        sql("CREATE TABLE t" + table + " " + COLUMNS);
+        for (int row = 1; row <= 8; row++) {
+          sql("INSERT INTO t%d VALUES ('2020-01-01', 'k%d', %d)".formatted(table, row, row + table));
+        }
+        sql("CREATE VIEW t%d_view AS SELECT k, v FROM t%1$d".formatted(table));
+      }
+    }
+
+    void takeRandomDetours() {
+      assertThat(stage.run(new Operation.Backup("east", folder, true, 1)).failure()).isNull();
+      begin("east");
+      for (int left = 2 + random.nextInt(8); left > 0 && isCopying(); left--) {
+        String table = "t" + random.nextInt(TABLES);
+        detour(DETOURS.get(random.nextInt(DETOURS.size())), table, this::stepAndStrike);
+        halfwayAtTheEnd = isCopying() ? null : table;
+      }
+      finish();
+      assertRestoresWhole();
+    }
+
+    void detour(List<String> statements, String table, Runnable between) {
+      String free = "x" + story.size();
+      for (String statement : statements) {
+        sql(statement.replace("@", table).replace("#", free));
+        between.run();
+      }
+    }
+
+    void stepAndStrike() {
+      step(random.nextInt(3));
+      List<Region> regions =
+          stage.state().regionsOf(eastId()).stream().filter(each -> !each.hidden()).toList();
+      Region region = regions.get(random.nextInt(regions.size()));
+      switch (random.nextInt(12)) {
+        case 0 -> stage.run(new Operation.SplitRegion(region.id()));
+        case 1 -> strike(EveryStepTest.Fault.CRASH_LEADER);
+        case 2 -> strike(EveryStepTest.Fault.KILL_OWNER);
+        default -> {}
+      }
+    }
+
+    void strike(EveryStepTest.Fault fault) {
+      story.add(fault.name());
+      EveryStepTest.strike(stage, fault, backup);
+      stage.world.runFor(Duration.ofSeconds(5));
+    }
+
+    void begin(String database) {
+      backup = stage.await(stage.start(new Operation.Backup(database, folder, true, 1))).id();
+      stage.until("the copying", () -> stage.isAt("backup", "copy"));
+      suspend(true);
+    }
+
+    /** Lets the backup take about so many steps. */
+    void step(int steps) {
+      for (int left = steps; left > 0 && isRunning(); left--) {
+        Object before = stage.running("backup").step();
+        suspend(false);
+        stage.world.runUntil(
+            () -> !isRunning() || !stage.running("backup").step().equals(before),
+            Duration.ofSeconds(2));
+        suspend(true);
+      }
+    }
+
+    void suspend(boolean suspended) {
+      stage.await(
+          stage
+              .ask(new AdminRequest.SuspendProcedure(backup, suspended))
+              .exceptionallyCompose(_ -> completedFuture(null)));
+    }
+
+    long eastId() {
+      return stage.state().catalog().database("east").id();
+    }
+
+    boolean isRunning() {
+      return stage.ledger().result(backup) == null;
+    }
+
+    boolean isCopying() {
+      return isRunning() && !stage.isAt("backup", "prune");
+    }
+
+    void finish() {
+      suspend(false);
+      stage.until("the backup", () -> !isRunning());
+    }
+
+    void assertRestoresWhole() {
+      assertThat(stage.ledger().result(backup).failure()).as("%s", story).isNull();
+      assertThat(stage.run(new Operation.Restore("copy", folder, null, 0, "east")).failure())
+          .as("%s", story)
+          .isNull();
+      for (int table = 0; table < TABLES; table++) {
+        if (("t" + table).equals(halfwayAtTheEnd)) {
+          continue;
+        }
+        for (String name : List.of("t" + table, "t" + table + "_view")) {
+          assertThat(sql("SELECT count(*), sum(v)::bigint FROM copy." + name))
+              .as("%s after %s", name, story)
+              .isEqualTo("[[8, " + (36 + 8 * table) + "]]");
+        }
+      }
+    }
+
+    String sql(String statement) {
+      story.add(statement);
+      Answer answer = client.decide("east", statement);
+      assertThat(answer.error()).as("%s", story).isEmpty();
+      return answer.rows().rows().toString();
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.tallow.storage;
+
+import io.tallow.disk.backup.BackupFolder;
+import io.tallow.engine.RegionStore;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Copies objects to and from backups. A request that is repeated joins the copy that is running. */
+final class BackupCopies {
+  /** Not the request, whose table version may differ from one try to the next. */
+  private record Export(Region region, String backupId) {}
+
+  private final Services services;
+  private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
+  private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
+  private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
+      new HashMap<>();
+
+  BackupCopies(Services services) {
+    this.services = services;
+  }
+
+  CompletableFuture<RegionRequest.Exported> export(
+      RegionRequest.Export request, Region region, Supplier<CompletableFuture<Done>> flush) {
+    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
+    return join(
+        exports,
+        new Export(region, request.backupId()),
+        () ->
+            folder
+                .checkClaim(request.backupId())
+                .thenCompose(_ -> flush.get())
+                .thenCompose(_ -> copyObjects(region, folder, request.backupId())));
+  }
+
+  CompletableFuture<Done> importObject(RegionRequest.Import copy) {
+    return join(
+        imports,
+        copy,
+        () ->
+            new BackupFolder(services.loop(), copy.folder())
+                .read(BackupFolder.objectFile(copy.sourceId(), copy.object()))
+                .thenCompose(bytes ->
+                    services.objects().put(copy.placement(), copy.regionId(), copy.object(), bytes)));
+  }
+
+  CompletableFuture<RegionRequest.Oldest> findOldest(RegionRequest.FindOldest request) {
+    return join(searches, request, () -> readManifests(request));
+  }
+
+  private static <K, R> CompletableFuture<R> join(
+      Map<K, CompletableFuture<R>> running, K key, Supplier<CompletableFuture<R>> start) {
+    CompletableFuture<R> work = running.get(key);
+    if (work == null) {
+      work = start.get();
+      running.put(key, work);
+      work.whenComplete((_, _) -> running.remove(key));
+    }
+    // A caller that gives up must not end it for the next.
+    return work.copy();
+  }
+
+  private CompletableFuture<RegionRequest.Exported> copyObjects(
+      Region region, BackupFolder folder, String backupId) {
+    RegionStore.Snapshot pinned = region.store().pin();
+    // Newest first: the manifest is the one object that the next flush deletes despite the pin.
+    List<ObjectName> objects =
+        region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
+    var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
+    CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
+    for (ObjectName object : objects) {
+      copied = copied.thenCompose(_ -> copy(region, object, folder, backupId));
+    }
+    return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
+  }
+
+  /** It stops when the region has left or the backup has ended, since nobody then waits for it. */
+  private static CompletableFuture<Done> copy(
+      Region region, ObjectName object, BackupFolder to, String backupId) {
+    long regionId = region.spec().regionId();
+    if (region.state() == RegionState.CLOSED) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "region " + regionId + " has closed");
+    }
+    String file = BackupFolder.objectFile(regionId, object);
+    return to.has(file)
+        .thenCompose(present ->
+            present
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : region
+                    .folder()
+                    .read(object, 0, -1)
+                    .thenCompose(bytes -> to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))));
+  }
+
+  private CompletableFuture<RegionRequest.Oldest> readManifests(RegionRequest.FindOldest request) {
+    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
+    CompletableFuture<Long> oldest = CompletableFuture.completedFuture(Long.MAX_VALUE);
+    for (RegionRequest.Source region : request.regions()) {
+      String file = BackupFolder.objectFile(region.regionId(), region.manifest());
+      oldest =
+          oldest.thenCompose(soFar ->
+              folder
+                  .read(file)
+                  .thenApply(bytes ->
+                      Math.min(soFar, services.engine().oldestTime(region.manifest(), bytes))));
+    }
+    return oldest.thenApply(RegionRequest.Oldest::new);
+  }
+}

@@ -28,8 +28,15 @@ public final class GatewayOptions {
 
   @Mixin private Credentials credentials = new Credentials();
 
+  private @Nullable TallowClient client;
+
+  /** Always the same one, which remembers that the gateway has answered. */
   public TallowClient client() throws IOException {
-    return new TallowClient(url).withToken(credentials.token()).doubtingItsUrl(credentials.tls());
+    if (client == null) {
+      client =
+          new TallowClient(url).withToken(credentials.token()).doubtingItsUrl(credentials.tls());
+    }
+    return client;
   }
 
   /** Who the client is, and whom it trusts. */

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +43,19 @@ public final class TallowClient {
   private final Duration timeout;
   private final Map<String, String> headers;
 
+  /** Whether a doubted URL has proved right. Derived clients share it. */
+  private final AtomicBoolean hasAnswered;
+
   public TallowClient(URI url) {
-    this(SHARED, url, Duration.ofSeconds(60), Map.of());
+    this(SHARED, url, Duration.ofSeconds(60), Map.of(), new AtomicBoolean());
   }
 
-  private TallowClient(HttpClient http, URI url, Duration timeout, Map<String, String> headers) {
+  private TallowClient(
+      HttpClient http,
+      URI url,
+      Duration timeout,
+      Map<String, String> headers,
+      AtomicBoolean hasAnswered) {
     if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
           "'" + url + "' is not a gateway's URL; give one such as http://127.0.0.1:4000");
@@ -55,6 +64,7 @@ public final class TallowClient {
     this.url = url;
     this.timeout = timeout;
     this.headers = headers;
+    this.hasAnswered = hasAnswered;
   }
 
   public URI url() {
@@ -62,13 +72,13 @@ public final class TallowClient {
   }
 
   public TallowClient withTimeout(Duration timeout) {
-    return new TallowClient(http, url, timeout, headers);
+    return new TallowClient(http, url, timeout, headers, hasAnswered);
   }
 
   public TallowClient withHeader(String name, String value) {
     var extended = new HashMap<>(headers);
     extended.put(name, value);
-    return new TallowClient(http, url, timeout, Map.copyOf(extended));
+    return new TallowClient(http, url, timeout, Map.copyOf(extended), hasAnswered);
   }
 
   public TallowClient withToken(@Nullable String token) {
@@ -76,19 +86,20 @@ public final class TallowClient {
   }
 
   public TallowClient withTls(SSLContext context) {
-    return new TallowClient(newHttpClient().sslContext(context).build(), url, timeout, headers);
+    return new TallowClient(
+        newHttpClient().sslContext(context).build(), url, timeout, headers, hasAnswered);
   }
 
   /**
    * For a URL that a person typed. The client gives up soon on one that looks wrong, and says why,
-   * where a load would keep trying.
+   * where a load would keep trying. Once it has had an answer, it waits for a restart too.
    */
   TallowClient doubtingItsUrl(@Nullable SSLContext context) {
     HttpClient.Builder builder = newHttpClient().connectTimeout(CONNECT_LIMIT);
     if (context != null) {
       builder.sslContext(context);
     }
-    return new TallowClient(builder.build(), url, timeout, headers);
+    return new TallowClient(builder.build(), url, timeout, headers, new AtomicBoolean());
   }
 
   /** Sends line protocol with times in nanoseconds. */
@@ -146,7 +157,7 @@ public final class TallowClient {
 
   /**
    * Repeats a request through 503s and lost replies for up to a minute. A refused connection ends
-   * it at once, since that usually means a wrong URL.
+   * it at once, since that usually means a wrong URL, unless {@link #doubtingItsUrl} knows better.
    */
   public static Reply retrying(Attempt attempt) throws IOException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
@@ -181,20 +192,33 @@ public final class TallowClient {
   private Reply send(HttpRequest.Builder request) throws IOException {
     try {
       HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
+      hasAnswered.set(true);
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (ConnectException refused) {
+      if (doubtsItsUrl() && hasAnswered.get()) {
+        throw new GatewayAwayException(url + " has stopped taking connections", refused);
+      }
       String advice = isUnknownName(refused) ? ": unknown host" : "; is Tallow running there?";
       var named = new ConnectException("cannot connect to " + url + advice);
       named.initCause(refused);
       throw named;
     } catch (IOException failure) {
-      throw http.connectTimeout().isPresent() ? explained(failure) : failure;
+      throw doubtsItsUrl() ? explained(failure) : failure;
     } catch (InterruptedException interrupted) {
       throw Pause.interrupted();
     }
   }
 
+  private boolean doubtsItsUrl() {
+    return http.connectTimeout().isPresent();
+  }
+
   private IOException explained(IOException failure) {
+    if (hasAnswered.get()) {
+      return failure instanceof SSLException
+          ? new IOException(failure.getMessage(), failure)
+          : failure;
+    }
     return switch (failure) {
       case HttpConnectTimeoutException _ -> WrongGatewayException.silent(url, failure);
       case HttpTimeoutException _ -> failure;

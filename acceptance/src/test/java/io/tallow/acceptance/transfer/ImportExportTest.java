@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallow.acceptance.Relay;
 import io.tallow.check.bench.load.SingleServer;
+import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
 import io.tallow.client.Programs;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
@@ -15,9 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,6 +75,35 @@ class ImportExportTest {
     assertThat(Files.readString(file)).contains("'=note", "'=1+1", "'@NA", "\"x;'=1+1;\"");
     tallow("import", file, "--table=odd_again", "--tags=site");
     assertThat(all("d", "odd_again")).isEqualTo(all("d", "odd"));
+  }
+
+  @Test
+  void commandsOutlastAGatewaysRestart() throws IOException {
+    Path lines = file("restart.lp", "restart,site=a n=1i 1700000000000000000\n");
+    Path exported = folder.resolve("restart.csv");
+    throughARestart("POST /write", "import", lines);
+    throughARestart("count(*)", "export", exported, "--table=restart");
+    throughARestart("GET /admin/procedures/show", "backup", folder.resolve("restart"));
+    assertThat(exported).hasContent("time,site,n\n2023-11-14T22:13:20Z,a,1");
+  }
+
+  /** From the first request with that text, connections are refused for a second. */
+  private static void throughARestart(String request, String command, Path file, String... options)
+      throws IOException {
+    try (Relay gateway = new Relay(client.url())) {
+      gateway.holdAt(request);
+      var arguments =
+          new ArrayList<>(List.of(command, file.toString(), "--db=d", "--url=" + gateway.url()));
+      arguments.addAll(List.of(options));
+      Future<String> run = Parallel.start(() -> Programs.run(Programs.tallow(arguments)));
+      Pause.until(request, Duration.ofSeconds(60), () -> gateway.held() > 0 || run.isDone());
+      assertThat(gateway.held()).isPositive();
+      gateway.cut();
+      Pause.sleep(Duration.ofSeconds(1));
+      gateway.release();
+      gateway.mend();
+      Parallel.join(run);
+    }
   }
 
   @Test

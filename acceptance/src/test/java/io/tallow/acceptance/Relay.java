@@ -88,7 +88,8 @@ public final class Relay implements AutoCloseable {
 
   private void pass(Socket from, Socket to, boolean areRequests) {
     byte[] buffer = new byte[1 << 16];
-    try (from; to) {
+    try (from;
+        to) {
       to.setTcpNoDelay(true);
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
         if (areRequests) {

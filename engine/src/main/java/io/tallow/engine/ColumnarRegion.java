@@ -117,10 +117,11 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public long storedBytes() {
-    // The child of a split still lists objects that are partly its sibling's.
+    // The child of a split still lists objects that are partly its sibling's. Keys are hashes, so
+    // its share of their keys is about its share of their bytes.
     return versions.current().manifest.objects().stream()
-        .filter(o -> range.contains(o.extent().firstKey()) && range.contains(o.extent().lastKey()))
-        .mapToLong(object -> object.summary().bytes())
+        .mapToLong(
+            object -> Math.round(object.summary().bytes() * range.shareOf(object.extent().keys())))
         .sum();
   }
 

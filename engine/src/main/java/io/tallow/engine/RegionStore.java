@@ -41,7 +41,7 @@ public interface RegionStore {
   /** Returns the memory that unflushed rows hold. */
   long unflushedBytes();
 
-  /** Returns the size of the objects that the installed manifest lists. */
+  /** Returns the size of the installed manifest's objects, or of its share in a parent's. */
   long storedBytes();
 
   /** Returns the earliest time in those objects, expired or not, or {@code Long.MAX_VALUE}. */

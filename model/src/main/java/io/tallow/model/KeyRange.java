@@ -29,6 +29,17 @@ public record KeyRange(long first, long last) {
     return last - ((last - first) >>> 1);
   }
 
+  /** Returns how much of a range that overlaps this one lies in it, from 0 to 1. */
+  public double shareOf(KeyRange other) {
+    return new KeyRange(Math.max(first, other.first), Math.min(last, other.last)).width()
+        / other.width();
+  }
+
+  private double width() {
+    // The difference is unsigned.
+    return ((last - first) >>> 1) * 2.0 + ((last - first) & 1) + 1;
+  }
+
   public boolean overlaps(KeyRange other) {
     return first <= other.last && other.first <= last;
   }

@@ -1,11 +1,10 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.procedures.Backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
-import io.tallow.model.Database;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
@@ -149,7 +148,9 @@ final class BackupsUnderChangeTest {
       for (int table = 0; table < TABLES; table++) {
         sql("CREATE TABLE t" + table + " " + COLUMNS);
         for (int row = 1; row <= 8; row++) {
-          sql("INSERT INTO t%d VALUES ('2020-01-01', 'k%d', %d)".formatted(table, row, row + table));
+          sql(
+              "INSERT INTO t%d VALUES ('2020-01-01', 'k%d', %d)"
+                  .formatted(table, row, row + table));
         }
         sql("CREATE VIEW t%d_view AS SELECT k, v FROM t%1$d".formatted(table));
       }

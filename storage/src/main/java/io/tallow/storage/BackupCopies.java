@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Copies objects to and from backups. A request that is repeated joins the copy that is running. */
+/**
+ * Copies objects to and from backups. A request that is repeated joins the copy that is running.
+ */
 final class BackupCopies {
   /** Not the request, whose table version may differ from one try to the next. */
   private record Export(Region region, String backupId) {}
@@ -51,7 +53,9 @@ final class BackupCopies {
             new BackupFolder(services.loop(), copy.folder())
                 .read(BackupFolder.objectFile(copy.sourceId(), copy.object()))
                 .thenCompose(bytes ->
-                    services.objects().put(copy.placement(), copy.regionId(), copy.object(), bytes)));
+                    services
+                        .objects()
+                        .put(copy.placement(), copy.regionId(), copy.object(), bytes)));
   }
 
   CompletableFuture<RegionRequest.Oldest> findOldest(RegionRequest.FindOldest request) {
@@ -99,7 +103,8 @@ final class BackupCopies {
                 : region
                     .folder()
                     .read(object, 0, -1)
-                    .thenCompose(bytes -> to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))));
+                    .thenCompose(
+                        bytes -> to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))));
   }
 
   private CompletableFuture<RegionRequest.Oldest> readManifests(RegionRequest.FindOldest request) {

@@ -1,7 +1,5 @@
 package io.tallow.storage;
 
-import io.tallow.disk.backup.BackupFolder;
-import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
@@ -11,7 +9,6 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -70,7 +67,8 @@ final class ProcedureWork {
               new RegionRequest.HandedDown(
                   placement.version(),
                   manifest,
-                  objects.stream().allMatch(object -> object.equals(manifest)));
+                  objects.stream().allMatch(object -> object.equals(manifest)),
+                  parent.store().storedBytes());
           long parentId = request.parent().regionId();
           return CompletableFuture.allOf(
                   request.children().stream()

@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import io.tallow.model.ObjectName;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,11 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
       implements RegionRequest<HandedDown> {}
 
   /** {@code manifest} holds all of the parent's rows. It may be null if it is {@code empty}. */
-  record HandedDown(long placementVersion, @Nullable ObjectName manifest, boolean empty) {}
+  record HandedDown(
+      long placementVersion,
+      @Nullable ObjectName manifest,
+      boolean empty,
+      @Since(value = 3, hint = true) @Nullable Long storedBytes) {}
 
   /** Flushes a region, and copies those of its objects that a backup's folder lacks. */
   record Export(StorageRequest.Target region, String folder, String backupId)

@@ -129,7 +129,8 @@ public final class Reports {
       boolean truncated,
       long atNanos,
       long untilNanos,
-      int regions) {}
+      int regions,
+      @Since(value = 3, hint = true) @Nullable Long bytes) {}
 
   /** The oldest first. */
   public record Backups(List<Backup> backups) {}

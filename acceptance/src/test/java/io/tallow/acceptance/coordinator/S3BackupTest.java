@@ -1,27 +1,22 @@
 package io.tallow.acceptance.coordinator;
 
-import java.util.ArrayList;
-import java.util.concurrent.Future;
-import java.time.Duration;
-import io.tallow.client.Parallel;
-import io.tallow.client.Pause;
-import io.tallow.client.Json;
-import io.tallow.acceptance.Relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallow.acceptance.Relay;
 import io.tallow.check.bench.load.ServerProcess;
 import io.tallow.check.bench.load.SingleServer;
+import io.tallow.client.Json;
+import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -109,45 +104,45 @@ class S3BackupTest {
   @Test
   void aClusterIsBackedUpInStepsAndRestoredElsewhere() throws IOException {
     String place = "s3://archive/plant 1/";
-      source
-          .client()
-          .post("/admin/tokens/create?name=meters&db=north&right=write", new byte[0])
-          .orThrow();
-      for (int day = 1; day <= 3; day++) {
-        source.client().store("north", "t,farm=a n=1i " + day);
-        tallow(source, "backup", "--all", "--incremental", "--keep=2", place);
-      }
-      assertThat(tallow(target, "backups", place))
-          .containsPattern("(?s)2 .*north.*3 .*north")
-          .doesNotContainPattern("(?m)^\\W*1 ");
-      assertThatThrownBy(() -> tallow(source, "backup", "--db=north", "s3://absent/x"))
-          .hasMessageContaining("bucket does not exist");
+    source
+        .client()
+        .post("/admin/tokens/create?name=meters&db=north&right=write", new byte[0])
+        .orThrow();
+    for (int day = 1; day <= 3; day++) {
+      source.client().store("north", "t,farm=a n=1i " + day);
+      tallow(source, "backup", "--all", "--incremental", "--keep=2", place);
+    }
+    assertThat(tallow(target, "backups", place))
+        .containsPattern("(?s)2 .*north.*3 .*north")
+        .doesNotContainPattern("(?m)^\\W*1 ");
+    assertThatThrownBy(() -> tallow(source, "backup", "--db=north", "s3://absent/x"))
+        .hasMessageContaining("bucket does not exist");
 
-      tallow(target, "restore", "--db=earlier", "--from=north", "--number=2", place);
-      tallow(target, "restore", "--all", place);
-      assertThat(
-              target
-                  .client()
-                  .execute("north", "SELECT (SELECT count(*) FROM earlier.t), count(*) FROM t")
-                  .rows())
-          .hasToString("[[2, 3]]");
-      assertThat(tallow(target, "tokens", "list")).contains("meters");
+    tallow(target, "restore", "--db=earlier", "--from=north", "--number=2", place);
+    tallow(target, "restore", "--all", place);
+    assertThat(
+            target
+                .client()
+                .execute("north", "SELECT (SELECT count(*) FROM earlier.t), count(*) FROM t")
+                .rows())
+        .hasToString("[[2, 3]]");
+    assertThat(tallow(target, "tokens", "list")).contains("meters");
 
-      // Its regions have other contents under the same ids.
-      assertThatThrownBy(() -> tallow(target, "backup", "--all", "--incremental", place))
-          .hasMessageContaining("another cluster");
+    // Its regions have other contents under the same ids.
+    assertThatThrownBy(() -> tallow(target, "backup", "--all", "--incremental", place))
+        .hasMessageContaining("another cluster");
 
-      for (S3Object object :
-          s3.listObjectsV2(request -> request.bucket("archive").prefix("plant 1/data/regions/"))
-              .contents()) {
-        s3.putObject(
-            request -> request.bucket("archive").key(object.key()),
-            RequestBody.fromString("damaged"));
-      }
-      assertThatThrownBy(() -> tallow(target, "restore", "--db=again", "--from=north", place))
-          .hasMessageContaining("is damaged");
-      assertThat(target.client().execute(null, "SHOW DATABASES").rows())
-          .hasToString("[[earlier], [north]]");
+    for (S3Object object :
+        s3.listObjectsV2(request -> request.bucket("archive").prefix("plant 1/data/regions/"))
+            .contents()) {
+      s3.putObject(
+          request -> request.bucket("archive").key(object.key()),
+          RequestBody.fromString("damaged"));
+    }
+    assertThatThrownBy(() -> tallow(target, "restore", "--db=again", "--from=north", place))
+        .hasMessageContaining("is damaged");
+    assertThat(target.client().execute(null, "SHOW DATABASES").rows())
+        .hasToString("[[earlier], [north]]");
   }
 
   @Test
@@ -182,7 +177,8 @@ class S3BackupTest {
   }
 
   @Test
-  void aRepeatedStepSendsNoObjectAgainAndACancelledBackupLeavesTheFolderUsable() throws IOException {
+  void aRepeatedStepSendsNoObjectAgainAndACancelledBackupLeavesTheFolderUsable()
+      throws IOException {
     source.client().execute(null, "CREATE DATABASE slow WITH (regions = 1)");
     try {
       source.client().store("slow", "t,farm=a n=1i 1");
@@ -232,20 +228,23 @@ class S3BackupTest {
     return server.client().post("/admin/" + call, new byte[0]).orThrow().text();
   }
 
-  private static String column(SingleServer server, long procedure, String expression) throws IOException {
+  private static String column(SingleServer server, long procedure, String expression)
+      throws IOException {
     String query = "SELECT " + expression + " FROM system.procedures WHERE id = " + procedure;
     return server.client().execute(null, query).text(0, 0);
   }
 
   private static void awaitError(long procedure, String step) throws IOException {
-    Pause.until("an error", LIMIT, () -> !column(source, procedure, "coalesce(error, '')").isEmpty());
+    Pause.until(
+        "an error", LIMIT, () -> !column(source, procedure, "coalesce(error, '')").isEmpty());
     assertThat(column(source, procedure, "concat_ws(' ', state, step, error)"))
         .startsWith("running " + step)
         .contains(link.url() + " cannot be used");
   }
 
   private static String awaitEnd(SingleServer server, long procedure) throws IOException {
-    Pause.until("the end", LIMIT, () -> !column(server, procedure, "state").matches("queued|running"));
+    Pause.until(
+        "the end", LIMIT, () -> !column(server, procedure, "state").matches("queued|running"));
     return column(server, procedure, "state");
   }
 

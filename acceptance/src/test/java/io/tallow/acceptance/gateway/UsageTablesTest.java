@@ -1,6 +1,7 @@
 package io.tallow.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.client.Pause;
@@ -103,18 +104,41 @@ class UsageTablesTest {
     }
   }
 
+  @Test
+  void bytesOutlastASplitAndADrop() throws IOException {
+    root.execute(null, "CREATE DATABASE kept WITH (regions = 1)");
+    root.store("kept", turbines(0, 1000, 1));
+    root.post("/admin/flush?db=kept", new byte[0]).orThrow();
+    long bytes = figure("SELECT bytes FROM system.tables WHERE database = 'kept'");
+    long region = figure("SELECT region_id FROM system.regions WHERE database = 'kept'");
+
+    root.post("/admin/regions/split?region=" + region, new byte[0]).orThrow();
+    // The children may have been compacted already, each into objects of its own.
+    assertThat(figure("SELECT bytes FROM system.tables WHERE database = 'kept' AND regions = 2"))
+        .isCloseTo(bytes, withinPercentage(25));
+
+    root.execute("kept", "DROP TABLE turbines");
+    assertThat(
+            figure("SELECT sum(bytes)::bigint FROM system.dropped_tables WHERE database = 'kept'"))
+        .isCloseTo(bytes, withinPercentage(25));
+    root.execute(null, "DROP DATABASE kept");
+  }
+
   private static long size(String column) throws IOException {
-    String query =
+    return figure(
         "SELECT "
             + column
-            + " FROM system.tables WHERE database = 'sized' AND table_name = 'turbines'";
+            + " FROM system.tables WHERE database = 'sized' AND table_name = 'turbines'");
+  }
+
+  private static long figure(String query) throws IOException {
     var answer = new AtomicReference<Rows>();
     Pause.until(
         "every region's size",
         PATIENCE,
         () -> {
           answer.set(root.execute(null, query));
-          return answer.get().cell(0, 0) != null;
+          return answer.get().size() > 0 && answer.get().cell(0, 0) != null;
         });
     return answer.get().integer(0, 0);
   }

@@ -87,7 +87,8 @@ final class Reporter {
                   dropped.truncatedFrom() != 0,
                   dropped.atNanos(),
                   until,
-                  state.regions().ofTable(table.id()).size()));
+                  state.regions().ofTable(table.id()).size(),
+                  dropped.bytes()));
         }
       }
     }

@@ -1,31 +1,26 @@
 package io.tallow.coordinator.procedures;
 
-import java.util.Optional;
-import io.tallow.model.version.Since;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
-import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
-import io.tallow.wire.Address;
 import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -40,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a database, or all, to a folder, with every write acknowledged before it began. It locks
  * no table, so that schemas can go on changing. It copies the tables that were there at its start,
- * and then catches up with what has become of them ({@link BackupContents}). Stored data is keyed by
- * column id, and the schemas are read last, so they describe everything that was copied.
+ * and then catches up with what has become of them ({@link BackupContents}). Stored data is keyed
+ * by column id, and the schemas are read last, so they describe everything that was copied.
  */
 public sealed interface Backup extends Task {
   int REGIONS_AT_ONCE = 16;
@@ -92,7 +87,15 @@ public sealed interface Backup extends Task {
 
     Job catchingUp() {
       return new Job(
-          databaseId, folder, id, idBound, expiryTime, startedAtMillis, earlier, keep, catchUps + 1);
+          databaseId,
+          folder,
+          id,
+          idBound,
+          expiryTime,
+          startedAtMillis,
+          earlier,
+          keep,
+          catchUps + 1);
     }
 
     List<Database> databases(Context context) {
@@ -131,7 +134,15 @@ public sealed interface Backup extends Task {
       long now = TimeUnit.NANOSECONDS.toMillis(context.wallNanos());
       Job job =
           new Job(
-              databaseId, folder, id, context.state().nextId(), context.expiryTime(), now, 0, keep, 0);
+              databaseId,
+              folder,
+              id,
+              context.state().nextId(),
+              context.expiryTime(),
+              now,
+              0,
+              keep,
+              0);
       String clusterId = context.config().clusterId();
       FolderCalls calls = context.folders();
       return calls.call(
@@ -173,10 +184,12 @@ public sealed interface Backup extends Task {
       // An earlier release would take the file that names the cluster for a stranger's.
       String clusterId = context.state().version() >= 3 ? context.config().clusterId() : null;
       Set<String> names = BackupContents.names(context, job);
-      return context.folders().call(
-          job.folder(),
-          index -> index.begin(job, clusterId, names),
-          _ -> tableAfter(context, job, 0));
+      return context
+          .folders()
+          .call(
+              job.folder(),
+              index -> index.begin(job, clusterId, names),
+              _ -> tableAfter(context, job, 0));
     }
   }
 
@@ -193,7 +206,12 @@ public sealed interface Backup extends Task {
       @Since(value = 3, hint = true) BackupContents.@Nullable Stamp stamp)
       implements Writing {
     static Copy of(Context context, Job job, Table table) {
-      return new Copy(job, table.id(), table.truncations(), List.of(), BackupContents.stamp(context, job, table));
+      return new Copy(
+          job,
+          table.id(),
+          table.truncations(),
+          List.of(),
+          BackupContents.stamp(context, job, table));
     }
 
     @Override
@@ -234,8 +252,12 @@ public sealed interface Backup extends Task {
         var request =
             new RegionRequest.Export(RegionSteps.target(context, region), job.folder(), job.id());
         exports.add(
-            context.folders().copy(region.lease(), request)
-                .andThen(reply -> reply.thenApply(copy -> new BackupIndex.Part(region.id(), region.range(), copy))));
+            context
+                .folders()
+                .copy(region.lease(), request)
+                .andThen(reply ->
+                    reply.thenApply(
+                        copy -> new BackupIndex.Part(region.id(), region.range(), copy))));
       }
       return context.callAll(
           progress,
@@ -250,16 +272,18 @@ public sealed interface Backup extends Task {
   record WriteSchemas(Job job) implements Writing {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.folders().call(
-          job.folder(),
-          index -> index.progress(job),
-          progress -> {
-            var contents = new BackupContents(context, job, progress);
-            return contents
-                .lacking()
-                .map(table -> context.next(Copy.of(context, job.catchingUp(), table)))
-                .orElseGet(() -> complete(context, contents));
-          });
+      return context
+          .folders()
+          .call(
+              job.folder(),
+              index -> index.progress(job),
+              progress -> {
+                var contents = new BackupContents(context, job, progress);
+                return contents
+                    .lacking()
+                    .map(table -> context.next(Copy.of(context, job.catchingUp(), table)))
+                    .orElseGet(() -> complete(context, contents));
+              });
     }
 
     private Outcome<Task, Change> complete(Context context, BackupContents contents) {
@@ -300,7 +324,8 @@ public sealed interface Backup extends Task {
           context,
           job,
           index ->
-              index.leave(job)
+              index
+                  .leave(job)
                   .thenCompose(
                       _ -> job.keep() == 0 ? completedFuture(Done.DONE) : index.prune(job.keep())));
     }
@@ -347,8 +372,8 @@ public sealed interface Backup extends Task {
   private static Outcome<Task, Change> tableAfter(Context context, Job job, long tableId) {
     return context.next(
         job.tables(context)
-            .filter(table ->
-                job.catchUps() == 0 && tableId < table.id() && table.id() < job.idBound())
+            .filter(
+                table -> job.catchUps() == 0 && tableId < table.id() && table.id() < job.idBound())
             .min(Comparator.comparingLong(Table::id))
             .<Task>map(table -> Copy.of(context, job, table))
             .orElse(new WriteSchemas(job)));

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import java.util.SplittableRandom;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
@@ -105,7 +105,8 @@ final class BackupContents {
           String name = nameOf(context, table.schema());
           return copies.containsKey(table.id())
               ? hasOlderRowsThanItsCopy(table)
-              : !held.contains(name) && (namesAtStart.contains(name) || hasRegionsFromTheStart(table));
+              : !held.contains(name)
+                  && (namesAtStart.contains(name) || hasRegionsFromTheStart(table));
         });
   }
 

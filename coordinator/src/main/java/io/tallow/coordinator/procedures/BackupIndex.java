@@ -1,11 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.disk.backup.BackupFolder;
@@ -28,7 +22,11 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +125,8 @@ record BackupIndex(BackupFolder folder) {
                 .thenCompose(_ -> numbers())
                 .thenCompose(numbers -> {
                   if (!numbers.isEmpty()) {
-                    throw folder.unusable("it is not empty; --incremental adds to the backups in it");
+                    throw folder.unusable(
+                        "it is not empty; --incremental adds to the backups in it");
                   }
                   return folder.claim(job.id(), clusterId);
                 });
@@ -144,8 +143,7 @@ record BackupIndex(BackupFolder folder) {
     // A leader of 0.2.0 that takes the backup over looks for them here.
     String former = (job.earlier() == 0 ? "parts" : notesOf(job)) + "/" + copy.tableId();
     return (clusterVersion < 3 ? folder.write(former, bytes) : DONE)
-        .thenCompose(_ ->
-            folder.write(copied.file(job), bytes));
+        .thenCompose(_ -> folder.write(copied.file(job), bytes));
   }
 
   CompletableFuture<Progress> progress(Backup.Job job) {
@@ -153,7 +151,8 @@ record BackupIndex(BackupFolder folder) {
         .checkClaim(job.id())
         .thenCompose(_ -> folder.list(notesOf(job)))
         .thenCompose(files -> {
-          List<Copied> copies = files.stream().filter(Copied.NAME.asMatchPredicate()).map(Copied::parse).toList();
+          List<Copied> copies =
+              files.stream().filter(Copied.NAME.asMatchPredicate()).map(Copied::parse).toList();
           return files.contains(NAMES_AT_START)
               ? read(notesOf(job) + "/" + NAMES_AT_START, String[].class)
                   .thenApply(names -> new Progress(Set.of(names), copies))

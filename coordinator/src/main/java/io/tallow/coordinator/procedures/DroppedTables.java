@@ -60,7 +60,7 @@ record DroppedTables(Context context, long databaseId) {
       changes.add(
           new Change.TableKept(
               SchemaEditor.heirOf(table, keptId, table.name()),
-              new Dropped(now, truncated ? table.id() : 0, false)));
+              new Dropped(now, truncated ? table.id() : 0, false, null)));
       changes.addAll(truncated ? List.of() : follow(table.id(), keptId));
     }
     for (Table kept : all()) {
@@ -85,7 +85,8 @@ record DroppedTables(Context context, long databaseId) {
       if (dropped.truncatedFrom() == oldId) {
         changes.add(
             new Change.TableKept(
-                kept.schema(), new Dropped(dropped.atNanos(), newId, dropped.parked())));
+                kept.schema(),
+                new Dropped(dropped.atNanos(), newId, dropped.parked(), dropped.bytes())));
       }
     }
     return changes;

@@ -57,7 +57,7 @@ final class FolderCalls {
         throw error;
       }
       long now = context.environment().loop().nanoTime();
-      
+
       boolean isNew = outage == null || began - outage.lastFailure() > LONGEST_PAUSE.toNanos();
       long firstTry = outage == null || isNew ? began : outage.firstTry();
       if (now - firstTry > PATIENCE.toNanos()) {
@@ -84,7 +84,9 @@ final class FolderCalls {
         .call(worker.node().address(), request, COPY_TIMEOUT)
         .exceptionallyCompose(failure -> {
           boolean timedOut = io.loop().nanoTime() - began >= COPY_TIMEOUT.toNanos();
-          return timedOut && asks < MOST_ASKS && context.state().leases().findLive(worker.id()) != null
+          return timedOut
+                  && asks < MOST_ASKS
+                  && context.state().leases().findLive(worker.id()) != null
               ? ask(io, worker, request, asks + 1)
               : CompletableFuture.failedFuture(failure);
         });

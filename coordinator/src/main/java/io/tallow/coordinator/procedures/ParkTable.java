@@ -7,8 +7,10 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.RegionRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Flushes the regions of a dropped table and takes them from their owners, so that keeping them
@@ -26,9 +28,13 @@ public record ParkTable(long tableId) implements Task.First {
   @Override
   public Outcome<Task, Change> run(Context context) {
     return owned(context).isEmpty()
-        ? park(context)
+        ? park(context, null)
         : RegionSteps.whenAtRest(
-            context, () -> owned(context), this, _ -> park(context), context::done);
+            context,
+            () -> owned(context),
+            this,
+            replies -> park(context, bytesOf(replies)),
+            context::done);
   }
 
   private List<Region> owned(Context context) {
@@ -37,7 +43,19 @@ public record ParkTable(long tableId) implements Task.First {
         .toList();
   }
 
-  private Outcome<Task, Change> park(Context context) {
+  private static @Nullable Long bytesOf(List<RegionRequest.HandedDown> replies) {
+    long sum = 0;
+    for (RegionRequest.HandedDown reply : replies) {
+      Long bytes = reply.storedBytes();
+      if (bytes == null) {
+        return null;
+      }
+      sum += bytes;
+    }
+    return sum;
+  }
+
+  private Outcome<Task, Change> park(Context context, @Nullable Long bytes) {
     Table table = context.catalog().findTable(tableId);
     Dropped dropped = table == null ? null : table.dropped();
     if (table == null || dropped == null) {
@@ -47,7 +65,7 @@ public record ParkTable(long tableId) implements Task.First {
     owned(context).forEach(region -> changes.add(new Change.RegionParked(region.id())));
     changes.add(
         new Change.TableKept(
-            table.schema(), new Dropped(dropped.atNanos(), dropped.truncatedFrom(), true)));
+            table.schema(), new Dropped(dropped.atNanos(), dropped.truncatedFrom(), true, bytes)));
     return context.done(changes);
   }
 }

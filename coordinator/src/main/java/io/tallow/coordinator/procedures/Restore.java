@@ -15,7 +15,6 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
-import io.tallow.wire.Address;
 import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
@@ -24,7 +23,6 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -145,10 +143,12 @@ public sealed interface Restore extends Task {
   record PlanAll(Operation.RestoreAll request) implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.folders().call(
-          request.folder(),
-          index -> index.readHeader(request.number()),
-          header -> begin(context, header));
+      return context
+          .folders()
+          .call(
+              request.folder(),
+              index -> index.readHeader(request.number()),
+              header -> begin(context, header));
     }
 
     private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
@@ -388,10 +388,12 @@ public sealed interface Restore extends Task {
       Whole whole = job.whole();
       return whole == null
           ? show(context, List.of())
-          : context.folders().call(
-              job.folder(),
-              index -> index.readHeader(whole.number()),
-              header -> show(context, tokens(context, job, header)));
+          : context
+              .folders()
+              .call(
+                  job.folder(),
+                  index -> index.readHeader(whole.number()),
+                  header -> show(context, tokens(context, job, header)));
     }
 
     private Outcome<Task, Change> show(Context context, List<Change> tokens) {

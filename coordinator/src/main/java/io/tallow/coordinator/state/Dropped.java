@@ -1,9 +1,17 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What makes a hidden table the keeper of another's regions, for UNDROP.
  *
  * @param truncatedFrom the table that was truncated, or 0 if it was dropped
  * @param parked whether its regions are flushed and have no owners, so that they cost only disk
+ * @param bytes one copy of its objects; null until it is parked, and if 0.2.0 parked it
  */
-public record Dropped(long atNanos, long truncatedFrom, boolean parked) {}
+public record Dropped(
+    long atNanos,
+    long truncatedFrom,
+    boolean parked,
+    @Since(value = 3, hint = true) @Nullable Long bytes) {}

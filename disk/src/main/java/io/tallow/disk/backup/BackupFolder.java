@@ -1,7 +1,7 @@
 package io.tallow.disk.backup;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place for backups that all nodes reach under one name: a folder, or a prefix in S3. Each file
@@ -205,7 +206,9 @@ public record BackupFolder(Loop loop, String path) {
   }
 
   private static List<String> rivals(List<String> present, String mark) {
-    return present.stream().filter(name -> name.startsWith(OWNERS_MARK) && !name.equals(mark)).toList();
+    return present.stream()
+        .filter(name -> name.startsWith(OWNERS_MARK) && !name.equals(mark))
+        .toList();
   }
 
   private static String guestsMark(String backupId) {

@@ -1,13 +1,13 @@
 package io.tallow.disk.backup;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.file.FileAlreadyExistsException;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /**

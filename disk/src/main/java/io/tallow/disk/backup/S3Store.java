@@ -1,18 +1,16 @@
 package io.tallow.disk.backup;
 
-import java.io.UncheckedIOException;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import java.security.cert.CertificateException;
-import javax.net.ssl.SSLException;
-import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -136,7 +134,13 @@ record S3Store(String bucket, String prefix) implements Store {
         file,
         s3 ->
             s3.putObject(
-                request -> request.bucket(bucket).key(prefix + file).contentMD5(digest).ifNoneMatch(ifNoneMatch), body));
+                request ->
+                    request
+                        .bucket(bucket)
+                        .key(prefix + file)
+                        .contentMD5(digest)
+                        .ifNoneMatch(ifNoneMatch),
+                body));
   }
 
   @Override
@@ -177,7 +181,8 @@ record S3Store(String bucket, String prefix) implements Store {
     } catch (SdkException | IllegalArgumentException | UncheckedIOException failure) {
       String message =
           requireNonNullElse(endpoint(), "S3") + " cannot be used: " + failure.getMessage();
-      throw isCausedBy(failure, IOException.class) && !isCausedBy(failure, CertificateException.class)
+      throw isCausedBy(failure, IOException.class)
+              && !isCausedBy(failure, CertificateException.class)
           ? new AwayException(message, failure)
           : new IOException(message, failure);
     }
@@ -218,7 +223,7 @@ record S3Store(String bucket, String prefix) implements Store {
                 UrlConnectionHttpClient.builder()
                     .connectionTimeout(Duration.ofSeconds(3))
                     // On a slow link, buffers hold an upload long after its last byte was written.
- .socketTimeout(Duration.ofMinutes(2)))
+                    .socketTimeout(Duration.ofMinutes(2)))
             .overrideConfiguration(all ->
                 all.retryStrategy(
                     AwsRetryStrategy.standardRetryStrategy().toBuilder()

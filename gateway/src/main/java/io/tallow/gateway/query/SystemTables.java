@@ -115,7 +115,8 @@ final class SystemTables {
           new Field<>("cause", TEXT, table -> table.truncated() ? "truncate" : "drop"),
           new Field<>("dropped_at", TIMESTAMP, DroppedTable::atNanos),
           new Field<>("kept_until", TIMESTAMP, DroppedTable::untilNanos),
-          new Field<>("regions", BIGINT, DroppedTable::regions));
+          new Field<>("regions", BIGINT, DroppedTable::regions),
+          new Field<>("bytes", BIGINT, DroppedTable::bytes));
 
   private static final List<Field<Moment>> TRAFFIC =
       List.of(

@@ -8,8 +8,9 @@ import { chooseDatabase, onSessionEnd } from "./session.js";
 
 // A sum that lacks a table is unknown, not small.
 const complete = (name) => `CASE WHEN count(${name}) = count(*) THEN sum(${name})::bigint END AS ${name}`;
-const SIZES = `SELECT database, count(*) AS tables, ${complete("bytes")}, ${complete("series")}`
-  + " FROM system.tables GROUP BY database";
+const SIZES = `SELECT database, count(*) FILTER (WHERE live) AS tables, ${complete("bytes")}, ${complete("series")}`
+  + " FROM (SELECT database, true AS live, bytes, series FROM system.tables"
+  + " UNION ALL SELECT database, false, bytes, 0 FROM system.dropped_tables) AS kept GROUP BY database";
 
 let loads = [];
 let sizes = null;

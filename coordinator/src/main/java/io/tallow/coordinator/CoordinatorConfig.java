@@ -16,6 +16,7 @@ import java.util.List;
  * @param silence how long a process may be silent before it is given up; a whole host gets 5/7
  * @param defaultRegions the regions of a table that states no count, or 0 to suit the cluster
  * @param autoBalance whether regions are moved and split without being asked
+ * @param heapBytes the heap that is this coordinator's own
  */
 public record CoordinatorConfig(
     NodeIdentity self,
@@ -26,7 +27,8 @@ public record CoordinatorConfig(
     boolean autoBalance,
     Limits limits,
     VersionRange versions,
-    String clusterId) {
+    String clusterId,
+    long heapBytes) {
 
   /** Longer than a full collection of a busy heap. */
   private static final Duration DEFAULT_SILENCE = Duration.ofMillis(700);
@@ -41,7 +43,8 @@ public record CoordinatorConfig(
         true,
         Limits.DEFAULT,
         VersionRange.OF_THIS_BUILD,
-        "");
+        "",
+        Runtime.getRuntime().maxMemory());
   }
 
   public CoordinatorConfig withSilence(Duration duration) {
@@ -54,17 +57,36 @@ public record CoordinatorConfig(
         autoBalance,
         limits,
         versions,
-        clusterId);
+        clusterId,
+        heapBytes);
   }
 
   public CoordinatorConfig withDefaultRegions(int count) {
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, count, autoBalance, limits, versions, clusterId);
+        self,
+        coordinators,
+        copies,
+        silence,
+        count,
+        autoBalance,
+        limits,
+        versions,
+        clusterId,
+        heapBytes);
   }
 
   public CoordinatorConfig withAutoBalance(boolean on) {
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, defaultRegions, on, limits, versions, clusterId);
+        self,
+        coordinators,
+        copies,
+        silence,
+        defaultRegions,
+        on,
+        limits,
+        versions,
+        clusterId,
+        heapBytes);
   }
 
   public CoordinatorConfig withKeepResults(Duration duration) {
@@ -78,7 +100,8 @@ public record CoordinatorConfig(
         autoBalance,
         changed,
         versions,
-        clusterId);
+        clusterId,
+        heapBytes);
   }
 
   public CoordinatorConfig withVersions(VersionRange spoken) {
@@ -91,12 +114,36 @@ public record CoordinatorConfig(
         autoBalance,
         limits,
         spoken,
-        clusterId);
+        clusterId,
+        heapBytes);
   }
 
   public CoordinatorConfig withClusterId(String id) {
     return new CoordinatorConfig(
-        self, coordinators, copies, silence, defaultRegions, autoBalance, limits, versions, id);
+        self,
+        coordinators,
+        copies,
+        silence,
+        defaultRegions,
+        autoBalance,
+        limits,
+        versions,
+        id,
+        heapBytes);
+  }
+
+  public CoordinatorConfig withHeapBytes(long bytes) {
+    return new CoordinatorConfig(
+        self,
+        coordinators,
+        copies,
+        silence,
+        defaultRegions,
+        autoBalance,
+        limits,
+        versions,
+        clusterId,
+        bytes);
   }
 
   /** The fewest copies that anything is written with (S11). */

@@ -173,7 +173,8 @@ public final class StandInCoordinator {
             List.of(),
             List.of(),
             List.of(),
-            VersionRange.OF_THIS_BUILD.newest());
+            VersionRange.OF_THIS_BUILD.newest(),
+            null);
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
 
@@ -187,7 +188,8 @@ public final class StandInCoordinator {
         all(Token.class, since),
         changedSince(since).filter(id -> entries.get(id) == null).toList(),
         List.of(),
-        VersionRange.OF_THIS_BUILD.newest());
+        VersionRange.OF_THIS_BUILD.newest(),
+        null);
   }
 
   private <T> List<T> all(Class<T> kind, long since) {

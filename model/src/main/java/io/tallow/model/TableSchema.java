@@ -65,7 +65,7 @@ public record TableSchema(
   }
 
   public TableSchema {
-    columns = List.copyOf(columns);
+    columns = columns.stream().map(Column::shared).toList();
   }
 
   /** Returns the column with exactly this name, by a linear search. */

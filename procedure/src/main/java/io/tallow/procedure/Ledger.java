@@ -16,6 +16,9 @@ public final class Ledger<P extends Step<P>> {
   /** Results expire by counted generations, so that no jump of a clock can expire one early. */
   public static final int GENERATIONS_KEPT = 30;
 
+  /** A procedure or a result, with its history and its places in the indexes. */
+  private static final int RECORD_BYTES = 640;
+
   /** The ledger as plain values, for a snapshot. */
   public record Image<P extends Step<P>>(
       long nextId,
@@ -27,6 +30,8 @@ public final class Ledger<P extends Step<P>> {
   private final TreeMap<Long, Procedure<P>> unfinished = new TreeMap<>();
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
   private final Map<String, Long> idsByKey = new HashMap<>();
+  private final Map<Long, Long> unfinishedBytes = new HashMap<>();
+  private final Charges<String> charges = new Charges<>();
   private List<Hold> holds;
   private long nextId;
   private long generation;
@@ -40,7 +45,7 @@ public final class Ledger<P extends Step<P>> {
     generation = image.generation();
     holds = image.holds();
     for (Result result : image.results()) {
-      results.put(result.id(), result);
+      add(result);
       remember(result.key(), result.id());
     }
     image.unfinished().forEach(this::add);
@@ -94,6 +99,11 @@ public final class Ledger<P extends Step<P>> {
     return holds;
   }
 
+  /** The memory that tenants' unfinished procedures and results hold. */
+  public Charges<String> charges() {
+    return charges;
+  }
+
   long nextId() {
     return nextId;
   }
@@ -105,6 +115,35 @@ public final class Ledger<P extends Step<P>> {
   private void add(Procedure<P> procedure) {
     unfinished.put(procedure.id(), procedure);
     remember(procedure.key(), procedure.id());
+    if (procedure.tenant() != null) {
+      long bytes =
+          RECORD_BYTES
+              + bytesOf(procedure.subject())
+              + bytesOf(procedure.key())
+              + procedure.step().bytes();
+      unfinishedBytes.put(procedure.id(), bytes);
+      charges.add(procedure.tenant(), bytes);
+    }
+  }
+
+  private void add(Result result) {
+    results.put(result.id(), result);
+    charge(result, 1);
+  }
+
+  private void charge(Result result, int sign) {
+    if (result.tenant() != null) {
+      Failure failure = result.failure();
+      long texts =
+          bytesOf(result.subject())
+              + bytesOf(result.key())
+              + bytesOf(failure == null ? null : failure.message());
+      charges.add(result.tenant(), sign * (RECORD_BYTES + texts));
+    }
+  }
+
+  private static long bytesOf(@Nullable String text) {
+    return text == null ? 0 : 2L * text.length();
   }
 
   private void remember(@Nullable String key, long id) {
@@ -116,8 +155,10 @@ public final class Ledger<P extends Step<P>> {
   private void finish(Event.Finished<P> event) {
     Procedure<P> procedure = get(event.id());
     unfinished.remove(event.id());
-    results.put(
-        event.id(),
+    if (procedure.tenant() != null) {
+      charges.add(procedure.tenant(), -Objects.requireNonNull(unfinishedBytes.remove(event.id())));
+    }
+    add(
         new Result(
             event.id(),
             procedure.type(),
@@ -136,6 +177,7 @@ public final class Ledger<P extends Step<P>> {
     while (!results.isEmpty()
         && generation - results.firstEntry().getValue().generation() > GENERATIONS_KEPT) {
       Result expired = results.pollFirstEntry().getValue();
+      charge(expired, -1);
       if (expired.key() != null) {
         idsByKey.remove(expired.key(), expired.id());
       }

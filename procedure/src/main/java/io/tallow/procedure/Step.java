@@ -11,4 +11,9 @@ public interface Step<P> {
 
   /** What it takes to abandon the procedure when it has reached this step, but not run it. */
   Undo<P> undo();
+
+  /** About how much memory it holds. */
+  default long bytes() {
+    return 0;
+  }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     sequence
  * @param revisions changed tables of which the receiver has the version before
  * @param version the committed cluster version
+ * @param page null unless this is only a part of the answer
  */
 public record CatalogDelta(
     long index,
@@ -29,8 +30,51 @@ public record CatalogDelta(
     List<Token> tokens,
     List<Long> removed,
     List<TableRevision> revisions,
-    @Since(value = 3, hint = true) int version)
+    @Since(value = 3, hint = true) int version,
+    @Since(value = 3, hint = true) @Nullable Page page)
     implements SharedReply {
+
+  /** One of the parts of a large answer, counted from 0. Only its maker knows the edition. */
+  public record Page(long edition, int number, int count) {
+    public static final Page FIRST = new Page(0, 0, 0);
+
+    public boolean isLast() {
+      return number + 1 == count;
+    }
+
+    public Page next() {
+      return new Page(edition, number + 1, count);
+    }
+  }
+
+  /** An answer whose lists are empty, and can be added to. */
+  public static CatalogDelta toFill(long index, boolean complete, int version) {
+    return new CatalogDelta(
+        index,
+        complete,
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        version,
+        null);
+  }
+
+  public CatalogDelta as(Page part) {
+    return new CatalogDelta(
+        index, complete, databases, tables, routes, tokens, removed, revisions, version, part);
+  }
+
+  public void addAll(CatalogDelta part) {
+    databases.addAll(part.databases);
+    tables.addAll(part.tables);
+    routes.addAll(part.routes);
+    tokens.addAll(part.tokens);
+    removed.addAll(part.removed);
+    revisions.addAll(part.revisions);
+  }
 
   /** The tables that are new or changed, whole. {@code known} gives the receiver's by id. */
   public List<TableSchema> schemas(LongFunction<@Nullable TableSchema> known) {

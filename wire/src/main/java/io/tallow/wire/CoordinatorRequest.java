@@ -3,6 +3,7 @@ package io.tallow.wire;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,13 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   sealed interface Administrative<R> extends CoordinatorRequest<R> permits AdminRequest {}
 
   /** Announces a disk node or a gateway, at start and whenever no probe has come for a while. */
-  record Register(NodeIdentity node, VersionRange versions) implements CoordinatorRequest<Done> {
+  record Register(
+      NodeIdentity node, VersionRange versions, @Since(value = 3, hint = true) long heapBytes)
+      implements CoordinatorRequest<Done> {
+    public Register(NodeIdentity node, VersionRange versions) {
+      this(node, versions, Runtime.getRuntime().maxMemory());
+    }
+
     public Register(NodeIdentity node) {
       this(node, VersionRange.OF_THIS_BUILD);
     }
@@ -25,8 +32,17 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param attempt counts up within one boot; repeating one returns the same lease
    * @param mostRegions how many its memory can hold, or 0 for any number
    */
-  record AcquireLease(NodeIdentity node, long attempt, VersionRange versions, int mostRegions)
+  record AcquireLease(
+      NodeIdentity node,
+      long attempt,
+      VersionRange versions,
+      int mostRegions,
+      @Since(value = 3, hint = true) long heapBytes)
       implements CoordinatorRequest<Lease> {
+    public AcquireLease(NodeIdentity node, long attempt, VersionRange versions, int mostRegions) {
+      this(node, attempt, versions, mostRegions, Runtime.getRuntime().maxMemory());
+    }
+
     public AcquireLease(NodeIdentity node, long attempt) {
       this(node, attempt, VersionRange.OF_THIS_BUILD, 0);
     }
@@ -107,9 +123,22 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param linearizable true: answer through the log, as the check of S5. False: any coordinator
    *     may answer, as soon as something has changed or after {@code waitMillis}; the reply's index
    *     is never below {@code sinceIndex}.
+   * @param page the part that is wanted, or null if the asker takes only whole answers
    */
-  record FetchCatalog(long sinceIndex, boolean linearizable, int waitMillis)
-      implements CoordinatorRequest<CatalogDelta> {}
+  record FetchCatalog(
+      long sinceIndex,
+      boolean linearizable,
+      int waitMillis,
+      @Since(value = 3, hint = true) CatalogDelta.@Nullable Page page)
+      implements CoordinatorRequest<CatalogDelta> {
+    public FetchCatalog(long sinceIndex, boolean linearizable, int waitMillis) {
+      this(sinceIndex, linearizable, waitMillis, null);
+    }
+
+    public FetchCatalog at(CatalogDelta.Page wanted) {
+      return new FetchCatalog(sinceIndex, linearizable, waitMillis, wanted);
+    }
+  }
 
   /**
    * Runs a schema change, and answers once it is applied everywhere or fails with its error.

@@ -133,6 +133,7 @@ final class Roles {
     var config =
         CoordinatorConfig.of(self, coordinators, whole ? 1 : shared.copies())
             .withClusterId(clusterId)
+            .withHeapBytes(whole ? heap() / 3 : heap())
             .withAutoBalance(!shared.noBalance);
     if (shared.silence != null) {
       config = config.withSilence(shared.silence);

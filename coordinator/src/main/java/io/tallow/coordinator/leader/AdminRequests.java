@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -136,9 +137,12 @@ final class AdminRequests {
       String database = request.database();
       long databaseId = database == null ? Token.ALL_DATABASES : catalog.database(database).id();
       long id = workspace.state().nextId();
-      workspace.change(
-          new Change.TokenAdded(
-              new Token(id, request.name(), databaseId, request.right(), request.hash())));
+      var token = new Token(id, request.name(), databaseId, request.right(), request.hash());
+      // The cluster's own token may be needed to make room.
+      if (database != null) {
+        workspace.context().room().require(databaseId, CatalogBytes.of(token));
+      }
+      workspace.change(new Change.TokenAdded(token));
     } else if (!existing.hash().equals(request.hash())) {
       throw new TallowException(
           ErrorCode.DUPLICATE_OBJECT, "token \"" + request.name() + "\" already exists");

@@ -2,16 +2,16 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.replica.CatalogHistory;
+import io.tallow.coordinator.replica.CatalogPages;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.wire.CatalogDelta;
-import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +28,17 @@ final class CatalogFeed {
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(300);
   private static final int LONGEST_WAIT_MILLIS = 60_000;
 
-  /** A whole catalog of this many routes is built at most once in a while; deltas then follow. */
-  private static final int LARGE_CATALOG = 5000;
-
-  private static final Duration LARGE_CATALOG_LIFE = Duration.ofSeconds(3);
-
   private record Poll(
-      long ticket, long since, CompletableFuture<CatalogDelta> reply, Loop.Timer expiry) {}
+      long ticket,
+      FetchCatalog request,
+      CompletableFuture<CatalogDelta> reply,
+      Loop.Timer expiry) {}
 
   private final Workspace workspace;
   private final Term term;
   private final CatalogHistory history;
   private final Map<Long, Poll> polls = new LinkedHashMap<>();
-  private @Nullable CatalogDelta largeCatalog;
+  private final CatalogPages pages;
   private Loop.@Nullable Timer nextRound;
   private long nextRoundAt;
   private long lastRoundAt;
@@ -55,17 +53,22 @@ final class CatalogFeed {
     this.workspace = workspace;
     term = workspace.term();
     history = workspace.committed().history();
+    pages = new CatalogPages(term.environment().loop(), history);
     lastRoundAt = term.nanoTime();
     urgentIndex = history.latest();
   }
 
-  CompletableFuture<CatalogDelta> fetch(CoordinatorRequest.FetchCatalog request) {
+  CompletableFuture<CatalogDelta> fetch(FetchCatalog request) {
+    CatalogDelta page = pages.laterPage(request);
+    if (page != null) {
+      return CompletableFuture.completedFuture(page);
+    }
     long since = request.sinceIndex();
     if (request.linearizable()) {
-      return workspace.answer(() -> history.since(since));
+      return workspace.answer(() -> pages.firstPage(request));
     }
     if (request.waitMillis() <= 0 || since == 0) {
-      return CompletableFuture.completedFuture(deltaSince(since));
+      return CompletableFuture.completedFuture(pages.firstPage(request));
     }
     CompletableFuture<CatalogDelta> reply = workspace.promise();
     long ticket = tickets++;
@@ -74,9 +77,9 @@ final class CatalogFeed {
             Duration.ofMillis(Math.min(request.waitMillis(), LONGEST_WAIT_MILLIS)),
             () -> {
               polls.remove(ticket);
-              reply.complete(deltaSince(since));
+              reply.complete(pages.firstPage(request));
             });
-    polls.put(ticket, new Poll(ticket, since, reply, expiry));
+    polls.put(ticket, new Poll(ticket, request, reply, expiry));
     if (since < history.latest()) {
       requestRound(since < urgentIndex);
     }
@@ -115,29 +118,17 @@ final class CatalogFeed {
     nextRound = null;
     lastRoundAt = term.nanoTime();
     lastRoundSize = polls.size();
-    Map<Long, List<Poll>> behind =
+    Map<FetchCatalog, List<Poll>> behind =
         polls.values().stream()
-            .filter(poll -> poll.since() < history.latest())
-            .collect(Collectors.groupingBy(Poll::since, TreeMap::new, Collectors.toList()));
-    behind.forEach((since, alike) -> {
-      CatalogDelta delta = deltaSince(since);
+            .filter(poll -> poll.request().sinceIndex() < history.latest())
+            .collect(Collectors.groupingBy(Poll::request, LinkedHashMap::new, Collectors.toList()));
+    behind.forEach((request, alike) -> {
+      CatalogDelta delta = pages.firstPage(request);
       for (Poll poll : alike) {
         polls.remove(poll.ticket());
         poll.expiry().cancel();
         poll.reply().complete(delta);
       }
     });
-  }
-
-  private CatalogDelta deltaSince(long since) {
-    if (largeCatalog != null && !history.reaches(since) && since <= largeCatalog.index()) {
-      return largeCatalog;
-    }
-    CatalogDelta delta = history.since(since);
-    if (delta.complete() && delta.routes().size() >= LARGE_CATALOG) {
-      largeCatalog = delta;
-      term.schedule(LARGE_CATALOG_LIFE, () -> largeCatalog = null);
-    }
-    return delta;
   }
 }

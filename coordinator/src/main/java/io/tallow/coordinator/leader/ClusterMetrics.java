@@ -54,6 +54,16 @@ final class ClusterMetrics {
             "Copies that disk nodes lack, and regions with a copy on a disk node that is down",
             (double) missingCopies));
 
+    metrics.add(
+        Metric.of(
+            "tallow_catalog_bytes",
+            "What the catalog is charged",
+            (double) workspace.state().catalogCharges().total()));
+    metrics.add(
+        Metric.of(
+            "tallow_catalog_limit_bytes",
+            "The most that the catalog may be charged",
+            (double) workspace.context().room().limit()));
     var unfinished = workspace.ledger().unfinished();
     long now = workspace.wallClockMillis();
     long oldest =

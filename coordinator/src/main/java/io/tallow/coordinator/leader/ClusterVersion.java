@@ -45,8 +45,8 @@ final class ClusterVersion {
   /** Refuses a node that lacks the cluster's version, and a request that needs a later one. */
   void admit(CoordinatorRequest<?> request) {
     switch (request) {
-      case CoordinatorRequest.Register r -> admit(r.node(), r.versions());
-      case CoordinatorRequest.AcquireLease r -> admit(r.node(), r.versions());
+      case CoordinatorRequest.Register r -> admit(r.node(), r.versions(), r.heapBytes());
+      case CoordinatorRequest.AcquireLease r -> admit(r.node(), r.versions(), r.heapBytes());
       default -> check(request);
     }
   }
@@ -85,7 +85,7 @@ final class ClusterVersion {
     return workspace.answer(() -> report);
   }
 
-  private void admit(NodeIdentity node, VersionRange versions) {
+  private void admit(NodeIdentity node, VersionRange versions, long heapBytes) {
     ClusterState state = workspace.state();
     if (!versions.contains(state.version())) {
       throw new TallowException(
@@ -94,7 +94,8 @@ final class ClusterVersion {
               .formatted(node.name(), versions, state.version()));
     }
     if (state.versionsOf(node) == null) {
-      workspace.change(new Change.BuildReported(new Build(node.name(), node.bootId(), versions)));
+      workspace.change(
+          new Change.BuildReported(new Build(node.name(), node.bootId(), versions, heapBytes)));
     }
     considerFounder(node, versions);
   }

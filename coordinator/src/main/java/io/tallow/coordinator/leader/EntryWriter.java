@@ -11,6 +11,7 @@ import io.tallow.wire.Codec;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class EntryWriter {
     final List<Change> changes = new ArrayList<>();
     final List<Event<Task>> events = new ArrayList<>();
     final List<Runnable> actions = new ArrayList<>();
+    @Nullable Entry entry;
+    byte[] encoded = {};
 
     int size() {
       return changes.size() + events.size();
@@ -93,6 +96,10 @@ final class EntryWriter {
     closeSoon();
   }
 
+  @Nullable Entry proposed(byte[] bytes) {
+    return inFlight != null && Arrays.equals(inFlight.encoded, bytes) ? inFlight.entry : null;
+  }
+
   boolean wrote(Entry entry) {
     return entry.author() == author;
   }
@@ -122,23 +129,25 @@ final class EntryWriter {
     closeIsDue = false;
     sequence++;
     Entry entry = new Entry(Committed.FORMAT, sequence, author, batch.changes, batch.events);
-    propose(batch, Codec.encode(entry));
+    batch.entry = entry;
+    batch.encoded = Codec.encode(entry);
+    propose(batch);
   }
 
-  private void propose(Batch batch, byte[] entry) {
-    proposeAgain(PATIENCE, batch, entry);
+  private void propose(Batch batch) {
+    proposeAgain(PATIENCE, batch);
     consensus
-        .propose(termNumber, entry)
+        .propose(termNumber, batch.encoded)
         .whenComplete((_, failure) -> {
           if (failure != null && batch.equals(inFlight)) {
-            proposeAgain(RETRY_PAUSE, batch, entry);
+            proposeAgain(RETRY_PAUSE, batch);
           }
         });
   }
 
-  private void proposeAgain(Duration delay, Batch batch, byte[] entry) {
+  private void proposeAgain(Duration delay, Batch batch) {
     cancelRetry();
-    retry = term.schedule(delay, () -> propose(batch, entry));
+    retry = term.schedule(delay, () -> propose(batch));
   }
 
   private void cancelRetry() {

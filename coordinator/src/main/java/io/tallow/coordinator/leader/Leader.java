@@ -118,6 +118,11 @@ public final class Leader {
     reconciler.touched(id);
   }
 
+  /** The entry that this leader is waiting for, if these are its bytes. */
+  public @Nullable Entry proposed(byte[] bytes) {
+    return workspace.proposed(bytes);
+  }
+
   /** An entry has been applied. Returns false if it was not this leader's own. */
   public boolean applied(Entry entry) {
     if (!workspace.applied(entry)) {

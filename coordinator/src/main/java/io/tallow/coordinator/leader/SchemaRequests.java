@@ -5,6 +5,7 @@ import io.tallow.coordinator.procedures.EnsureTable;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ColumnDefinition;
@@ -14,6 +15,7 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Procedure;
+import io.tallow.procedure.Submission;
 import io.tallow.wire.CoordinatorRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -57,7 +59,8 @@ final class SchemaRequests {
 
   private CompletableFuture<CoordinatorRequest.Changed> ensure(SchemaChange.EnsureTable request) {
     Catalog catalog = workspace.state().catalog();
-    Table table = catalog.findTable(catalog.database(request.database()).id(), request.table());
+    long databaseId = catalog.database(request.database()).id();
+    Table table = catalog.findTable(databaseId, request.table());
     List<ColumnDefinition> missing =
         table == null ? request.columns() : EnsureTable.missing(table.schema(), request.columns());
     if (table != null && missing.isEmpty()) {
@@ -66,6 +69,13 @@ final class SchemaRequests {
     var need = new SchemaChange.EnsureTable(request.database(), request.table(), missing);
     Long id = ensuring.get(need);
     if (id == null) {
+      // Collectors go on writing to a full database, and each failed procedure leaves a result.
+      workspace
+          .context()
+          .room()
+          .require(
+              databaseId,
+              missing.stream().mapToLong(column -> CatalogBytes.ofName(column.name())).sum());
       id = submit(request, null);
       ensuring.put(need, id);
       executor.whenFinished(id, _ -> ensuring.remove(need));
@@ -74,11 +84,29 @@ final class SchemaRequests {
   }
 
   private long submit(SchemaChange change, @Nullable String key) {
-    if (!executor.hasRoomFor(change.database())) {
+    Submission<Task> submission = SchemaChanges.submission(change).withKey(key);
+    String tenant = change.database();
+    if (!executor.hasRoomFor(tenant)
+        || !workspace
+            .context()
+            .room()
+            .takesProcedure(
+                workspace.ledger().charges(),
+                tenant,
+                submission.firstStep().bytes(),
+                frees(change))) {
       throw new TallowException(
-          ErrorCode.OVERLOADED, "too many schema changes are queued; try again later");
+          ErrorCode.OVERLOADED,
+          "too many schema changes are queued or have lately run; try again later");
     }
-    return executor.submit(SchemaChanges.submission(change).withKey(key));
+    return executor.submit(submission);
+  }
+
+  private static boolean frees(SchemaChange change) {
+    return change instanceof SchemaChange.DropDatabase
+        || change instanceof SchemaChange.DropTable
+        || change instanceof SchemaChange.DropView
+        || change instanceof SchemaChange.PurgeTable;
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> outcome(long id) {

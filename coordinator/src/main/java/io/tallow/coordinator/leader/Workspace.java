@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's working copy of the state, which runs ahead of the log. Decisions are made against
@@ -131,6 +132,10 @@ public final class Workspace implements Host<Task, Change> {
 
   boolean isOverloaded() {
     return unanswered.size() >= MOST_UNANSWERED;
+  }
+
+  @Nullable Entry proposed(byte[] bytes) {
+    return writer.proposed(bytes);
   }
 
   /** Returns false if the entry is not this leader's own. */

@@ -7,8 +7,10 @@ import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.CatalogHistory;
+import io.tallow.coordinator.replica.CatalogPages;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Metric;
@@ -39,6 +41,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Presence presence;
   private final SyncTimer syncTimer;
   private Committed committed = new Committed();
+  private CatalogPages pages;
 
   /** A follower's second copy, kept up to date so that a takeover need not copy the state. */
   private @Nullable Committed spare;
@@ -53,6 +56,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     this.config = config;
     this.consensus = consensus;
     Loop loop = environment.loop();
+    pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
@@ -96,8 +100,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   @Override
   public void apply(byte[] bytes) {
-    Entry entry = Codec.decode(bytes, Entry.class);
     Leader current = leader;
+    // The leader's two copies of the state thus share their schemas.
+    Entry own = current == null ? null : current.proposed(bytes);
+    Entry entry = own != null ? own : Codec.decode(bytes, Entry.class);
     if (current == null) {
       committed.apply(entry, _ -> {});
       if (spare != null) {
@@ -144,6 +150,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     resign();
     spare = null;
     committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
+    pages = new CatalogPages(environment.loop(), committed.history());
     checkVersion();
   }
 
@@ -198,8 +205,11 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
       return leader.handle(forLeader);
     }
-    if (request instanceof CoordinatorRequest.FetchCatalog fetch && mayServeAsFollower(fetch)) {
-      return CompletableFuture.completedFuture(committed.history().since(fetch.sinceIndex()));
+    if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
+      CatalogDelta later = pages.laterPage(fetch);
+      if (later != null || mayServeAsFollower(fetch)) {
+        return CompletableFuture.completedFuture(later != null ? later : pages.firstPage(fetch));
+      }
     }
     return CompletableFuture.failedFuture(Leader.notLeader());
   }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
@@ -67,7 +68,7 @@ sealed interface AlterTable extends Task {
     public Outcome<Task, Change> run(Context context) {
       TableSchema old = context.catalog().table(tableId).schema();
       long now = context.expiryTime();
-      TableSchema altered = SchemaEditor.alter(old, actions, now);
+      TableSchema altered = successor(context, old, actions, now);
       if (now == Probe.UNKNOWN_TIME && altered.ttlNanos() != old.ttlNanos()) {
         return context.waitForNodes("the clock of a second host");
       }
@@ -98,8 +99,15 @@ sealed interface AlterTable extends Task {
     }
   }
 
+  private static TableSchema successor(
+      Context context, TableSchema old, List<AlterAction> actions, long now) {
+    TableSchema altered = SchemaEditor.alter(old, actions, now);
+    context.room().require(old.databaseId(), CatalogBytes.of(altered) - CatalogBytes.of(old));
+    return altered;
+  }
+
   static Outcome<Task, Change> mark(Context context, TableSchema old, List<AlterAction> actions) {
-    TableSchema altered = SchemaEditor.alter(old, actions, context.wallNanos());
+    TableSchema altered = successor(context, old, actions, context.wallNanos());
     if (altered.version() == old.version()) {
       return context.done();
     }

@@ -72,7 +72,7 @@ sealed interface ChangeView extends Task {
   private static List<Change> changesFor(Context context, SchemaChange request) {
     ViewEditor editor = new ViewEditor(viewsOf(context, request));
     return request instanceof SchemaChange.CreateView create
-        ? editor.create(create, context.state().nextId())
+        ? editor.create(create, context.state().nextId(), context.room())
         : editor.drop((SchemaChange.DropView) request);
   }
 }

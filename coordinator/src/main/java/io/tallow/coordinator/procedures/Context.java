@@ -50,6 +50,10 @@ public final class Context {
     return state.catalog();
   }
 
+  public CatalogRoom room() {
+    return new CatalogRoom(state, config);
+  }
+
   public Regions regions() {
     return state.regions();
   }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -32,6 +33,8 @@ sealed interface CreateDatabase extends Task {
     CatalogLimits.check(options);
     CatalogLimits.checkCount(
         "databases", context.catalog().databases().size() + 1L, CatalogLimits.DATABASES);
-    return new Database(context.state().nextId(), name, options);
+    var database = new Database(context.state().nextId(), name, options);
+    context.room().requireInAll(CatalogBytes.of(database));
+    return database;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
@@ -69,6 +70,9 @@ sealed interface CreateTable extends Task {
     CatalogLimits.checkCount("regions in a table", request.regions(), CatalogLimits.REGIONS);
     TableSchema schema = SchemaEditor.create(context.state().nextId(), database.id(), request);
     int count = request.regions() > 0 ? request.regions() : defaultRegions(context, database);
+    context
+        .room()
+        .require(database.id(), CatalogBytes.of(schema) + (long) count * CatalogBytes.REGION);
     return NewRegions.prepare(
         context,
         schema,

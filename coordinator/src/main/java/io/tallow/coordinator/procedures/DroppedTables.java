@@ -106,7 +106,7 @@ record DroppedTables(Context context, long databaseId) {
         "nothing is kept of a table \"" + name + "\"; see system.dropped_tables");
   }
 
-  private boolean keeps(boolean purge) {
+  boolean keeps(boolean purge) {
     return !purge && !context.catalog().database(databaseId).options().undropWindow().isZero();
   }
 }

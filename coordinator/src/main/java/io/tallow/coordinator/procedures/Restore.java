@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
@@ -292,6 +293,9 @@ public sealed interface Restore extends Task {
               job.liftsTtl() ? source.withExpiry(0, source.expiredBefore()) : source,
               tableId,
               job.databaseOf(copy));
+      context
+          .room()
+          .requireInAll(CatalogBytes.of(schema) + (long) copy.parts().size() * CatalogBytes.REGION);
       return NewRegions.prepareUnowned(
           context,
           schema,

@@ -5,6 +5,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Step;
 import io.tallow.procedure.Undo;
+import io.tallow.wire.Codec;
 import tools.jackson.databind.annotation.JsonTypeIdResolver;
 
 /** A step of one of the coordinator's procedures. Each is listed in {@code steps.properties}. */
@@ -18,6 +19,11 @@ public interface Task extends Step<Task> {
   @Override
   default String name() {
     return StepNames.of(getClass());
+  }
+
+  @Override
+  default long bytes() {
+    return 3L * Codec.encode(this).length;
   }
 
   /** A step that has changed nothing, so that the procedure can simply be dropped. */

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
@@ -32,7 +33,15 @@ sealed interface TruncateTable extends Task {
               SchemaChanges.find(context.catalog(), request.database(), request.table(), false));
       List<KeyRange> ranges =
           DroppedTables.visibleRegions(context, table.id()).stream().map(Region::range).toList();
-      new DroppedTables(context, table.schema().databaseId()).requireRoom(request.purge());
+      var dropped = new DroppedTables(context, table.schema().databaseId());
+      dropped.requireRoom(request.purge());
+      if (dropped.keeps(request.purge())) {
+        context
+            .room()
+            .require(
+                dropped.databaseId(),
+                CatalogBytes.of(table.schema()) + (long) ranges.size() * CatalogBytes.REGION);
+      }
       Swap swap = new Swap(table.id(), context.state().nextId(), ranges.size(), request.purge());
       return NewRegions.prepare(
           context,

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out the changes that make or drop a view, or throws the error that a user should see. */
 record ViewEditor(Views views) {
-  List<Change> create(SchemaChange.CreateView request, long newId) {
+  List<Change> create(SchemaChange.CreateView request, long newId, CatalogRoom room) {
     String name = request.name();
     View view = request.view();
     CatalogLimits.checkName("view", name);
@@ -31,14 +32,15 @@ record ViewEditor(Views views) {
       throw SchemaChanges.duplicateTable(name);
     }
     List<TableSchema> sources = view.sources().stream().map(this::unchanged).toList();
+    TableSchema made = TableSchema.ofView(newId, views.databaseId(), name, 1, view);
+    room.require(
+        views.databaseId(), CatalogBytes.of(made) - (old == null ? 0 : CatalogBytes.of(old)));
     if (old == null) {
       CatalogLimits.checkCount(
           "tables in a database",
           views.catalog().countTablesOf(views.databaseId()) + 1L,
           CatalogLimits.TABLES);
-      return List.of(
-          new Change.TablePrepared(TableSchema.ofView(newId, views.databaseId(), name, 1, view)),
-          new Change.TableShown(newId));
+      return List.of(new Change.TablePrepared(made), new Change.TableShown(newId));
     }
     List<View.Output> kept = definitionOf(old).outputs();
     if (view.outputs().size() < kept.size()

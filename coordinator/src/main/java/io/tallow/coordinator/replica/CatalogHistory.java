@@ -9,7 +9,6 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -49,16 +48,7 @@ public final class CatalogHistory {
   public CatalogDelta since(long index) {
     boolean complete = !reaches(index);
     CatalogDelta delta =
-        new CatalogDelta(
-            Math.max(index, state.index()),
-            complete,
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            state.version());
+        CatalogDelta.toFill(Math.max(index, state.index()), complete, state.version());
     if (complete) {
       addEverything(delta);
       return delta;

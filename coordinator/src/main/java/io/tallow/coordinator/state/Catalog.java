@@ -3,6 +3,7 @@ package io.tallow.coordinator.state;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Charges;
 import io.tallow.wire.Token;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,6 +29,12 @@ public final class Catalog {
   private final IdIndex<Long> tablesByDatabase = new IdIndex<>();
   private final IdIndex<Long> droppedByDatabase = new IdIndex<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
+
+  private final Charges<Long> charges;
+
+  Catalog(Charges<Long> charges) {
+    this.charges = charges;
+  }
 
   public Collection<Database> databases() {
     return Collections.unmodifiableCollection(databases.values());
@@ -95,12 +102,18 @@ public final class Catalog {
   }
 
   void put(Database database) {
-    databases.put(database.id(), database);
+    if (databases.put(database.id(), database) == null) {
+      charges.add(database.id(), CatalogBytes.of(database));
+    }
     databasesByName.put(database.name(), database);
   }
 
   void put(Table table) {
     Table old = tables.put(table.id(), table);
+    if (old == null || !old.schema().equals(table.schema())) {
+      long before = old == null ? 0 : CatalogBytes.of(old.schema());
+      charges.add(table.schema().databaseId(), CatalogBytes.of(table.schema()) - before);
+    }
     if (table.dropped() != null) {
       droppedByDatabase.add(table.schema().databaseId(), table.id());
       return;
@@ -114,15 +127,18 @@ public final class Catalog {
 
   void put(Token token) {
     tokens.put(token.id(), token);
+    charges.add(token.databaseId(), CatalogBytes.of(token));
   }
 
   void remove(Database database) {
     databases.remove(database.id());
+    charges.add(database.id(), -CatalogBytes.of(database));
     databasesByName.remove(database.name());
   }
 
   void remove(Table table) {
     tables.remove(table.id());
+    charges.add(table.schema().databaseId(), -CatalogBytes.of(table.schema()));
     if (table.dropped() != null) {
       droppedByDatabase.remove(table.schema().databaseId(), table.id());
       return;
@@ -132,6 +148,9 @@ public final class Catalog {
   }
 
   void removeToken(long id) {
-    tokens.remove(id);
+    Token token = tokens.remove(id);
+    if (token != null) {
+      charges.add(token.databaseId(), -CatalogBytes.of(token));
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.coordinator.state;
 
 import io.tallow.model.Database;
 import io.tallow.model.version.VersionRange;
+import io.tallow.procedure.Charges;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
@@ -49,9 +50,11 @@ public final class ClusterState {
   private final Map<Role, Map<String, Node>> nodesByRole = new EnumMap<>(Role.class);
   private final Map<String, Build> builds = new LinkedHashMap<>();
   private final SequencedMap<Long, Reports.Failover> failovers = new LinkedHashMap<>();
-  private final Catalog catalog = new Catalog();
+  private final Map<Role, Long> smallestHeaps = new EnumMap<>(Role.class);
+  private final Charges<Long> catalogCharges = new Charges<>();
+  private final Catalog catalog = new Catalog(catalogCharges);
   private final Leases leases = new Leases();
-  private final Regions regions = new Regions();
+  private final Regions regions = new Regions(catalogCharges);
   private long index;
   private long nextId;
   private int version;
@@ -112,6 +115,24 @@ public final class ClusterState {
   public @Nullable VersionRange versionsOf(NodeIdentity node) {
     Build build = builds.get(node.name());
     return build == null || build.bootId() != node.bootId() ? null : build.versions();
+  }
+
+  /** Of the nodes of a role that have said. */
+  public long smallestHeap(Role role) {
+    return smallestHeaps.computeIfAbsent(
+        role,
+        _ ->
+            nodes(role).stream()
+                .map(node -> builds.get(node.name()))
+                .filter(build -> build != null && build.heapBytes() > 0)
+                .mapToLong(Build::heapBytes)
+                .min()
+                .orElse(Long.MAX_VALUE));
+  }
+
+  /** By database, as {@link CatalogBytes} counts. Hidden tables and regions are included. */
+  public Charges<Long> catalogCharges() {
+    return catalogCharges;
   }
 
   public Catalog catalog() {
@@ -236,11 +257,13 @@ public final class ClusterState {
   }
 
   void put(Node node) {
+    smallestHeaps.clear();
     nodes.put(node.name(), node);
     nodesByRole.computeIfAbsent(node.role(), _ -> new LinkedHashMap<>()).put(node.name(), node);
   }
 
   void put(Build build) {
+    smallestHeaps.clear();
     builds.put(build.node(), build);
   }
 
@@ -256,6 +279,7 @@ public final class ClusterState {
   }
 
   void removeNode(String name) {
+    smallestHeaps.clear();
     builds.remove(name);
     nodes.remove(name);
     nodesByRole.values().forEach(ofRole -> ofRole.remove(name));

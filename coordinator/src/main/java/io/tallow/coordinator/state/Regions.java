@@ -1,5 +1,6 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.procedure.Charges;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,6 +29,12 @@ public final class Regions {
 
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
+
+  private final Charges<Long> charges;
+
+  Regions(Charges<Long> charges) {
+    this.charges = charges;
+  }
 
   public @Nullable Region find(long id) {
     return byId.get(id);
@@ -124,6 +131,9 @@ public final class Regions {
 
   void put(Region region) {
     Region old = byId.put(region.id(), region);
+    if (old == null) {
+      charges.add(region.databaseId(), CatalogBytes.REGION);
+    }
     refile(region.id(), old, region);
     if (region.tenure().isConfirmed()) {
       unconfirmed.remove(region.id());
@@ -134,6 +144,7 @@ public final class Regions {
 
   void remove(Region region) {
     byId.remove(region.id());
+    charges.add(region.databaseId(), -CatalogBytes.REGION);
     unconfirmed.remove(region.id());
     refile(region.id(), region, null);
   }

@@ -3,6 +3,7 @@ package io.tallow.gateway.catalog;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.Route;
+import io.tallow.wire.node.CatalogReader;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -84,9 +85,7 @@ public final class CatalogMirror {
   public CompletableFuture<Catalog> reach(long index) {
     return current.index() >= index
         ? CompletableFuture.completedFuture(current)
-        : coordinator
-            .call(new FetchCatalog(current.index(), false, 0), CONFIRM_LIMIT)
-            .thenApply(this::apply)
+        : fetch(new FetchCatalog(current.index(), false, 0), CONFIRM_LIMIT)
             .thenCompose(seen ->
                 seen.index() >= index ? CompletableFuture.completedFuture(seen) : confirmed());
   }
@@ -98,9 +97,7 @@ public final class CatalogMirror {
     }
     confirming = true;
     nextConfirmation = null;
-    coordinator
-        .call(new FetchCatalog(current.index(), true, 0), CONFIRM_LIMIT)
-        .thenApply(this::apply)
+    fetch(new FetchCatalog(current.index(), true, 0), CONFIRM_LIMIT)
         .whenComplete((catalog, failure) -> {
           confirming = false;
           confirmNext();
@@ -113,9 +110,7 @@ public final class CatalogMirror {
   }
 
   private void poll(Duration limit) {
-    coordinator
-        .call(new FetchCatalog(current.index(), false, POLL_MILLIS), limit)
-        .thenApply(this::apply)
+    fetch(new FetchCatalog(current.index(), false, POLL_MILLIS), limit)
         .whenComplete((_, failure) -> {
           if (failure == null) {
             poll(POLL_LIMIT);
@@ -123,6 +118,12 @@ public final class CatalogMirror {
             loop.schedule(PAUSE_AFTER_FAILURE, () -> poll(LONG_POLL_LIMIT));
           }
         });
+  }
+
+  /** The limit is for each page. */
+  private CompletableFuture<Catalog> fetch(FetchCatalog request, Duration limit) {
+    return CatalogReader.read(request, page -> coordinator.call(page, limit))
+        .thenApply(this::apply);
   }
 
   /** A delta covers all since an index that the mirror had reached, so any later one applies. */

@@ -7,23 +7,24 @@ import io.tallow.wire.Route;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a table with its regions, in key order. It is immutable. */
 public final class TableView {
   private final TableSchema schema;
-  private final Map<String, Column> columns = new HashMap<>();
   private final List<Route> routes;
   private final long[] lastKeys;
+
+  /** Made at first use, since a gateway serves few of the tables that it knows. */
+  private volatile @Nullable Map<String, Column> columns;
 
   public TableView(TableSchema schema, Collection<Route> routes) {
     this.schema = schema;
     this.routes = routes.stream().sorted(Comparator.comparingLong(r -> r.range().first())).toList();
     this.lastKeys = this.routes.stream().mapToLong(route -> route.range().last()).toArray();
-    schema.columns().forEach(column -> columns.put(column.name(), column));
   }
 
   public TableSchema schema() {
@@ -31,7 +32,12 @@ public final class TableView {
   }
 
   public @Nullable Column column(String name) {
-    return columns.get(name);
+    Map<String, Column> byName = columns;
+    if (byName == null) {
+      byName = schema.columns().stream().collect(Collectors.toMap(Column::name, column -> column));
+      columns = byName;
+    }
+    return byName.get(name);
   }
 
   public List<Route> routes() {

@@ -7,6 +7,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.node.CatalogReader;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.util.List;
@@ -48,7 +49,7 @@ final class StandInGateway extends StandIn {
   }
 
   private void poll() {
-    insist(new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS))
+    CatalogReader.read(new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS), this::insist)
         .thenAccept(delta -> {
           listener.accept(delta);
           index = delta.index();

@@ -1,0 +1,53 @@
+package io.tallow.coordinator.state;
+
+import io.tallow.model.Column;
+import io.tallow.model.Database;
+import io.tallow.model.TableSchema;
+import io.tallow.model.View;
+import io.tallow.wire.Token;
+
+/**
+ * What the catalog's entries are charged: about what one copy takes in a node, with its indexes.
+ */
+public final class CatalogBytes {
+  public static final int REGION = 640;
+
+  private static final int ENTRY = 512;
+  private static final int NAME = 96;
+
+  private CatalogBytes() {}
+
+  public static long of(Database database) {
+    return ENTRY + ofName(database.name());
+  }
+
+  public static long of(Token token) {
+    return ENTRY + ofName(token.name()) + ofName(token.hash());
+  }
+
+  public static long of(TableSchema table) {
+    long bytes = ENTRY + ofName(table.name());
+    for (Column column : table.columns()) {
+      bytes += ofName(column.name());
+    }
+    View view = table.view();
+    return view == null ? bytes : bytes + of(view);
+  }
+
+  public static long of(View view) {
+    long bytes = ofName(view.query()) + ofName(view.zone());
+    for (View.Output output : view.outputs()) {
+      bytes += ofName(output.name()) + ofName(output.type());
+    }
+    for (View.Source source : view.sources()) {
+      bytes += ofName(source.writtenAs()) + ofName(source.table());
+      bytes += source.columns().stream().mapToLong(input -> ofName(input.name())).sum();
+    }
+    return bytes;
+  }
+
+  /** A column, or any other small record around a text. */
+  public static long ofName(String name) {
+    return NAME + 2L * name.length();
+  }
+}

@@ -1,0 +1,156 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.model.AlterAction;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.layout.Layout;
+import io.tallow.wire.node.CatalogReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The catalog is bounded in bytes, and travels in pages. */
+final class CatalogSizeTest {
+  private static final String GREEDY = "greedy";
+
+  private final Stage stage = new Stage(1);
+
+  CatalogSizeTest() {
+    stage.await(
+        stage.change(new SchemaChange.CreateDatabase(GREEDY, Database.Options.DEFAULT, false)));
+  }
+
+  @Test
+  void aDatabaseThatFillsItsShareIsRefusedAndOthersAreNot() {
+    join(Role.GATEWAY, 32 << 20);
+
+    assertThatThrownBy(() -> makeWideTables(10))
+        .hasMessageContaining("the catalog is full: this database's tables")
+        .hasMessageContaining("limit 20");
+    assertThatThrownBy(() -> change(new SchemaChange.EnsureTable(GREEDY, "new", wide())))
+        .hasMessageContaining("the catalog is full");
+
+    assertThat(stage.state().catalogCharges().total()).isBetween(1L << 20, 2L << 20);
+    change(Stage.addColumn("fits"));
+    stage.settle();
+  }
+
+  @Test
+  void aClusterPastItsLimitOnlyShrinks() {
+    long before = stage.state().catalogCharges().total();
+    makeWideTables(4);
+    join(Role.GATEWAY, 1 << 20);
+
+    assertThatThrownBy(() -> change(Stage.addColumn("more"))).hasMessageContaining("limit 131072");
+    assertThatThrownBy(() -> change(new SchemaChange.TruncateTable(GREEDY, "wide0", false)))
+        .hasMessageContaining("the catalog is full");
+    change(new SchemaChange.TruncateTable(GREEDY, "wide0", true));
+    var dropColumn = new AlterAction.DropColumn(wide().getLast().name(), false, false);
+    change(new SchemaChange.AlterTable(GREEDY, "wide0", List.of(dropColumn), false));
+    change(new SchemaChange.DropTable(GREEDY, "wide0", false, false, false));
+    assertThat(new ClusterState(stage.state().image()).catalogCharges().total())
+        .isEqualTo(stage.state().catalogCharges().total());
+    change(new SchemaChange.PurgeTable(GREEDY, "wide0"));
+    for (int table = 1; table < 4; table++) {
+      change(new SchemaChange.DropTable(GREEDY, "wide" + table, false, false, true));
+    }
+
+    assertThat(stage.state().catalogCharges().total()).isEqualTo(before);
+    change(Stage.addColumn("more"));
+  }
+
+  @Test
+  void queuedChangesAreChargedTooAndADropStillGetsIn() {
+    join(Role.COORDINATOR, 32 << 20);
+    stage.hold("plan", true);
+    IntStream.range(0, 10).forEach(table -> stage.change(wideTable(table)));
+    stage.world.runFor(Duration.ofMillis(500));
+    assertThat(stage.ledger().unfinished()).hasSizeBetween(1, 3);
+
+    var dropped = stage.change(new SchemaChange.DropDatabase(GREEDY, false));
+    stage.until("the drop is queued", () -> stage.running("drop_database") != null);
+    stage.hold("plan", false);
+    stage.await(dropped);
+  }
+
+  @Test
+  void pagesShowOneMomentThroughChangesAndANewLeader() {
+    makeWideTables(20);
+    List<CatalogDelta> replies = new ArrayList<>();
+    var request = new FetchCatalog(0, true, 0);
+
+    CatalogDelta read =
+        stage.await(
+            CatalogReader.read(
+                request,
+                page -> {
+                  if (replies.size() == 2) {
+                    stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+                  }
+                  CompletableFuture<?> meanwhile =
+                      stage.change(
+                          new SchemaChange.DropTable(
+                              GREEDY, "wide" + replies.size(), false, false, true));
+                  return meanwhile
+                      .thenCompose(_ -> stage.ask(page))
+                      .whenComplete((reply, _) -> replies.add(reply));
+                }));
+
+    assertThat(replies)
+        .hasSizeGreaterThan(4)
+        .allMatch(page -> Layout.of(CatalogDelta.class).encode(page).totalBytes() < 2 << 20);
+    // The new leader began again, after three drops.
+    assertThat(read.tables()).hasSize(2 + 20 - 3).doesNotHaveDuplicates();
+    assertThat(read.routes()).hasSize(7 + 20 - 3);
+    assertThat(stage.await(stage.ask(request)).page()).as("for the last release").isNull();
+
+    var gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    stage.killForAWhile(gateway, Duration.ZERO);
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(stage.cluster.router(gateway).mirror().current().databases().get(GREEDY).tables())
+        .hasSize(20 - replies.size());
+  }
+
+  private void join(Role role, long heapBytes) {
+    var node = new NodeIdentity("small", role, "small", stage.world.machine("small").address(), 1);
+    stage.await(
+        stage.ask(new CoordinatorRequest.Register(node, VersionRange.OF_THIS_BUILD, heapBytes)));
+  }
+
+  private void change(SchemaChange change) {
+    stage.await(stage.change(change));
+  }
+
+  private void makeWideTables(int count) {
+    IntStream.range(0, count).forEach(table -> change(wideTable(table)));
+  }
+
+  private static SchemaChange wideTable(int number) {
+    return new SchemaChange.CreateTable(GREEDY, "wide" + number, wide(), null, 1, 0, false);
+  }
+
+  /** It is charged about 420 kB. */
+  private static List<ColumnDefinition> wide() {
+    var columns =
+        new ArrayList<>(
+            List.of(new ColumnDefinition("time", ColumnType.TIMESTAMP, ColumnRole.TIME)));
+    IntStream.range(0, 200).forEach(field -> columns.add(Stage.field("x".repeat(1000) + field)));
+    return columns;
+  }
+}

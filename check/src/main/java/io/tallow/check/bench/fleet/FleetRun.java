@@ -61,6 +61,7 @@ public final class FleetRun implements AutoCloseable {
   private List<FleetResult.Cost> costs = List.of();
   private double highestMultiple = -1;
 
+  private long started;
   private double backlogSeconds;
   private long lastProgress = Clock.now();
 
@@ -111,16 +112,13 @@ public final class FleetRun implements AutoCloseable {
     if (options.peak) {
       Pause.sleep(LATE_START);
     }
-    long start = Clock.now();
+    started = Clock.now();
     writes.start();
     new Sampler(load, writes, cluster).start(options.timeline ? out::println : _ -> {});
     queries.start(options.queries);
     controlRoom.start(options.controlRoom);
     schemaChanges.start(options.changes);
     repeat(Clock.now() + 15 * Clock.SECOND, 15_000, view::failovers);
-    if (options.peak) {
-      watch.follow("start", start, start, 0, "");
-    }
   }
 
   /** Lets the load warm up, and then measures it. */
@@ -158,6 +156,9 @@ public final class FleetRun implements AutoCloseable {
       say(
           "%s of %d cores are busy",
           format(roles.values().stream().mapToDouble(Usage::cores).sum()), options.cores);
+    }
+    if (options.peak) {
+      watch.follow("start", started, started, 0, "");
     }
   }
 

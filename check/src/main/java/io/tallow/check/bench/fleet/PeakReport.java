@@ -58,6 +58,7 @@ record PeakReport(
     long calmFrom = calm.orElse(end);
     OptionalLong lapse = timeline.lapse(calmFrom, end);
     long lasted = lapse.orElse(end) / Clock.SECOND - calmFrom / Clock.SECOND;
+    double busy = timeline.rate(Count.NODE_MICROS, episode.since(), end) / 1e6;
     return List.of(
         episode.kind(),
         Timeline.clockTime(start),
@@ -73,7 +74,7 @@ record PeakReport(
             : lasted + (lapse.isEmpty() ? "+" : episode.recovered() ? "" : ", RELAPSED"),
         100 * timeline.calmShare(calmFrom, end),
         timeline.percentileMillis(100, start, end) / 1e3,
-        timeline.rate(Count.NODE_MICROS, episode.since(), end) / 1e6,
+        busy > 0 ? busy : Double.NaN,
         timeline.most(Count.GENERATOR_MICROS, start, end) / 1e6,
         needless.stream().filter(each -> start <= each.start() && each.start() < end).count(),
         episode.remark());

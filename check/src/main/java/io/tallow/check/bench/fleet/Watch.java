@@ -40,11 +40,11 @@ final class Watch {
     return episodes;
   }
 
-  /** The last episode did not end in calm, and there has been none since. */
+  /** The last episode did not end in calm, and the cluster is still behind. */
   boolean isCollapsed() {
     return !episodes.isEmpty()
         && !episodes.getLast().recovered()
-        && timeline.calm(episodes.getLast().end(), settled()).isEmpty();
+        && timeline.caughtUp(settled() - 3 * CALM, settled()).isEmpty();
   }
 
   /** Waits for calm, watches for so many seconds, and waits until it is calm again. */

@@ -4,6 +4,10 @@ package io.tallow.check.bench.fleet;
 final class Tally {
   private long certainCount;
   private double certainSum;
+
+  /** Rows that were put in or taken out, each with a rounding error. */
+  private long terms;
+
   private long optionalCount;
   private double optionalSum;
   private double lowestOptional = Double.POSITIVE_INFINITY;
@@ -12,6 +16,7 @@ final class Tally {
   /** A negative count takes rows out again. */
   void addCertain(long count, double sum) {
     certainCount += count;
+    terms += Math.abs(count);
     certainSum += sum;
   }
 
@@ -25,7 +30,7 @@ final class Tally {
   boolean allows(long count, double sum, double tolerancePerValue) {
     long extra = count - certainCount;
     double extraSum = sum - certainSum;
-    double tolerance = tolerancePerValue * Math.max(1, count);
+    double tolerance = tolerancePerValue * Math.max(1, terms + extra);
     if (extra < 0 || extra > optionalCount) {
       return false;
     }

@@ -25,8 +25,7 @@ record SecuredCluster(LocalCluster nodes, Path credentials, SSLContext tls, Stri
     Programs.run(Programs.tallow(List.of("credentials", "--dir=" + credentials)));
     SSLContext tls = trusting(credentials.resolve("ca.crt"));
     String rootToken = Files.readString(credentials.resolve("root.token")).strip();
-    List<String> prefix =
-        List.of("sh", "-c", "exec \"$@\" --credentials=\"$0\"", credentials.toString());
+    List<String> prefix = List.of("env", "TALLOW_CREDENTIALS=" + credentials);
     return new SecuredCluster(
         LocalCluster.start(shape, folder.resolve("secured"), 0, prefix),
         credentials,

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 
 /** Disturbances that are only more load. */
 record Surges(
@@ -20,28 +20,40 @@ record Surges(
     FleetOptions options) {
   private static final int SURGE_MULTIPLE = 3;
   private static final long NEW_SERIES_TIME = 3 * Clock.SECOND;
+  private static final long STRETCH = 5 * Clock.SECOND;
   private static final int HEAVY_QUERIES_AT_ONCE = 32;
   private static final String BESIDE_HOG = "other tenants beside heavy queries";
 
-  /** Capacity is the steady load, scaled up until it would keep all the cores busy. */
+  /**
+   * Capacity is the steady load, scaled up until it would keep all the cores busy, or else the best
+   * that a stretch of the surge served.
+   */
   String surge(Steady steady) throws IOException {
     load.measurements.beginPhase(_ -> true, "during a surge", "");
     long start = (Clock.second() + 1) * Clock.SECOND;
     raiseTo(SURGE_MULTIPLE);
     Clock.sleepUntil(start + options.surgeSeconds * Clock.SECOND);
     subside();
-    Timeline timeline = load.measurements.timeline;
-    ToDoubleFunction<Count> usual = count -> timeline.rate(count, steady.start(), steady.end());
-    ToDoubleFunction<Count> served = count -> timeline.rate(count, start, Clock.now());
-    double written = served.applyAsDouble(Count.WRITES) / usual.applyAsDouble(Count.WRITES);
-    double answered = served.applyAsDouble(Count.QUERIES) / usual.applyAsDouble(Count.QUERIES);
+    double written = multiple(Count.WRITES, steady, start, Clock.now());
+    double answered = multiple(Count.QUERIES, steady, start, Clock.now());
     String figure =
         "served %sx the writes and %sx the queries".formatted(format(written), format(answered));
-    double busy = usual.applyAsDouble(Count.NODE_MICROS) / 1e6;
+    double busy =
+        load.measurements.timeline.rate(Count.NODE_MICROS, steady.start(), steady.end()) / 1e6;
     if (busy == 0) {
       return figure;
     }
-    double capacity = Math.min(SURGE_MULTIPLE, steady.cores() / busy);
+    // Requests that queue share work, so a cluster can show a higher capacity than its steady
+    // state.
+    double best =
+        LongStream.iterate(start, from -> from + STRETCH <= Clock.now(), from -> from + STRETCH)
+            .mapToDouble(from ->
+                (multiple(Count.WRITES, steady, from, from + STRETCH)
+                        + multiple(Count.QUERIES, steady, from, from + STRETCH))
+                    / 2)
+            .max()
+            .orElse(0);
+    double capacity = Math.min(SURGE_MULTIPLE, Math.max(best, steady.cores() / busy));
     // More of one kind does not make up for starving the other.
     double share = (Math.min(written, capacity) + Math.min(answered, capacity)) / 2 / capacity;
     return "%s: %.0f%% of a capacity of %sx".formatted(figure, 100 * share, format(capacity));
@@ -97,6 +109,11 @@ record Surges(
     double p99 = load.measurements.p99Millis(phase);
     return "other tenants' p99 %s ms, %sx the usual"
         .formatted(format(p99), format(p99 / load.measurements.p99Millis(null)));
+  }
+
+  private double multiple(Count count, Steady steady, long from, long to) {
+    Timeline timeline = load.measurements.timeline;
+    return timeline.rate(count, from, to) / timeline.rate(count, steady.start(), steady.end());
   }
 
   private void raiseTo(double multiple) {

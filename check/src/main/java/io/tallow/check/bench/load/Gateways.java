@@ -101,7 +101,8 @@ public final class Gateways implements AutoCloseable {
 
   private Reply send(int lane, Request request, Manners manners, Consumer<Gateway> onTry)
       throws IOException {
-    long deadline = Clock.now() + manners.patience();
+    long start = Clock.now();
+    long deadline = start + manners.patience();
     for (int attempt = 0, unanswered = 0; ; attempt++) {
       Gateway gateway = choose(lane + attempt);
       onTry.accept(gateway);
@@ -114,11 +115,11 @@ public final class Gateways implements AutoCloseable {
         }
         refusals.increment();
         failure = reply.toString();
-        pause = manners.pauseAfterRefusal(reply);
+        pause = manners.pauseAfterRefusal(reply, Clock.now() - start);
       } catch (IOException lost) {
         gateway.avoid();
         failure = String.valueOf(lost.getMessage());
-        pause = manners.pauseAfterNoReply(++unanswered);
+        pause = manners.pauseAfterNoReply(++unanswered, Clock.now() - start);
       }
       retries.merge(NUMBERS.matcher(failure).replaceAll("N"), 1L, Long::sum);
       Clock.sleepUntil(Math.min(deadline, Clock.now() + pause));

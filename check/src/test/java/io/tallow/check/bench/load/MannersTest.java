@@ -33,8 +33,9 @@ class MannersTest {
     try (Endpoint endpoint = endpoint(server.getAddress().getPort(), Duration.ofMinutes(1))) {
       Reply refusal = endpoint.post(QUERY);
 
-      assertThat(Manners.PATIENT.pauseAfterRefusal(refusal)).isEqualTo(7 * SECOND);
-      assertThat(Manners.PATIENT.hasty().pauseAfterRefusal(refusal)).isBetween(1L, 400_000L);
+      assertThat(Manners.PATIENT.pauseAfterRefusal(refusal, 0)).isEqualTo(7 * SECOND);
+      assertThat(Manners.PATIENT.hasty().pauseAfterRefusal(refusal, 60 * SECOND))
+          .isBetween(1L, 400_000L);
     } finally {
       server.stop(0);
     }
@@ -46,7 +47,7 @@ class MannersTest {
         var gateways = new Gateways(List.of(endpoint(deaf.getLocalPort(), Duration.ofHours(1))))) {
       Request large = Request.post("/write", new byte[32 << 20]);
 
-      assertThatThrownBy(() -> gateways.send(large, new Manners(SECOND / 5, 0)))
+      assertThatThrownBy(() -> gateways.send(large, new Manners(SECOND / 5, 0, 0)))
           .isInstanceOf(GaveUpException.class)
           .hasMessageContaining("timed out");
     }

@@ -131,8 +131,15 @@ public final class TallowClient {
     }
   }
 
-  /** Runs a statement to its end. A schema change takes effect once, however often it is sent. */
+  /**
+   * Runs a statement to its end, so that it takes effect at most once. A query or a schema change
+   * is repeated through any temporary failure. Anything else is repeated only if the gateway says
+   * that this is safe, and goes without a key, so that it needs no coordinator.
+   */
   public Rows execute(@Nullable String database, String statement) throws IOException {
+    if (!Sql.readsOrDefines(statement)) {
+      return retrying(() -> sql(database, statement), false).rows();
+    }
     TallowClient keyed = withHeader("Idempotency-Key", UUID.randomUUID().toString());
     return retrying(() -> keyed.sql(database, statement)).rows();
   }
@@ -160,20 +167,31 @@ public final class TallowClient {
    * it at once, since that usually means a wrong URL, unless {@link #doubtingItsUrl} knows better.
    */
   public static Reply retrying(Attempt attempt) throws IOException {
+    return retrying(attempt, true);
+  }
+
+  private static Reply retrying(Attempt attempt, boolean repeatable) throws IOException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       boolean lastTry = System.nanoTime() > deadline;
       try {
         Reply reply = attempt.send();
+        if (reply.retryable() && !repeatable && reply.header("Tallow-Repeat").isEmpty()) {
+          throw new UnknownOutcomeException(reply.error());
+        }
         if (!reply.retryable() || lastTry) {
           return reply;
         }
       } catch (ConnectException
           | InterruptedIOException
           | SSLException
+          | UnknownOutcomeException
           | WrongGatewayException hopeless) {
         throw hopeless;
       } catch (IOException lost) {
+        if (!repeatable && !(lost instanceof GatewayAwayException)) {
+          throw new UnknownOutcomeException("no reply came (" + lost + ")");
+        }
         if (lastTry) {
           throw lost;
         }

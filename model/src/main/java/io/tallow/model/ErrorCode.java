@@ -1,5 +1,7 @@
 package io.tallow.model;
 
+import io.tallow.model.version.Since;
+
 /** Why a request failed, as SQLSTATE and as an HTTP status. */
 public enum ErrorCode {
   SYNTAX_ERROR("42601", 400),
@@ -42,6 +44,9 @@ public enum ErrorCode {
   DUPLICATE_TABLE("42P07", 409),
   DUPLICATE_COLUMN("42701", 409),
   DUPLICATE_OBJECT("42710", 409),
+  /** An earlier try under the same idempotency key may have taken effect. */
+  @Since(3)
+  OUTCOME_UNKNOWN("40003", 409),
   TOO_LARGE("54000", 413),
   INTERNAL("XX000", 500),
   CORRUPT("XX001", 500),

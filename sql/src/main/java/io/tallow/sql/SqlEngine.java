@@ -56,7 +56,7 @@ public final class SqlEngine {
   /**
    * Runs one statement. The future completes once the first page is in hand.
    *
-   * @param idempotencyKey passed on with a schema change
+   * @param idempotencyKey makes a schema change or an INSERT take effect once
    */
   public CompletableFuture<Result> execute(
       Session session, String sql, @Nullable String idempotencyKey) {
@@ -66,7 +66,18 @@ public final class SqlEngine {
           if (statement instanceof SessionCommand.Empty) {
             throw Errors.syntax("the statement is empty");
           }
-          return run(session, statement, List.of(), idempotencyKey);
+          Supplier<CompletableFuture<Result>> work =
+              () -> run(session, statement, List.of(), idempotencyKey);
+          return switch (statement) {
+            case Statement.Insert insert ->
+                new Repeats(session, insert, work).run(insert.table(), idempotencyKey);
+            case Statement.InsertQuery insert ->
+                new Repeats(session, insert, work).run(insert.into().table(), idempotencyKey);
+            default -> {
+              session.setSafeToRepeat(!(statement instanceof Definition) || idempotencyKey != null);
+              yield work.get();
+            }
+          };
         });
   }
 

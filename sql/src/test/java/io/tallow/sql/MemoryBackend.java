@@ -24,6 +24,7 @@ import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.WholeSeriesSteps;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.StaleSchemaException;
@@ -190,6 +191,11 @@ final class MemoryBackend implements Backend {
   @Override
   public int regionCount(TableSchema table) {
     return 8;
+  }
+
+  @Override
+  public KeyedTry newTry(String database, String idempotencyKey, boolean repeatable) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

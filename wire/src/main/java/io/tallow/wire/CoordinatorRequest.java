@@ -2,6 +2,7 @@ package io.tallow.wire;
 
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
@@ -147,6 +148,17 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    */
   record ChangeSchema(SchemaChange change, String idempotencyKey)
       implements CoordinatorRequest<Changed> {}
+
+  /**
+   * Notes a try at a statement that writes rows, and is answered with the try that then has the
+   * key.
+   *
+   * @param repeatable whether it can do without its key, and so must leave room for those that
+   *     cannot
+   */
+  @Since(3)
+  record NoteTry(String database, String idempotencyKey, StatementTry attempt, boolean repeatable)
+      implements CoordinatorRequest<StatementTry> {}
 
   /** A catalog at {@code index} or later shows the change. */
   record Changed(long procedureId, long index) {}

@@ -125,6 +125,9 @@ final class Promises extends Scenario {
     for (Node node : testbed.nodes()) {
       testbed.process(node).copyDisk();
     }
+    if (otherBuilds.isEmpty()) {
+      run.workload().repeatInserts();
+    }
     boolean slowLinks = SlowLink.isAvailable();
     boolean slowDisks = Slowdowns.canSlowDisks();
     if (!slowLinks || !slowDisks) {
@@ -169,6 +172,7 @@ final class Promises extends Scenario {
         new Gateways(urls.stream().map(url -> new TallowClient(url).withToken(token)).toList());
     try (var recorder = new Recorder(unused(folder.resolve(History.FILE_NAME)))) {
       Workload workload = Workload.start(gateways, recorder, LoadProfile.USUAL, seed);
+      workload.repeatInserts();
       say("The load is running for " + seconds + " s, in database " + workload.database());
       Pause.sleep(Duration.ofSeconds(seconds));
       boolean serving = workload.awaitService(Run.RECOVERY_LIMIT);

@@ -32,7 +32,8 @@ final class InsertSender {
   void flush() throws IOException {
     if (!tuples.isEmpty()) {
       String into = "INSERT INTO " + Sql.name(shape.name()) + " (" + shape.quotedColumns() + ")";
-      client.execute(database, into + " VALUES " + tuples);
+      // A list of literals is as safe to repeat as a write.
+      TallowClient.retrying(() -> client.sql(database, into + " VALUES " + tuples)).orThrow();
       tuples.setLength(0);
     }
   }

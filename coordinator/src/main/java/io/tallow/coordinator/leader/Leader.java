@@ -34,6 +34,7 @@ public final class Leader {
   private final FatalRewrites fatalRewrites;
   private final StorageRequests storage;
   private final SchemaRequests schemas;
+  private final StatementTries tries;
   private final Reporter reporter;
   private final Balancer balancer;
   private final AdminRequests admin;
@@ -64,6 +65,7 @@ public final class Leader {
     fatalRewrites = new FatalRewrites(workspace);
     storage = new StorageRequests(workspace, fatalRewrites);
     schemas = new SchemaRequests(workspace);
+    tries = new StatementTries(workspace);
     reporter = new Reporter(workspace, consensus);
     balancer = new Balancer(term, workspace.state(), workspace.liveness(), newWork());
     admin = new AdminRequests(workspace, reporter, balancer);
@@ -95,6 +97,7 @@ public final class Leader {
             RestoreCopies.startIfNeeded(
                 workspace.context(), workspace.ledger(), workspace.executor()));
     workspace.executor().start();
+    tries.start();
     if (workspace.config().autoBalance()) {
       balancer.start();
     }
@@ -167,6 +170,7 @@ public final class Leader {
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
+      case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
           workspace.answer(() -> Duties.of(workspace.committed().cluster(), r));
       case CoordinatorRequest.Busy r -> membership.busy(r);

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
+import io.tallow.model.version.Since;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
@@ -27,6 +29,12 @@ public sealed interface Change {
   record BuildReported(Build build) implements Change {}
 
   record VersionRaised(int version) implements Change {}
+
+  @Since(3)
+  record StatementTried(StatementKeys.Key key, StatementTry attempt) implements Change {}
+
+  @Since(3)
+  record StatementKeysAged() implements Change {}
 
   record NodeDraining(String node, boolean draining) implements Change {}
 

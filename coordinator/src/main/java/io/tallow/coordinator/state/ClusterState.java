@@ -1,6 +1,7 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.Database;
+import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Charges;
 import io.tallow.wire.LogSpan;
@@ -37,11 +38,12 @@ public final class ClusterState {
       List<Region> regions,
       int version,
       @Nullable List<Build> builds,
-      @Nullable List<Reports.Failover> failovers) {
+      @Nullable List<Reports.Failover> failovers,
+      @Since(3) StatementKeys.@Nullable Image statementKeys) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of());
+            List.of(), List.of(), null);
   }
 
   private static final int FAILOVERS_KEPT = 1000;
@@ -55,6 +57,7 @@ public final class ClusterState {
   private final Catalog catalog = new Catalog(catalogCharges);
   private final Leases leases = new Leases();
   private final Regions regions = new Regions(catalogCharges);
+  private final StatementKeys statementKeys;
   private long index;
   private long nextId;
   private int version;
@@ -63,6 +66,7 @@ public final class ClusterState {
     index = image.index();
     nextId = image.nextId();
     version = image.version();
+    statementKeys = new StatementKeys(image.statementKeys());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
@@ -88,7 +92,8 @@ public final class ClusterState {
         List.copyOf(regions.all()),
         version,
         List.copyOf(builds.values()),
-        List.copyOf(failovers.values()));
+        List.copyOf(failovers.values()),
+        statementKeys.image());
   }
 
   public void apply(Change change, Observer observer) {
@@ -137,6 +142,10 @@ public final class ClusterState {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public StatementKeys statementKeys() {
+    return statementKeys;
   }
 
   public Leases leases() {

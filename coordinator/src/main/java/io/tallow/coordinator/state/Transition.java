@@ -33,6 +33,8 @@ final class Transition {
       case Change.NodeJoined c -> join(c.node());
       case Change.BuildReported c -> state.put(c.build());
       case Change.VersionRaised c -> state.raiseVersion(c.version());
+      case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
+      case Change.StatementKeysAged _ -> state.statementKeys().age();
       case Change.NodeDraining c -> {
         Node node = state.node(c.node());
         put(

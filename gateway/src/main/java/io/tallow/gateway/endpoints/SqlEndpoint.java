@@ -55,7 +55,14 @@ public final class SqlEndpoint {
         .step(() -> engine.execute(session, statement, key))
         .thenCompose(result -> new Reply(backend, result).begin(result.first()))
         .thenApply(reply ->
-            "inline".equals(call.header("Tallow-Late-Error")) ? reply.endingInItsError() : reply);
+            "inline".equals(call.header("Tallow-Late-Error")) ? reply.endingInItsError() : reply)
+        .exceptionally(failure -> refusal(Response.of(failure, false), session));
+  }
+
+  private static Response refusal(Response error, Session session) {
+    return error.status() == 503 && session.isSafeToRepeat()
+        ? error.with("Tallow-Repeat", "safe")
+        : error;
   }
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */

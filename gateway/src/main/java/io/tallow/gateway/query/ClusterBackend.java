@@ -18,6 +18,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.fair.Job;
@@ -190,6 +191,11 @@ final class ClusterBackend implements Backend {
     String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
     // Only the wait ends with the statement. The procedure goes on.
     return job.failOnStop(router.changeSchema(change, key, Router.PATIENCE).copy());
+  }
+
+  @Override
+  public KeyedTry newTry(String database, String idempotencyKey, boolean repeatable) {
+    return new CoordinatedTry(router, statement(), database, idempotencyKey, repeatable);
   }
 
   @Override

@@ -19,7 +19,8 @@ function firstWord(statement) {
 export const onlyReads = (statement) =>
   ["SELECT", "WITH", "VALUES", "TABLE", "SHOW", "DESCRIBE", "EXPLAIN"].includes(firstWord(statement));
 
-const changesSchema = (statement) => ["CREATE", "ALTER", "DROP", "TRUNCATE", "UNDROP"].includes(firstWord(statement));
+const changesSchema = (statement) =>
+  ["CREATE", "ALTER", "DROP", "TRUNCATE", "UNDROP", "PURGE"].includes(firstWord(statement));
 
 /** Whether the statement may have taken effect all the same. */
 export const isInconclusive = (error) => error.status === undefined || error.status >= 500;
@@ -30,7 +31,7 @@ export const isInconclusive = (error) => error.status === undefined || error.sta
  */
 export async function execute(statement, database, signal, onRetry) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const headers = { "Tallow-Late-Error": "inline", "Idempotency-Key": key };
+  const headers = { "Tallow-Late-Error": "inline", ...(changesSchema(statement) && { "Idempotency-Key": key }) };
   for (;;) {
     try {
       return await read(await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal }));

@@ -13,6 +13,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
 import java.util.Collection;
@@ -35,6 +36,11 @@ final class EmptyCluster implements Backend {
 
   private EmptyCluster(Set<EmptyCluster> running) {
     this.running = running;
+  }
+
+  @Override
+  public KeyedTry newTry(String database, String idempotencyKey, boolean repeatable) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

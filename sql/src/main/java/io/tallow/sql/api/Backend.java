@@ -66,6 +66,12 @@ public interface Backend {
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
 
+  /**
+   * The record of one try at a statement that writes rows. A repeatable one waits only briefly for
+   * it.
+   */
+  KeyedTry newTry(String database, String idempotencyKey, boolean repeatable);
+
   /** What the client may see of {@code system.NAME}. Fails with UNKNOWN_TABLE for other names. */
   CompletableFuture<SystemTable> systemTable(String name);
 

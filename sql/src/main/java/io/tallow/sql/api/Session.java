@@ -11,6 +11,7 @@ public final class Session {
   private final Transaction transaction;
   private final boolean lasting;
   private long cancellations;
+  private boolean safeToRepeat = true;
 
   /** The database need not exist until a table name is resolved. */
   public Session(Backend backend, @Nullable String database) {
@@ -39,6 +40,15 @@ public final class Session {
 
   public boolean isLasting() {
     return lasting;
+  }
+
+  /** Whether a request's statement can be sent again, after what it has done so far. */
+  public boolean isSafeToRepeat() {
+    return safeToRepeat;
+  }
+
+  public void setSafeToRepeat(boolean safe) {
+    safeToRepeat = safe;
   }
 
   public static TallowException cancelled() {

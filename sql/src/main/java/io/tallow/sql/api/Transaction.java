@@ -106,6 +106,11 @@ public final class Transaction {
     return code.httpStatus() >= 500 || code == ErrorCode.CANCELLED;
   }
 
+  /** Whether any statement has changed something, or may have. */
+  public boolean hasChanges() {
+    return !changes.equals(Changes.NONE);
+  }
+
   public void noteDoubt(int statements) {
     changes = new Changes(changes.made, changes.inDoubt + statements);
   }

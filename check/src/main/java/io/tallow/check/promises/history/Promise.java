@@ -6,6 +6,7 @@ public enum Promise {
   ATOMIC_SCHEMA("2. A schema change applies wholly or not at all"),
   SINGLE_WRITER("3. A region has one accepting writer"),
   RECOVERY("4. Service resumes within 30 s, with retryable errors until then"),
+  ONE_EFFECT("An INSERT that is sent again under its key takes effect once"),
   SCENARIO("The scenario's own conditions hold");
 
   private final String title;

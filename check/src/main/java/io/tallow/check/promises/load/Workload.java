@@ -22,6 +22,8 @@ public final class Workload {
   private static final double ROUNDS_OF_THE_PAIR = 2;
   private static final double QUERIES_OF_THE_PAIR = 6;
 
+  private static final double REPEATED_INSERTS = 4;
+
   private final Gateways gateways;
   private final String database = "check_" + RunClock.now() / 1000;
   private final Ledger ledger;
@@ -30,6 +32,7 @@ public final class Workload {
   private final List<ChangingTable> changingTables = new ArrayList<>();
   private final Races races;
   private final TablePair pair;
+  private final RepeatedInserts repeated;
   private final Pacer pacer;
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
@@ -39,6 +42,7 @@ public final class Workload {
     upkeep = new Upkeep(gateways, recorder, ledger, database);
     races = new Races(gateways, recorder, database);
     pair = new TablePair(gateways, recorder, database + STRICT_SUFFIX);
+    repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
       changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
@@ -51,6 +55,12 @@ public final class Workload {
     workload.createTables(seed);
     workload.startClients(profile);
     return workload;
+  }
+
+  /** Adds INSERTs that are sent again under their keys. Those need cluster version 3. */
+  public void repeatInserts() throws IOException {
+    repeated.createTable();
+    pacer.repeatOneAtATime(REPEATED_INSERTS, (_, _) -> repeated.nextRound());
   }
 
   /** The database of the ledger tables. */

@@ -1,0 +1,71 @@
+package io.tallow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A statement is sent again only where that is safe. */
+class RetryTest {
+  enum FirstReply {
+    UNAVAILABLE,
+    SAFE_TO_REPEAT,
+    LOST
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO t SELECT * FROM t, UNAVAILABLE, false",
+    "INSERT INTO t SELECT * FROM t, LOST, false",
+    "INSERT INTO t SELECT * FROM t, SAFE_TO_REPEAT, true",
+    "/* /* */ SELECT */ INSERT INTO t SELECT * FROM t, LOST, false",
+    "/* a note */ (SELECT 1), LOST, true",
+    "truncate t, UNAVAILABLE, true"
+  })
+  void afterAFailure(String statement, FirstReply first, boolean repeated) throws IOException {
+    var requests = new AtomicInteger();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/sql",
+        exchange -> {
+          try (exchange) {
+            if (requests.incrementAndGet() > 1) {
+              answer(exchange, 200, "{\"columns\": [], \"rows\": []}");
+            } else if (first != FirstReply.LOST) {
+              if (first == FirstReply.SAFE_TO_REPEAT) {
+                exchange.getResponseHeaders().add("Tallow-Repeat", "safe");
+              }
+              answer(exchange, 503, "{\"error\": \"busy\"}");
+            }
+          }
+        });
+    server.start();
+    try {
+      var client =
+          new TallowClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+      Throwable failure = catchThrowable(() -> client.execute("d", statement));
+      assertThat(requests).hasValue(repeated ? 2 : 1);
+      if (repeated) {
+        assertThat(failure).isNull();
+      } else {
+        assertThat(failure).hasMessageContaining("may have taken effect");
+      }
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,72 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.StatementKeys;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.StatementTry;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Ledger;
+import io.tallow.wire.CoordinatorRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives each idempotency key to one try at a statement, whichever gateways the tries reach. */
+final class StatementTries {
+  private static final int MOST_KEYS_OF_A_DATABASE = 10_000;
+  private static final int MOST_KEYS = 50_000;
+
+  private final Workspace workspace;
+  private final StatementKeys keys;
+
+  StatementTries(Workspace workspace) {
+    this.workspace = workspace;
+    keys = workspace.state().statementKeys();
+  }
+
+  void start() {
+    workspace
+        .term()
+        .every(
+            workspace
+                .config()
+                .limits()
+                .keepResults()
+                .dividedBy(Ledger.GENERATIONS_KEPT)
+                .plusMillis(1),
+            () -> {
+              if (keys.count() > 0) {
+                workspace.change(new Change.StatementKeysAged());
+              }
+            });
+  }
+
+  CompletableFuture<StatementTry> note(CoordinatorRequest.NoteTry request) {
+    var key = new StatementKeys.Key(request.database(), request.idempotencyKey());
+    StatementTry known = keys.find(key);
+    if (known != null && !request.attempt().replaces(known)) {
+      return workspace.answer(() -> known);
+    }
+    if (known == null) {
+      requireRoom(request);
+    }
+    workspace.change(new Change.StatementTried(key, request.attempt()));
+    return workspace.answer(request::attempt);
+  }
+
+  private void requireRoom(CoordinatorRequest.NoteTry request) {
+    // Only databases that exist have room, which bounds the names too.
+    var _ = workspace.state().catalog().database(request.database());
+    CatalogLimits.checkCount(
+        "characters in an idempotency key",
+        request.idempotencyKey().length(),
+        CatalogLimits.NAME_LENGTH);
+    int share = request.repeatable() ? 2 : 1;
+    if (keys.countOf(request.database()) >= MOST_KEYS_OF_A_DATABASE / share
+        || keys.count() >= MOST_KEYS / share) {
+      throw new TallowException(
+          ErrorCode.OVERLOADED,
+          "a database may have %d recent INSERTs with an Idempotency-Key, and the cluster %d; try again later"
+              .formatted(MOST_KEYS_OF_A_DATABASE, MOST_KEYS));
+    }
+  }
+}

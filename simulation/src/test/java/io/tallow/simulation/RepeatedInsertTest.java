@@ -1,0 +1,130 @@
+package io.tallow.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An INSERT that is sent again under its idempotency key, to any gateway, takes effect once. */
+final class RepeatedInsertTest {
+  private static final String DATABASE = "south";
+  private static final String INCREMENT = "INSERT INTO t SELECT time, farm, n + 1 FROM t";
+  private static final String LITERAL = "INSERT INTO t VALUES ('2026-01-01', 'f1', -5)";
+
+  private Stage stage;
+  private TextClient client;
+
+  private void start(long seed) {
+    stage = new Stage(seed);
+    stage.stopLoad();
+    client = new TextClient(stage.world, stage.cluster);
+    run("CREATE DATABASE south WITH (regions = 4)");
+    run("CREATE TABLE t (time TIMESTAMP, farm TEXT, n BIGINT, PRIMARY KEY (farm, time))");
+    run("INSERT INTO t SELECT timestamptz '2026-01-01', 'f' || i, 0 FROM generate_series(1, 16) i");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT time, farm, n + 1 FROM t WHERE farm = 'f1'",
+        "INSERT INTO t VALUES (now(), 'f1', 1)",
+        "INSERT INTO t VALUES ('now', 'f1', 1)",
+        "INSERT INTO t VALUES ('2026-01-01', 'f1', (SELECT max(n) + 1 FROM t))"
+      })
+  void triesAtOnceAndAfterALeadersDeathHaveOneEffect(String statement) {
+    start(1);
+    List<CompletableFuture<Answer>> tries = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      tries.add(send(statement));
+    }
+    assertThat(tries.stream().map(each -> stage.await(each).status()))
+        .contains(200)
+        .isSubsetOf(200, 409);
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(2));
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(decide(statement).status()).isEqualTo(200);
+    assertThat(run("SELECT sum(n)::bigint FROM t")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void noFaultDuringTheFirstTryMakesARowCountTwice(long seed) {
+    start(seed);
+    int before = stage.state().statementKeys().count();
+    Role role = List.of(Role.GATEWAY, Role.DISK, Role.COORDINATOR).get((int) seed % 3);
+    stage.atCommit(
+        () -> stage.state().statementKeys().count() > before,
+        () ->
+            stage.world.schedule(
+                Duration.ofMillis(seed),
+                () ->
+                    stage
+                        .cluster
+                        .machines(role)
+                        .forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(6)))));
+    Answer answer = decide(INCREMENT);
+    stage.world.runFor(Duration.ofSeconds(10));
+    Answer again = decide(INCREMENT);
+    assertThat(List.of(answer.status(), again.status())).isSubsetOf(200, 409);
+    assertThat(run("SELECT count(*) FROM t WHERE n > 1")).isEqualTo("[[0]]");
+    if (answer.status() == 200) {
+      assertThat(run("SELECT count(*) FROM t WHERE n = 1")).isEqualTo("[[16]]");
+    } else {
+      assertThat(answer.error()).contains("first try", "may have stored rows");
+    }
+  }
+
+  @Test
+  void aTryThatStoredNothingLeavesItsKeyToTheNext() {
+    start(2);
+    String statement = "INSERT INTO t SELECT time, farm, n + 1 FROM u";
+    assertThat(decide(statement).status()).isEqualTo(404);
+    run("CREATE VIEW u AS SELECT * FROM t");
+    assertThat(decide(statement).status()).isEqualTo(200);
+    assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[1, 1]]");
+  }
+
+  @Test
+  void aRepeatUndoesNoLaterCorrectionUntilItsKeyExpires() {
+    start(3);
+    assertThat(decide(LITERAL).status()).isEqualTo(200);
+    run(LITERAL.replace("-5", "7"));
+    stage.world.runFor(Duration.ofMinutes(14));
+    assertThat(decide(LITERAL).status()).isEqualTo(200);
+    assertThat(run("SELECT n FROM t WHERE farm = 'f1'")).isEqualTo("[[7]]");
+    stage.world.runFor(Duration.ofMinutes(3));
+    assertThat(stage.state().statementKeys().count()).isZero();
+    assertThat(stage.state().statementKeys().countOf(DATABASE)).isZero();
+  }
+
+  @Test
+  void onlyLiteralsGoOnWithoutTheCoordinators() {
+    start(4);
+    stage.cluster.machines(Role.COORDINATOR).forEach(each -> each.kill());
+    assertThat(stage.await(send(INCREMENT)).status()).isEqualTo(503);
+    assertThat(stage.await(send(LITERAL)).status()).isEqualTo(200);
+    assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[-5, 0]]");
+  }
+
+  private CompletableFuture<Answer> send(String statement) {
+    return client.sql(DATABASE, statement, "key of " + statement, () -> completedFuture(null));
+  }
+
+  private Answer decide(String statement) {
+    return client.untilDecided(() -> send(statement));
+  }
+
+  private String run(String statement) {
+    Answer answer = client.decide(DATABASE, statement);
+    assertThat(answer.error()).as(statement).isEmpty();
+    return answer.rows().rows().toString();
+  }
+}

@@ -1,0 +1,108 @@
+package io.tallow.sql;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.StatementTry;
+import io.tallow.model.StatementTry.Phase;
+import io.tallow.model.TallowException;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.KeyedTry;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.catalog.Catalog;
+import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an INSERT that its client may send again. Under an idempotency key it takes effect once: a
+ * later try gets the first one's success, or is refused with what is known of it.
+ *
+ * <p>A list of literals is repeatable, as a write is. So a later try may finish it, and it goes on
+ * without its key while the coordinators are away.
+ */
+final class Repeats {
+  private static final Pattern MOVING_TIME =
+      Pattern.compile("\\b(now|today|tomorrow|yesterday)\\b", Pattern.CASE_INSENSITIVE);
+
+  private final Session session;
+  private final boolean repeatable;
+  private final Supplier<CompletableFuture<Result>> work;
+
+  Repeats(Session session, Statement insert, Supplier<CompletableFuture<Result>> work) {
+    this.session = session;
+    this.work = work;
+    repeatable =
+        insert instanceof Statement.Insert values
+            && values.rows().stream().flatMap(List::stream).allMatch(Repeats::isLiteral);
+  }
+
+  private static boolean isLiteral(Syntax value) {
+    return switch (value) {
+      case Syntax.Numeral _ -> true;
+      case Syntax.Untyped(String text) -> text == null || !MOVING_TIME.matcher(text).find();
+      case Syntax.Cast cast -> isLiteral(cast.value());
+      default -> false;
+    };
+  }
+
+  CompletableFuture<Result> run(TableName table, @Nullable String key) {
+    if (key == null) {
+      return attempt();
+    }
+    String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
+    KeyedTry own = session.backend().newTry(database, key, repeatable);
+    return own.begin()
+        .exceptionallyCompose(failure ->
+            repeatable
+                ? completedFuture(Optional.empty())
+                // The key may have been taken all the same.
+                : own.end(Phase.HARMLESS, "").thenCompose(_ -> failedFuture(failure)))
+        .thenCompose(
+            earlier -> earlier.map(first -> after(first, own)).orElseGet(() -> attempt(own)));
+  }
+
+  private CompletableFuture<Result> after(StatementTry first, KeyedTry own) {
+    if (first.phase() == Phase.SUCCEEDED) {
+      return completedFuture(Result.done(first.outcome()));
+    }
+    if (repeatable) {
+      return attempt(own);
+    }
+    throw new TallowException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "this statement was not run again, since its first try under this Idempotency-Key "
+            + (first.phase() == Phase.FAILED
+                ? "failed and may have stored rows: " + first.outcome()
+                : "may have stored rows, and is still running or has lost its gateway"));
+  }
+
+  private CompletableFuture<Result> attempt(KeyedTry own) {
+    CompletableFuture<Result> result = attempt();
+    return result
+        .handle((done, failure) ->
+            failure == null
+                ? own.end(Phase.SUCCEEDED, done.command())
+                : own.end(
+                    session.transaction().hasChanges() ? Phase.FAILED : Phase.HARMLESS,
+                    TallowException.of(failure).getMessage()))
+        .thenCompose(noted -> noted)
+        .thenCompose(_ -> result);
+  }
+
+  private CompletableFuture<Result> attempt() {
+    session.setSafeToRepeat(repeatable);
+    return completedFuture(work)
+        .thenCompose(Supplier::get)
+        .whenComplete(
+            (_, _) -> session.setSafeToRepeat(repeatable || !session.transaction().hasChanges()));
+  }
+}

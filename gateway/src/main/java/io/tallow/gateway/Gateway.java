@@ -23,6 +23,7 @@ import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.query.Latencies;
 import io.tallow.gateway.query.Resources;
 import io.tallow.gateway.query.Statements;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
@@ -76,7 +77,8 @@ public final class Gateway {
     this.config = config;
     router = new Router(loop, network, self, coordinators);
     int cores = config.cores();
-    writer = new Writer(router, cores);
+    var door = new Door(loop, cores);
+    writer = new Writer(router, door);
     latencies = new Latencies(router);
     writer.counts().tell(latencies::stored);
     var workers = new SharedWorkers(loop, cores);
@@ -87,7 +89,7 @@ public final class Gateway {
         new MemoryBudget("a gateway's memory for request bodies", budget, ErrorCode.TOO_LARGE);
     var queries =
         new MemoryBudget("a gateway's memory for queries", budget, ErrorCode.LIMIT_EXCEEDED);
-    resources = new Resources(turns, workers, bodies, queries);
+    resources = new Resources(door, turns, workers, bodies, queries);
     statements = new Statements(router, latencies, config.slowQuery());
     backends = new Backends(router, writer, authenticator, resources, statements);
 
@@ -188,7 +190,8 @@ public final class Gateway {
             new BrowserGuard(true),
             anyone,
             resources.bodies(),
-            null));
+            null),
+        loop);
   }
 
   private void listen(NettyLoop sockets, InetSocketAddress address, ChannelHandler initializer)

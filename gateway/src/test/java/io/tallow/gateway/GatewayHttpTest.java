@@ -17,6 +17,7 @@ import io.tallow.wire.runtime.Network;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -120,6 +121,31 @@ class GatewayHttpTest {
     assertThat(traced.statusCode()).isEqualTo(204);
     assertThat(traced.headers().firstValue("Tallow-Regions").orElseThrow()).matches("\\d+:1");
     assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 1.0, 2L, 2.0, 3L, 3.0, 4000L, 4.0));
+  }
+
+  @Test
+  void aWriteWhoseClientLeftWhileTheGatewayWasPausedIsNotStored() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    post("/write?db=north", text("m v=0 1"));
+
+    // The loop does nothing else meanwhile, as in a pause.
+    onLoop(() -> {
+      try (var gone = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        String request = "POST /write?db=north HTTP/1.1\r\nContent-Length: 7\r\n\r\nm v=1 1";
+        gone.getOutputStream().write(request.getBytes(UTF_8));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    });
+    client.shutdownNow();
+    try (var next = HttpClient.newHttpClient()) {
+      var request =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/write?db=north"))
+              .POST(text("m v=2 2"));
+      next.send(request.build(), HttpResponse.BodyHandlers.discarding());
+    }
+
+    assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 0.0, 2L, 2.0));
   }
 
   @Test
@@ -260,7 +286,7 @@ class GatewayHttpTest {
 
       var refused = post("/write?db=north", text(lines));
       assertError(refused, 503, "memory for request bodies");
-      assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");
+      assertThat(refused.headers().firstValue("Retry-After").orElseThrow()).isIn("1", "2");
       assertThat(post("/write?db=south", text(lines.replace("m", "s"))).statusCode())
           .isEqualTo(204);
 

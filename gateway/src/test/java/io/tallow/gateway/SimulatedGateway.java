@@ -8,6 +8,7 @@ import io.tallow.gateway.ingest.WriteOutcome;
 import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Precision;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.TallowException;
@@ -51,7 +52,7 @@ public final class SimulatedGateway {
             new PeerNetwork(own.loop(), own.network()),
             identity("gateway", Role.GATEWAY),
             List.of(coordinatorMachine.address()));
-    writer = new Writer(router, 2);
+    writer = new Writer(router, new Door(own.loop(), 2));
     world.await(router.start());
   }
 

@@ -14,6 +14,7 @@ import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.query.Latencies;
 import io.tallow.gateway.query.Resources;
 import io.tallow.gateway.query.Statements;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
@@ -65,15 +66,20 @@ final class TextClient {
   }
 
   CompletableFuture<Answer> write(String database, String lines) {
+    return send(router -> write(router, Job.unmetered(router.loop(), database), lines));
+  }
+
+  /** Writes to the job's database through one gateway. Call it on that gateway's loop. */
+  CompletableFuture<Answer> write(Router router, Job job, String lines) {
     RowSource rows = LineEncoder.of(Body.copyOf(lines.getBytes(UTF_8)), Precision.NANOSECONDS);
-    return send(router ->
-        frontOf(router)
-            .writer()
-            .write(Job.unmetered(router.loop(), database), database, rows, router.loop())
-            .thenApply(outcome ->
-                outcome.refusals().count() == 0
-                    ? withoutRows(204, "")
-                    : withoutRows(400, outcome.refusals().describe())));
+    return frontOf(router)
+        .writer()
+        .write(job, job.tenant(), rows, router.loop())
+        .thenApply(outcome ->
+            outcome.refusals().count() == 0
+                ? withoutRows(204, "")
+                : withoutRows(400, outcome.refusals().describe()))
+        .exceptionally(TextClient::failed);
   }
 
   CompletableFuture<Answer> sql(String database, String statement) {
@@ -158,12 +164,13 @@ final class TextClient {
     return fronts.computeIfAbsent(
         router,
         _ -> {
-          var writer = new Writer(router, 2);
+          var door = new Door(router.loop(), 2);
+          var writer = new Writer(router, door);
           var anyone = new Authenticator(router.mirror(), null);
           Loop loop = router.loop();
           var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
           var resources =
-              new Resources(new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
+              new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
           var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
           return new Front(writer, new Backends(router, writer, anyone, resources, statements));
         });

@@ -1,7 +1,6 @@
 package io.tallow.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
@@ -15,7 +14,8 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.fair.SharedWindow;
+import io.tallow.wire.fair.Window;
+import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
 /** Takes a write through its checks, the log and the memtables. */
 final class Writes {
   /** A tenant gets half, so a small write finds at most 8 MiB of its backlog ahead in the log. */
-  private static final int PLACES = 16;
+  private static final long WINDOW_BYTES = 16 << 20;
+
+  /** A larger write counts as this much, so that several can be worked on at once. */
+  private static final long MOST_BYTES = WINDOW_BYTES / 16;
 
   private static final long LEAST_MEMORY_BYTES = 32 << 20;
 
@@ -37,7 +40,7 @@ final class Writes {
   private final Housekeeper housekeeper;
   private final Briefer briefer;
   private final Loop loop;
-  private final SharedWindow window;
+  private final Window window;
   private final MemoryBudget memory;
 
   private record Admitted(int position, Region region, byte[] rows) {}
@@ -51,7 +54,7 @@ final class Writes {
       Briefer briefer) {
     this.briefer = briefer;
     this.loop = services.loop();
-    this.window = new SharedWindow(loop, PLACES);
+    this.window = new Window(loop, WINDOW_BYTES, "the log is behind");
     this.memory =
         new MemoryBudget(
             "a storage node's memory for writes",
@@ -63,6 +66,7 @@ final class Writes {
     this.housekeeper = housekeeper;
   }
 
+  /** Cancelling the future drops the write, unless it has reached the log. */
   CompletableFuture<Written> write(Write request) {
     List<Batch> batches = request.batches();
 
@@ -75,40 +79,55 @@ final class Writes {
     Job job = new Job(loop, request.caller().tenant(), request.caller().id(), memory);
     job.received(bytes);
     try {
-      window.admit(job);
       job.memory().charge(Math.min(bytes, memory.largest()));
     } catch (TallowException _) {
-      return completedFuture(busy(request));
+      return completedFuture(refusal(request, Outcome.BUSY));
     }
-    return regions
+    long share = Math.min(bytes, MOST_BYTES);
+    Duration longestWait = Duration.ofMillis(request.caller().millisLeft());
+    CompletableFuture<Written> reply = new CompletableFuture<>();
+    regions
         .opened(targets)
-        .thenCompose(_ ->
-            window.run(
-                job,
-                () ->
-                    isLate(job, request)
-                        ? completedFuture(busy(request))
-                        : store(batches, targets)))
-        // Only a write that has not begun can be shed, so the refusal is definite (S9).
-        .exceptionallyCompose(
-            failure -> job.isStopped() ? completedFuture(busy(request)) : failedFuture(failure))
-        .whenComplete((_, _) -> job.close());
+        // In a later task, since a cancellation that was held up with the write is read first.
+        .thenComposeAsync(_ -> window.enter(job, Kind.ofWrite(job), share, longestWait), loop)
+        .handle((place, _) ->
+            place == null
+                ? completedFuture(refusal(request, Outcome.BUSY))
+                : store(job, request, targets).whenComplete((_, _) -> place.release()))
+        .thenCompose(stored -> stored)
+        .whenComplete((written, failure) -> {
+          job.close();
+          var _ = failure == null ? reply.complete(written) : reply.completeExceptionally(failure);
+        });
+    reply.whenComplete((_, _) -> job.stop(MemoryBudget.ended()));
+    return reply;
   }
 
-  private boolean isLate(Job job, Write request) {
-    return Duration.ofNanos(loop.nanoTime() - job.arrival()).toMillis()
-        > request.caller().millisLeft();
+  /** Its client may by now have written the same rows again, or corrected them (S9). */
+  private boolean isUnwanted(Job job, Write request) {
+    Long notAfter = request.notAfter();
+    long now = loop.nanoTime();
+    return job.isStopped()
+        || (notAfter != null && now > notAfter)
+        || Duration.ofNanos(now - job.arrival()).toMillis() > request.caller().millisLeft();
   }
 
-  private static Written busy(Write request) {
-    return new Written(Collections.nCopies(request.batches().size(), Outcome.BUSY));
+  private Written refusal(Write request, Outcome outcome) {
+    return written(Collections.nCopies(request.batches().size(), outcome));
+  }
+
+  private Written written(List<Outcome> outcomes) {
+    return new Written(outcomes, loop.nanoTime());
   }
 
   private CompletableFuture<Written> store(
-      List<Batch> batches, List<StorageRequest.Target> targets) {
-    Outcome[] outcomes = new Outcome[batches.size()];
+      Job job, Write request, List<StorageRequest.Target> targets) {
+    Outcome[] outcomes = new Outcome[targets.size()];
     return checkVersions(targets, outcomes)
-        .thenCompose(_ -> append(admit(batches, outcomes), outcomes));
+        .thenCompose(_ ->
+            isUnwanted(job, request)
+                ? completedFuture(refusal(request, Outcome.NOT_SERVING))
+                : append(admit(request.batches(), outcomes), outcomes));
   }
 
   private CompletableFuture<?> checkVersions(
@@ -147,7 +166,7 @@ final class Writes {
 
   private CompletableFuture<Written> append(List<Admitted> admitted, Outcome[] outcomes) {
     if (admitted.isEmpty()) {
-      return CompletableFuture.completedFuture(new Written(List.of(outcomes)));
+      return CompletableFuture.completedFuture(written(List.of(outcomes)));
     }
     List<LogRecord> records = new ArrayList<>(admitted.size());
     for (Admitted write : admitted) {
@@ -162,7 +181,7 @@ final class Writes {
             giveUpLease(failure);
             admitted.forEach(write -> outcomes[write.position()] = Outcome.UNKNOWN);
           }
-          return new Written(List.of(outcomes));
+          return written(List.of(outcomes));
         });
   }
 

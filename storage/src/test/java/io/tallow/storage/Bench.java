@@ -167,8 +167,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
     rows.append(row, world.wallNanos());
     StorageRequest.Target target = new StorageRequest.Target(REGION, epoch, TABLE, version);
-    return send(new StorageRequest.Write(
-            List.of(new StorageRequest.Batch(target, rows.toBytes())), Caller.NONE))
+    return send(new StorageRequest.Write(List.of(new StorageRequest.Batch(target, rows.toBytes()))))
         .thenApply(written -> written.outcomes().getFirst());
   }
 

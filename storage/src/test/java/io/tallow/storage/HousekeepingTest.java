@@ -7,7 +7,6 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
-import io.tallow.wire.Caller;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.ApplyRegions;
@@ -63,11 +62,7 @@ class HousekeepingTest {
     RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
     LongStream.range(0, count).forEach(i -> rows.append(row, bench.world.wallNanos() + i));
     var batch = new Batch(new Target(region, 1, table.id(), 1), rows.toBytes());
-    return bench
-        .world
-        .await(bench.send(new Write(List.of(batch), Caller.NONE)))
-        .outcomes()
-        .getFirst();
+    return bench.world.await(bench.send(new Write(List.of(batch)))).outcomes().getFirst();
   }
 
   private static void open(Bench bench, int from, int to, TableSchema table) {

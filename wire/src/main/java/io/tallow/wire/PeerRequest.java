@@ -29,5 +29,10 @@ public sealed interface PeerRequest<R> extends Request<R> {
    * @param settledBefore the sender no longer waits for any write with a lower serial number
    */
   record Numbered(long sender, long serial, long settledBefore, StorageRequest.Write write)
-      implements PeerRequest<StorageRequest.Written> {}
+      implements PeerRequest<StorageRequest.Written> {
+    @Override
+    public boolean cancellable() {
+      return write.cancellable();
+    }
+  }
 }

@@ -2,6 +2,7 @@ package io.tallow.wire;
 
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,13 +73,38 @@ public sealed interface StorageRequest<R> extends Request<R> {
     UNKNOWN
   }
 
-  /** Writes row batches, in one log append. A region that is still opening holds the request. */
-  record Write(List<Batch> batches, Caller caller) implements StorageRequest<Written> {}
+  /**
+   * Writes row batches, in one log append. A region that is still opening holds the request. One
+   * that is cancelled or late is dropped, unless it has reached the log (S9).
+   *
+   * @param notAfter the deadline, on the monotonic clock of the node that gets the request
+   */
+  record Write(
+      List<Batch> batches, Caller caller, @Since(value = 3, hint = true) @Nullable Long notAfter)
+      implements StorageRequest<Written> {
+    /** A write that no client waits for. */
+    public Write(List<Batch> batches) {
+      this(batches, Caller.NONE, null);
+    }
+
+    @Override
+    public boolean cancellable() {
+      return true;
+    }
+  }
 
   record Batch(Target target, byte[] rows) {}
 
-  /** One outcome for each batch, in order. */
-  record Written(List<Outcome> outcomes) {}
+  /**
+   * One outcome for each batch, in order.
+   *
+   * @param clock the node's monotonic time, by which the next write states its deadline
+   */
+  record Written(List<Outcome> outcomes, @Since(value = 3, hint = true) @Nullable Long clock) {
+    public Written(List<Outcome> outcomes) {
+      this(outcomes, null);
+    }
+  }
 
   /**
    * Scans regions of one table and merges their results.

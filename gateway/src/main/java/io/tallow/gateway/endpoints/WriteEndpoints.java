@@ -65,12 +65,6 @@ public final class WriteEndpoints {
           ErrorCode.INVALID_VALUE, "a write needs Content-Length or Transfer-Encoding: chunked");
     }
     countBody(call, call.declaredLength());
-    try {
-      writer.admit(call.job());
-    } catch (TallowException overload) {
-      latencies.shed(databaseOf(call));
-      throw overload;
-    }
   }
 
   private static void countBody(HttpCall call, long length) {
@@ -157,6 +151,7 @@ public final class WriteEndpoints {
   private CompletableFuture<Response> write(HttpCall call, RowSource rows, boolean inPlace) {
     String database = databaseOf(call);
     Job job = call.job();
+    call.atEnd(job::close);
     Executor encoder = inPlace ? Runnable::run : workers.of(job);
     countBody(call, call.body().length());
     // Asked again at each plan, since the name may by then be another tenant's.

@@ -7,6 +7,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A request's body. It grows only within the endpoint's limit and the tenant's share of memory. */
@@ -47,22 +48,34 @@ public final class BodyBuffer {
 
   /** Makes room for this many more bytes, or throws TOO_LARGE or OVERLOADED. */
   public void reserve(long more) {
-    long needed = length + more;
-    if (needed > limit) {
+    long needed = withinLimit(length + more);
+    if (needed > capacity) {
+      int grown = Math.clamp(2L * capacity, (int) needed, limit);
+      reservation.charge(grown - capacity);
+      growTo(grown);
+    }
+  }
+
+  /** Waits for room for a whole body, which may come on any thread. The buffer must be empty. */
+  CompletableFuture<?> reserveWhenFree(long size) {
+    return reservation.chargeWhenFree(withinLimit(size)).thenRun(() -> growTo((int) size));
+  }
+
+  private long withinLimit(long size) {
+    if (size > limit) {
       throw new TallowException(
           ErrorCode.TOO_LARGE,
           "the body is over the limit of " + limit + " bytes, as sent or decompressed");
     }
+    return size;
+  }
 
-    if (needed > capacity) {
-      int grown = Math.clamp(2L * capacity, (int) needed, limit);
-      reservation.charge(grown - capacity);
-      byte[] larger = spare.take(grown + Body.PADDING);
-      System.arraycopy(bytes, 0, larger, 0, capacity + Body.PADDING);
-      spare.giveBack(bytes);
-      bytes = larger;
-      capacity = grown;
-    }
+  private void growTo(int grown) {
+    byte[] larger = spare.take(grown + Body.PADDING);
+    System.arraycopy(bytes, 0, larger, 0, capacity + Body.PADDING);
+    spare.giveBack(bytes);
+    bytes = larger;
+    capacity = grown;
   }
 
   /** Counts bytes that were put in the reserved room. */

@@ -44,6 +44,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private State state = State.IDLE;
   private @Nullable Admitted admitted;
   private @Nullable HttpCall answering;
+  private long arrival;
   private boolean keepAlive;
   private boolean readsChunks;
   private boolean influxV2;
@@ -55,6 +56,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     watchdog = new Watchdog(channel);
     sender = new ResponseSender(channel, watchdog);
     watchdog.closeAfter(IDLE_LIMIT);
+    // Sooner than channelInactive, which Netty puts behind the tasks that are already queued.
+    channel.closeFuture().addListener(_ -> endCall());
   }
 
   @Override
@@ -67,7 +70,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
-    endCall();
     if (state == State.RECEIVING) {
       releaseBody();
     }
@@ -114,6 +116,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       readsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
       influxV2 = request.uri().startsWith("/api/v2/");
       state = State.BUSY;
+      arrival = server.now();
       server.admit(request).whenComplete((entry, failure) -> begin(request, entry, failure));
     } else if (message instanceof HttpContent content) {
       receive(content);
@@ -125,7 +128,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     admitted = entry;
     if (failure != null) {
       keepAlive &= !waitsForLeave;
-      reply(Response.of(failure, influxV2), waitsForLeave ? State.IDLE : State.DISCARDING);
+      refuse(failure, waitsForLeave ? State.IDLE : State.DISCARDING);
     } else if (channel.isActive()) {
       if (waitsForLeave) {
         channel.writeAndFlush(
@@ -150,7 +153,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       request.call().body().append(content.content());
     } catch (TallowException refusal) {
       releaseBody();
-      reply(Response.of(refusal, influxV2), last ? State.IDLE : State.DISCARDING);
+      refuse(refusal, last ? State.IDLE : State.DISCARDING);
       return;
     }
     if (last) {
@@ -159,17 +162,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       answering = request.call();
       server
           .answer(request)
-          .exceptionally(failure -> Response.of(failure, influxV2))
-          .thenAccept(response -> {
+          .whenComplete((response, failure) -> {
             releaseBody();
-            reply(response, State.IDLE);
+            if (failure == null) {
+              reply(response, State.IDLE);
+            } else {
+              refuse(failure, State.IDLE);
+            }
           });
     }
   }
 
+  private void refuse(Throwable failure, State next) {
+    state = State.BUSY;
+    server.refuse(failure, arrival, influxV2).thenAccept(response -> reply(response, next));
+  }
+
   private void reply(Response response, State next) {
     state = State.BUSY;
-    keepAlive &= !response.headers().containsKey(Response.CONNECTION);
+
     keepAlive &= server.keepsClients() && (readsChunks || response.rest() == null);
     sender.send(response, keepAlive, readsChunks, () -> enter(next));
   }

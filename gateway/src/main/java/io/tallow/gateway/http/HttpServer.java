@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
@@ -38,6 +39,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   /** Time for regular clients to send one more request, and for balancers to check the health. */
   private static final Duration NOTICE = Duration.ofSeconds(2);
+
+  private static final Duration EARLIEST_REFUSAL = Duration.ofSeconds(1);
+  private static final int LONGEST_RETRY_AFTER_SECONDS = 2;
 
   /** A request that may send its body. */
   record Admitted(Endpoint endpoint, HttpCall call) {}
@@ -90,7 +94,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
           checkDrained();
         });
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      // Handshakes go to the workers, since all clients connect at once after a restart.
+      channel.pipeline().addLast(tls.newHandler(channel.alloc(), loop.workers()));
     }
     var limits =
         new HttpDecoderConfig()
@@ -148,30 +153,63 @@ public final class HttpServer extends ChannelInitializer<Channel> {
                       "no coordinator answered in time")
               : completedFuture(Principal.ANONYMOUS);
 
-      return principal.thenApply(who -> admit(endpoint, new HttpCall(request, parameters, who)));
+      return principal.thenCompose(who -> admit(endpoint, new HttpCall(request, parameters, who)));
     } catch (RuntimeException refusal) {
       return failedFuture(refusal);
     }
   }
 
-  private Admitted admit(Endpoint endpoint, HttpCall call) {
+  /** A body is read only once there is memory for it, and TCP holds the client back meanwhile. */
+  private CompletableFuture<Admitted> admit(Endpoint endpoint, HttpCall call) {
     String tenant = endpoint.needsCredentials() ? call.principal().tenant(call.database()) : "";
     Job job = new Job(loop, tenant, ++requests, bodies);
     job.received(call.declaredLength());
     var body = new BodyBuffer(job.memory(), spare, endpoint.maxBodyBytes());
     call.receiveInto(job, body);
     endpoint.permission().accept(call);
-    try {
-      turns.admit(job);
-    } catch (TallowException overloaded) {
-      // The trouble is this gateway's own, and a new connection may reach another.
-      throw new HttpRefusal(Response.of(overloaded, false).with(Response.CONNECTION, "close"));
+    CompletableFuture<?> room = body.reserveWhenFree(call.declaredLength());
+    if (room.isDone()) {
+      return room.thenApply(_ -> new Admitted(endpoint, call));
     }
-    body.reserve(call.declaredLength());
-    return new Admitted(endpoint, call);
+    Loop.Timer limit = loop.schedule(Door.LONGEST_WAIT, () -> job.stop(bodies.full()));
+    return loop.adopt(room)
+        .whenComplete((_, _) -> {
+          limit.cancel();
+          job.heldUp(loop.nanoTime() - job.arrival());
+          if (job.isStopped()) {
+            job.close();
+          }
+        })
+        .thenApply(_ -> {
+          job.check();
+          return new Admitted(endpoint, call);
+        });
   }
 
-  /** Runs the endpoint in the request's turn. */
+  /**
+   * Gives the reply to a request that has failed. A quick refusal would invite a quick retry, so
+   * one for overload comes late, and spreads the clients out.
+   */
+  CompletableFuture<Response> refuse(Throwable failure, long arrival, boolean asInfluxV2) {
+    Response response = Response.of(failure, asInfluxV2);
+    if (!(TallowException.unwrap(failure) instanceof TallowException error)
+        || error.code() != ErrorCode.OVERLOADED) {
+      return completedFuture(response);
+    }
+    String seconds = Integer.toString(1 + loop.random().nextInt(LONGEST_RETRY_AFTER_SECONDS));
+    return loop.sleep(
+            EARLIEST_REFUSAL.minusNanos(Math.min(now() - arrival, EARLIEST_REFUSAL.toNanos())))
+        .thenApply(_ -> response.with(Response.RETRY_AFTER, seconds));
+  }
+
+  long now() {
+    return loop.nanoTime();
+  }
+
+  /**
+   * Runs the endpoint in the request's turn. The socket is first read to its end, so that a request
+   * whose client has already left is not begun.
+   */
   CompletableFuture<Response> answer(Admitted request) {
     Job job = request.call().job();
     return completedFuture(request.call())
@@ -180,7 +218,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               job.check();
               return request.endpoint().handler().apply(call);
             },
-            turns.of(job));
+            task -> loop.execute(() -> turns.of(job).execute(task)));
   }
 
   /** Decodes a query or a form, and names the fault in a malformed one. */

@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A reply. If {@code rest} is there, the content is only its beginning. */
 public record Response(
     int status, Map<String, String> headers, ByteBuffer content, @Nullable Rest rest) {
-  static final String CONNECTION = "Connection";
+  static final String RETRY_AFTER = "Retry-After";
 
   private static final Logger LOG = LoggerFactory.getLogger(Response.class);
   private static final Map<String, String> JSON_TYPE = Map.of("Content-Type", "application/json");
@@ -76,7 +76,7 @@ public record Response(
     if (code == ErrorCode.UNAUTHENTICATED) {
       return response.with("WWW-Authenticate", "Bearer realm=\"tallow\"");
     }
-    return code.isTemporary() ? response.with("Retry-After", "1") : response;
+    return code.isTemporary() ? response.with(RETRY_AFTER, "1") : response;
   }
 
   /** InfluxDB 2's clients show only what an error has under "message". */

@@ -28,6 +28,11 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
   }
 
   @Override
+  public boolean isAllOrNothing() {
+    return true;
+  }
+
+  @Override
   public void encode(WritePlan plan) {
     TablePlan table = plan.table(planned.name());
     TableSchema current = table.schema();

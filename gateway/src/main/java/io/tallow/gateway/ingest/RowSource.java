@@ -4,4 +4,9 @@ package io.tallow.gateway.ingest;
 @FunctionalInterface
 public interface RowSource {
   void encode(WritePlan plan);
+
+  /** Whether no row may be stored while another could yet be refused. */
+  default boolean isAllOrNothing() {
+    return false;
+  }
 }

@@ -1,7 +1,10 @@
 package io.tallow.gateway.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
@@ -10,7 +13,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.fair.SharedWindow;
+import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,40 +32,36 @@ public final class Writer {
 
   private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(5);
 
-  /** A tenant gets half: for each core, one large write being parsed and one being stored. */
-  private static final int PLACES_PER_CORE = 4;
+  /** By then a write that waits for the coordinators stores the lines that need none. */
+  private static final Duration LAST_CHANCE = Duration.ofMillis(750);
 
   private final Router router;
-  private final SharedWindow window;
+  private final Door door;
   private final Loop loop;
   private final Quotas quotas;
   private final Backfills backfills;
   private final IngestCounts counts = new IngestCounts();
   private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
-  public Writer(Router router, int cores) {
-    this.window = new SharedWindow(router.loop(), PLACES_PER_CORE * cores);
+  public Writer(Router router, Door door) {
+    this.door = door;
     this.router = router;
     this.loop = router.loop();
     this.quotas = new Quotas(loop);
     this.backfills = new Backfills(router);
   }
 
-  /** Throws OVERLOADED if the write would only wait. Call it before the body is read. */
-  public void admit(Job job) {
-    window.admit(job);
-  }
-
   /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */
   public CompletableFuture<WriteOutcome> write(
       Job job, String database, RowSource rows, Executor encoder) {
     Write write = new Write(job, database, rows, encoder);
-    Loop.Timer expiry = loop.schedule(Router.PATIENCE, write::expire);
+    Loop.Timer expiry = loop.schedule(write.deadline.remaining(), write::expire);
     write.result.whenComplete((outcome, _) -> {
       expiry.cancel();
+      job.answered();
       counts.count(router.mirror().current(), database, outcome);
     });
-    write.then(window.run(job, write::begin), _ -> {});
+    write.then(door.admit(job, Kind.ofWrite(job)).thenApply(write::hold), _ -> write.plan());
     return write.result;
   }
 
@@ -89,7 +88,7 @@ public final class Writer {
     final String database;
     final RowSource rows;
     final Executor encoder;
-    final Deadline deadline = Deadline.after(loop, Router.PATIENCE);
+    final Deadline deadline;
     final long nowNanos = loop.wallNanos();
     final long expiryNanos = router.expiryNanos();
     final CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
@@ -98,7 +97,8 @@ public final class Writer {
     @Nullable Shipment shipped;
     boolean confirmed;
     boolean charged;
-    @Nullable String waitingFor = "the database's earlier writes";
+    @Nullable String waitingFor = "admission; the cluster is overloaded";
+    Door.@Nullable Pass pass;
     @Nullable WritePlan latest;
 
     Write(Job job, String database, RowSource rows, Executor encoder) {
@@ -106,19 +106,25 @@ public final class Writer {
       this.database = database;
       this.rows = rows;
       this.encoder = encoder;
+      this.deadline = Deadline.after(loop, Router.PATIENCE.minusNanos(job.heldUpNanos()));
     }
 
-    CompletableFuture<WriteOutcome> begin() {
-      if (!result.isDone()) {
-        plan();
-      }
-      return result;
+    Door.Pass hold(Door.Pass admitted) {
+      pass = admitted;
+      result.whenComplete((_, _) -> {
+        if (stored.isEmpty()) {
+          admitted.leave();
+        } else {
+          admitted.finish();
+        }
+      });
+      return admitted;
     }
 
     void plan() {
       Catalog catalog = router.mirror().current();
       if (!confirmed && !catalog.databases().containsKey(database)) {
-        confirmThenPlan();
+        confirmThenPlan(null);
         return;
       }
       WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
@@ -147,14 +153,19 @@ public final class Writer {
       List<EnsureTable> missing = plan.missing();
       List<TableSchema> backfilled = plan.backfilled();
       if (!missing.isEmpty()) {
-        waitingFor = "new tables or columns";
+
         var made = missing.stream().limit(CHANGES_PER_ROUND).map(this::make);
-        then(CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)), _ -> plan());
+        planAfter(
+            CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)),
+            "new tables or columns",
+            plan);
       } else if (!backfilled.isEmpty()) {
-        waitingFor = "the removal of rows that expired under the table's earlier TTL";
-        then(backfills.prepare(database, backfilled.getFirst()), _ -> plan());
+        planAfter(
+            backfills.prepare(database, backfilled.getFirst()),
+            "the removal of rows that expired under the table's earlier TTL",
+            plan);
       } else if (plan.needsConfirmation() && !confirmed) {
-        confirmThenPlan();
+        confirmThenPlan(plan);
       } else {
         deliver(plan);
       }
@@ -179,11 +190,15 @@ public final class Writer {
           });
     }
 
-    void deliver(WritePlan plan) {
+    void charge(WritePlan plan) {
       if (!charged) {
         quotas.charge(plan.database(), plan.samples());
         charged = true;
       }
+    }
+
+    void deliver(WritePlan plan) {
+      charge(plan);
       ship(new Shipment(plan, router.mirror()), plan.batches());
     }
 
@@ -209,13 +224,36 @@ public final class Writer {
           });
     }
 
-    void confirmThenPlan() {
-      waitingFor = "a coordinator";
+    void confirmThenPlan(@Nullable WritePlan plan) {
+      planAfter(router.mirror().confirmed().thenRun(() -> confirmed = true), "a coordinator", plan);
+    }
+
+    /**
+     * Plans again after a step that needs the coordinators. If it fails or takes too long, the
+     * plan's complete lines are stored before the 503, so that one new label does not hold back a
+     * farm's readings.
+     */
+    void planAfter(CompletableFuture<?> step, String what, @Nullable WritePlan plan) {
+      waitingFor = what;
+      requireNonNull(pass).leave();
+      if (plan == null || plan.batches().isEmpty() || rows.isAllOrNothing()) {
+        then(step, _ -> plan());
+        return;
+      }
       then(
-          router.mirror().confirmed(),
-          _ -> {
-            confirmed = true;
-            plan();
+          Deadline.after(loop, deadline.remaining().minus(LAST_CHANCE))
+              .bound(step, timedOut(what))
+              .handle((_, failure) -> failure),
+          failure -> {
+            if (failure == null) {
+              plan();
+            } else {
+              charge(plan);
+              waitingFor = null;
+              then(
+                  router.write(job, plan.batches(), deadline),
+                  _ -> result.completeExceptionally(partlyStored(failure)));
+            }
           });
     }
 
@@ -246,9 +284,12 @@ public final class Writer {
     void expire() {
       if (waitingFor != null) {
         result.completeExceptionally(
-            new TallowException(
-                ErrorCode.UNAVAILABLE, "the write timed out waiting for " + waitingFor));
+            new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
       }
     }
+  }
+
+  private static String timedOut(String waitingFor) {
+    return "the write timed out waiting for " + waitingFor;
   }
 }

@@ -5,8 +5,6 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.sql.api.Backend;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +15,7 @@ public final class Backends {
   final Resources resources;
   final Statements statements;
 
-  /** By database: the scans that wait for storage nodes. */
-  final Map<Long, Integer> scans = new HashMap<>();
-
+  final QueryQuotas quotas;
   private final Authenticator authenticator;
 
   public Backends(
@@ -31,6 +27,7 @@ public final class Backends {
     this.resources = resources;
     this.statements = statements;
     this.router = router;
+    this.quotas = new QueryQuotas(router.loop());
     this.writer = writer;
     this.authenticator = authenticator;
   }

@@ -6,7 +6,6 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
-import io.tallow.wire.Caller;
 import io.tallow.wire.GatewayRequest.RefuseQuery;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
@@ -130,7 +129,7 @@ final class Backstop {
   /** Only a refused port shows a death, and a process that is ending may close that last. */
   private CompletableFuture<Boolean> isDead(NodeIdentity node, int tries) {
     return router
-        .call(node.address(), new StorageRequest.Write(List.of(), Caller.NONE), PING_LIMIT)
+        .call(node.address(), new StorageRequest.Write(List.of()), PING_LIMIT)
         .thenApply(_ -> false)
         .exceptionallyCompose(failure -> {
           if (!(TallowException.unwrap(failure) instanceof CallFailure call)) {

@@ -72,11 +72,6 @@ public final class Latencies {
         });
   }
 
-  /** Counts a write that was turned away before its body was read. */
-  public void shed(String database) {
-    tally(database, Kind.WRITE).count(0, true);
-  }
-
   public void stored(String database, long samples) {
     tally(database, Kind.WRITE).countSamples(samples);
   }

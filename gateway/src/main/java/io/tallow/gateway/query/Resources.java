@@ -1,11 +1,13 @@
 package io.tallow.gateway.query;
 
+import io.tallow.gateway.routing.Door;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.Metric;
 import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a gateway's requests share.
@@ -14,9 +16,11 @@ import java.util.Map;
  * @param queries memory for statements and their rows
  */
 public record Resources(
-    SharedLoop loop, SharedWorkers workers, MemoryBudget bodies, MemoryBudget queries) {
+    Door door, SharedLoop loop, SharedWorkers workers, MemoryBudget bodies, MemoryBudget queries) {
   public List<Metric> metrics() {
-    return List.of(held("bodies", bodies), held("queries", queries));
+    return Stream.concat(
+            Stream.of(held("bodies", bodies), held("queries", queries)), door.metrics().stream())
+        .toList();
   }
 
   private static Metric held(String use, MemoryBudget budget) {

@@ -46,6 +46,7 @@ final class RunningStatement {
   private boolean failed;
   private boolean writesInPieces;
   private boolean monitoring;
+  private final Admission admission;
   private final Executor turns;
   private final Executor workers;
   private final AtomicLong keptBytes = new AtomicLong();
@@ -64,6 +65,7 @@ final class RunningStatement {
     this.origin = origin;
     this.job = new Job(loop, origin.tenant(), shared.statements.nextId(), resources.queries());
     job.received(origin.text().length());
+    this.admission = new Admission(resources.door(), job);
     this.turns = resources.loop().of(job);
     this.workers = resources.workers().of(job);
     this.limitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
@@ -73,6 +75,10 @@ final class RunningStatement {
 
   Job job() {
     return job;
+  }
+
+  Admission admission() {
+    return admission;
   }
 
   Origin origin() {
@@ -86,6 +92,7 @@ final class RunningStatement {
   /** Notes that the statement changes something, and so is beyond cancelling. */
   Job changing(Latencies.Kind change) {
     kind = change;
+    admission.leave();
     return job;
   }
 
@@ -140,6 +147,7 @@ final class RunningStatement {
         })
         .whenComplete((value, failure) -> {
           stopTimer();
+          admission.end();
           failed |= failure != null;
           workedNanos += loop.nanoTime() - stepStart;
           // In a turn of its own, so that what the client does next is not charged to this one.
@@ -152,7 +160,7 @@ final class RunningStatement {
           }
         });
     // Only now: on a free loop the turn runs at once, and the work must be inside it.
-    begun.complete(Done.DONE);
+    admission.enter().whenComplete((_, refusal) -> complete(begun, Done.DONE, refusal));
     returned.set(true);
     return done;
   }
@@ -266,6 +274,7 @@ final class RunningStatement {
   }
 
   void close() {
+    admission.leave();
     job.close();
   }
 }

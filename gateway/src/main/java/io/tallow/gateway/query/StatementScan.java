@@ -23,8 +23,10 @@ import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One round of a statement's scan, over the regions that its table has now. */
@@ -57,23 +59,21 @@ final class StatementScan {
         catalog
             .database(requireNonNull(catalog.databaseNames().get(table.databaseId())))
             .database();
-    int quota = database.options().maxConcurrentQueries();
-    if (quota > 0 && shared.scans.getOrDefault(database.id(), 0) >= quota) {
-      return failedFuture(
-          new TallowException(
-              ErrorCode.OVERLOADED,
-              "the database is at its quota of " + quota + " concurrent queries"));
-    }
     List<Route> touched = view.routesOf(plan.keyRanges(KeyRange.ALL));
     // Even an answer without rows needs one region's word for its version (S5).
     List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
     statement.limitTo(Duration.ofNanos(database.options().statementTimeoutNanos()));
     shared.statements.backstop().check(statement);
     values = 0;
-    count(1);
-    var scanned = router.scan(table, regions, plan, statement.errand(this::sent));
+    Supplier<CompletableFuture<Optional<List<ScanResult>>>> scan =
+        () ->
+            statement
+                .admission()
+                .scan(
+                    regions.size(),
+                    () -> router.scan(table, regions, plan, statement.errand(this::sent)));
     return statement
-        .resume(scanned.whenComplete((_, _) -> count(-1)))
+        .resume(shared.quotas.run(database, statement, scan))
         .thenCompose(results -> {
           if (results.isEmpty()) {
             return again();
@@ -117,11 +117,6 @@ final class StatementScan {
     } catch (TallowException full) {
       statement.job().stop(full);
     }
-  }
-
-  private void count(int more) {
-    shared.scans.merge(
-        table.databaseId(), more, (known, _) -> known + more == 0 ? null : known + more);
   }
 
   /** After a split the version still stands, and the same plan goes to the new regions. */

@@ -1,6 +1,5 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one request to the owners of its regions, with one call per node, until each region has
- * answered or the time is up.
+ * answered or the time is up. However it ends, the nodes that still work on it are told to stop.
  *
  * <p>A part is sent again after a definite refusal, or as soon as its region has a higher epoch,
  * even while the first call hangs on a stalled node. That is all that S9 allows a write.
@@ -26,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 abstract class Delivery<T> {
   private static final Backoff BACKOFF =
       Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
-  static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(1);
 
   /** One region's share of the request. */
   static final class Part {
     final int position;
     Target target;
     boolean settled;
+    int busyAnswers;
 
     /** The call that may still act on this part. A reply to any other call is ignored. */
     @Nullable Call call;
@@ -49,6 +48,9 @@ abstract class Delivery<T> {
     final List<Part> parts = new ArrayList<>();
     @Nullable CompletableFuture<?> reply;
 
+    /** False while it waits for credit. */
+    boolean sent;
+
     Call(NodeIdentity node) {
       this.node = node;
     }
@@ -61,17 +63,18 @@ abstract class Delivery<T> {
   final CompletableFuture<T> result = new CompletableFuture<>();
   final List<Part> parts;
   final Deadline deadline;
+  final Links links;
   boolean stale;
 
-  private final CatalogMirror mirror;
   private Duration nextPause = BACKOFF.first();
   private int pauses;
+
   private boolean pausing;
   private boolean resting;
   private String obstacle = "there was no time left to ask its owner";
 
-  Delivery(CatalogMirror mirror, List<Part> parts, Deadline deadline) {
-    this.mirror = mirror;
+  Delivery(Links links, List<Part> parts, Deadline deadline) {
+    this.links = links;
     this.parts = parts;
     this.deadline = deadline;
   }
@@ -86,7 +89,10 @@ abstract class Delivery<T> {
 
   void start() {
     Loop.Timer expiry = deadline.loop().schedule(deadline.remaining(), this::giveUp);
-    result.whenComplete((_, _) -> expiry.cancel());
+    result.whenComplete((_, _) -> {
+      expiry.cancel();
+      cancelCalls();
+    });
     advance();
   }
 
@@ -111,18 +117,18 @@ abstract class Delivery<T> {
   }
 
   private boolean hasMoved(Part part) {
-    Route route = mirror.route(part.target.regionId());
+    Route route = links.mirror().route(part.target.regionId());
     return route == null || route.epoch() > part.target.epoch();
   }
 
   boolean isStillAt(NodeIdentity node, Part part) {
-    Route route = mirror.route(part.target.regionId());
+    Route route = links.mirror().route(part.target.regionId());
     return route != null && route.epoch() == part.target.epoch() && node.equals(route.owner());
   }
 
   private void assign(Part part, Map<NodeIdentity, Call> calls) {
     Target planned = part.target;
-    Route route = mirror.route(planned.regionId());
+    Route route = links.mirror().route(planned.regionId());
     if (route == null) {
       settleAsStale(part);
     } else if (route.owner() == null) {
@@ -132,6 +138,22 @@ abstract class Delivery<T> {
           new Target(route.regionId(), route.epoch(), planned.tableId(), planned.version());
       part.call = calls.computeIfAbsent(route.owner(), Call::new);
       part.call.parts.add(part);
+    }
+  }
+
+  /** Tells the nodes that still work on the request to stop. */
+  private void cancelCalls() {
+    for (Part part : parts) {
+      if (!part.settled && part.call != null) {
+        cancel(part.call);
+      }
+    }
+  }
+
+  void cancel(Call call) {
+    call.parts.forEach(part -> part.call = call.equals(part.call) ? null : part.call);
+    if (call.reply != null) {
+      call.reply.cancel(false);
     }
   }
 
@@ -156,8 +178,8 @@ abstract class Delivery<T> {
   }
 
   /** Makes the next pause a long one, since asking an overloaded node again adds to its load. */
-  void backOff() {
-    nextPause = OVERLOAD_PAUSE;
+  void backOff(Duration pause) {
+    nextPause = pause;
     resting = true;
   }
 
@@ -176,7 +198,11 @@ abstract class Delivery<T> {
   void giveUp() {
     for (Part part : parts) {
       if (!part.settled) {
-        String cause = part.call == null ? obstacle : part.call.node.name() + " has not answered";
+        String cause =
+            part.call == null
+                ? obstacle
+                : part.call.node.name()
+                    + (part.call.sent ? " has not answered" : " is behind with its work");
         String message = "region " + part.target.regionId() + " is unavailable: " + cause;
         result.completeExceptionally(new TallowException(ErrorCode.UNAVAILABLE, message));
         return;

@@ -1,11 +1,11 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -18,18 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a request that is safe to repeat, such as a scan. A node answers for all of its regions
- * or for none. The result is empty if the table or its regions have changed. However it ends, the
- * nodes that still work on it are told to stop.
+ * or for none. The result is empty if the table or its regions have changed.
  */
 final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
+
+  private static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(1);
 
   /** Makes the request to one node. */
   interface Question<R> {
     StorageRequest<R> about(List<Target> targets, boolean othersHaveAnswered);
   }
 
-  private final Network network;
   private final Errand errand;
   private final Question<R> request;
   private final Function<R, Outcome> outcomeOf;
@@ -37,14 +37,12 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   private Loop.Timer nextCheck = () -> {};
 
   ReadDelivery(
-      CatalogMirror mirror,
-      Network network,
+      Links links,
       List<Part> parts,
       Question<R> request,
       Function<R, Outcome> outcomeOf,
       Errand errand) {
-    super(mirror, parts, errand.deadline());
-    this.network = network;
+    super(links, parts, errand.deadline());
     this.errand = errand;
     this.request = request;
     this.outcomeOf = outcomeOf;
@@ -53,17 +51,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   @Override
   void start() {
     nextCheck = deadline.loop().schedule(errand.patience().remaining(), this::giveUpIfBlocked);
-    errand
-        .job()
-        .failOnStop(result)
-        .whenComplete((_, _) -> {
-          nextCheck.cancel();
-          for (Part part : parts) {
-            if (!part.settled && part.call != null) {
-              cancel(part.call);
-            }
-          }
-        });
+    errand.job().failOnStop(result).whenComplete((_, _) -> nextCheck.cancel());
     super.start();
   }
 
@@ -77,22 +65,42 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   }
 
   private boolean isBlocked(Part part) {
-    return !part.settled && (part.call == null || network.isUnreachable(part.call.node.address()));
+    return !part.settled
+        && (part.call == null
+            || !part.call.sent
+            || links.network().isUnreachable(part.call.node.address()));
   }
 
   @Override
   void send(Call call) {
+    StorageRequest<R> asked = request.about(call.targets(), !replies.isEmpty());
     CompletableFuture<R> reply =
-        network.call(
-            call.node.address(),
-            request.about(call.targets(), !replies.isEmpty()),
-            deadline.remaining());
+        asked instanceof StorageRequest.Scan
+            ? links
+                .credit()
+                .call(
+                    call.node,
+                    errand.job(),
+                    asked.bulk() ? Kind.WIDE_QUERY : Kind.QUERY,
+                    0,
+                    errand.patience(),
+                    () -> ask(call, asked))
+            : ask(call, asked);
     call.reply = reply;
+    reply.whenComplete((value, failure) -> answered(call, value, failure));
+  }
+
+  private CompletableFuture<R> ask(Call call, StorageRequest<R> asked) {
+    call.sent = true;
+    CompletableFuture<R> reply =
+        links.network().call(call.node.address(), asked, deadline.remaining());
     var observer = errand.observer().sent(call.node);
+    CompletableFuture<R> observed = new CompletableFuture<>();
     reply.whenComplete((value, failure) -> {
       observer.accept(value, failure);
-      answered(call, value, failure);
+      var _ = failure == null ? observed.complete(value) : observed.completeExceptionally(failure);
     });
+    return Network.passCancel(observed, reply);
   }
 
   private void answered(Call call, @Nullable R reply, @Nullable Throwable failure) {
@@ -113,12 +121,12 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
     boolean overloaded = error.code() == ErrorCode.OVERLOADED;
     // A node that is overloaded is asked again only while it would have time to answer.
     boolean late = errand.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
-    if (!error.code().isTemporary() || (overloaded && late)) {
+    if (!error.code().isTemporary() || (overloaded && late && call.sent)) {
       result.completeExceptionally(error);
       return;
     }
     if (overloaded) {
-      backOff();
+      backOff(OVERLOAD_PAUSE);
     }
     refused(call, error.getMessage());
   }
@@ -133,7 +141,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       case STALE_SCHEMA -> result.complete(Optional.empty());
       case NOT_SERVING, UNKNOWN -> refused(call, "its owner is not serving it");
       case BUSY -> {
-        backOff();
+        backOff(OVERLOAD_PAUSE);
         refused(call, "its owner is overloaded, or waits for a coordinator");
       }
     }
@@ -151,13 +159,6 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   void abandon(Call call, Part moved) {
     if (call.parts.stream().noneMatch(part -> isStillAt(call.node, part))) {
       cancel(call);
-    }
-  }
-
-  private void cancel(Call call) {
-    call.parts.forEach(part -> part.call = null);
-    if (call.reply != null) {
-      call.reply.cancel(false);
     }
   }
 

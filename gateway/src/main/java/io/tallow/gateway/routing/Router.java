@@ -42,6 +42,9 @@ public final class Router {
   /** How long a request waits for a region or a coordinator. Collectors time out after 5 s. */
   public static final Duration PATIENCE = Duration.ofMillis(3500);
 
+  /** Work is not begun with less of its patience left, since it might be done in vain. */
+  static final Duration TIME_TO_FINISH = Duration.ofSeconds(1);
+
   private static final String STILL_CHANGING =
       "the schema change has not finished yet: system.procedures shows what it waits for, unless no"
           + " coordinator can be reached";
@@ -52,6 +55,7 @@ public final class Router {
   private final CoordinatorClient coordinator;
   private final CatalogMirror mirror;
 
+  private final Links links;
   private final Presence presence;
   private final Fitness fitness;
   private final WitnessedClock clock;
@@ -64,6 +68,7 @@ public final class Router {
     this.self = self;
     coordinator = new CoordinatorClient(loop, network, coordinators);
     mirror = new CatalogMirror(loop, coordinator);
+    links = new Links(mirror, network, new Credit(loop), new OwnerClocks());
     clock = new WitnessedClock(loop);
     fitness = new Fitness(loop, network, self, mirror);
 
@@ -132,7 +137,7 @@ public final class Router {
 
   /** Stores batches. It fails with UNAVAILABLE at the deadline, when any may yet be stored. */
   public CompletableFuture<Delivered> write(Job job, List<RegionBatch> batches, Deadline deadline) {
-    return run(new WriteDelivery(mirror, network, job, batches, deadline));
+    return run(new WriteDelivery(links, job, batches, deadline));
   }
 
   /**
@@ -208,7 +213,7 @@ public final class Router {
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
     }
-    return run(new ReadDelivery<>(mirror, network, parts, request, outcomeOf, errand));
+    return run(new ReadDelivery<>(links, parts, request, outcomeOf, errand));
   }
 
   private <T> CompletableFuture<T> run(Delivery<T> delivery) {

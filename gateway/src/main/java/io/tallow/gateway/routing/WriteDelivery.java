@@ -1,20 +1,22 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.model.Backoff;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.Caller;
+import io.tallow.wire.Done;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.runtime.Network;
+import io.tallow.wire.fair.Window.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers row batches. One whose fate is unknown waits for a higher epoch (S9). */
@@ -22,8 +24,10 @@ final class WriteDelivery extends Delivery<Delivered> {
   /** The owner of a region that has gone usually still answers, which ends all doubt. */
   private static final Duration LAST_WORD = Duration.ofMillis(250);
 
-  private final CatalogMirror mirror;
-  private final Network network;
+  /** A region is mostly busy until its flush ends. */
+  private static final Backoff WHEN_BUSY =
+      Backoff.doubling(Duration.ofMillis(50), Duration.ofSeconds(1));
+
   private final Job job;
   private final List<RegionBatch> batches;
   private final List<Target> stored = new ArrayList<>();
@@ -31,16 +35,10 @@ final class WriteDelivery extends Delivery<Delivered> {
   private final BitSet inDoubt = new BitSet(0);
   private final BitSet awaitingLastWord = new BitSet(0);
 
-  WriteDelivery(
-      CatalogMirror mirror,
-      Network network,
-      Job job,
-      List<RegionBatch> batches,
-      Deadline deadline) {
-    super(mirror, partsOf(batches), deadline);
+  WriteDelivery(Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
+    super(links, partsOf(batches), deadline);
     this.job = job;
-    this.mirror = mirror;
-    this.network = network;
+
     this.batches = batches;
   }
 
@@ -52,28 +50,55 @@ final class WriteDelivery extends Delivery<Delivered> {
     return parts;
   }
 
+  /** A try that outlived its client could undo that client's next write (S9). */
+  @Override
+  void start() {
+    CompletableFuture<Done> wanted = job.failOnStop(new CompletableFuture<>());
+    wanted.whenComplete((_, failure) -> {
+      if (failure != null && job.isClosed()) {
+        result.completeExceptionally(failure);
+      }
+    });
+    result.whenComplete((_, _) -> wanted.complete(Done.DONE));
+    super.start();
+  }
+
   @Override
   void send(Call call) {
     List<Batch> content = new ArrayList<>(call.parts.size());
-    call.parts.forEach(
-        part -> content.add(new Batch(part.target, batches.get(part.position).rows())));
+    long bytes = 0;
+    for (Part part : call.parts) {
+      content.add(new Batch(part.target, batches.get(part.position).rows()));
+      bytes += content.getLast().rows().length;
+    }
+    CompletableFuture<Written> reply =
+        links
+            .credit()
+            .call(call.node, job, Kind.ofWrite(job), bytes, deadline, () -> ask(call, content));
+    call.reply = reply;
+    reply.whenComplete((written, failure) -> answered(call, written, failure));
+  }
+
+  private CompletableFuture<Written> ask(Call call, List<Batch> content) {
+    call.sent = true;
     int millis = (int) deadline.remaining().toMillis();
-    network
-        .call(
-            call.node.address(),
-            new Write(content, new Caller(job.tenant(), job.id(), millis, millis)),
-            deadline.remaining())
-        .whenComplete((written, failure) -> answered(call, written, failure));
+    Caller caller = new Caller(job.tenant(), job.id(), millis, millis);
+    Write write = new Write(content, caller, links.clocks().translate(call.node, deadline));
+    return links.network().call(call.node.address(), write, deadline.remaining());
   }
 
   private void answered(Call call, @Nullable Written written, @Nullable Throwable failure) {
+    if (written != null && written.clock() != null) {
+      links.clocks().heard(call.node, written.clock(), deadline.loop().nanoTime());
+    }
     Throwable cause = failure == null ? null : TallowException.unwrap(failure);
     if (cause instanceof TallowException error && !error.code().isTemporary()) {
       result.completeExceptionally(error);
       return;
     }
     boolean undelivered = cause instanceof CallFailure lost && !lost.mayBeDelivered();
-    Outcome withoutReply = undelivered ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
+    Outcome withoutReply =
+        !call.sent ? Outcome.BUSY : undelivered ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
     for (int i = 0; i < call.parts.size(); i++) {
       Part part = call.parts.get(i);
       // A late DONE must not end the write while its second try could still land (S9).
@@ -92,7 +117,10 @@ final class WriteDelivery extends Delivery<Delivered> {
       }
       case STALE_SCHEMA -> settleAsStale(part);
       case NOT_SERVING -> retry(part, "its owner is not serving it");
-      case BUSY -> retry(part, "its owner is overloaded, or waits for a coordinator");
+      case BUSY -> {
+        backOff(WHEN_BUSY.after(++part.busyAnswers));
+        retry(part, "its owner is overloaded, or waits for a coordinator");
+      }
       case UNKNOWN -> {} // It stays bound to this call until the epoch rises.
     }
   }
@@ -105,7 +133,7 @@ final class WriteDelivery extends Delivery<Delivered> {
 
   @Override
   void abandon(Call call, Part moved) {
-    if (mirror.route(moved.target.regionId()) != null) {
+    if (links.mirror().route(moved.target.regionId()) != null) {
       stopWaiting(moved);
     } else if (!awaitingLastWord.get(moved.position)) {
       awaitingLastWord.set(moved.position);

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterTest {
   private final SimulatedGateway cluster = new SimulatedGateway();
@@ -110,6 +112,18 @@ class WriterTest {
         .contains("line 3", "auto_create");
     assertThat(cluster.failureOf(cluster.send("absent", "m v=1")).code())
         .isEqualTo(ErrorCode.UNKNOWN_DATABASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fresh v=2 2", "m,label=new v=2 2", "m extra=2 2"})
+  void aLineThatWaitsForTheCoordinatorsHoldsNoOtherLineBack(String waiting) {
+    cluster.write("m v=0 0");
+    cluster.coordinatorMachine.pause();
+
+    var write = cluster.send("north", "m v=1 1\n" + waiting + "\nm v=3 3");
+
+    assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.owner.firstValues()).isEqualTo(Map.of(0L, 0.0, 1L, 1.0, 3L, 3.0));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
@@ -53,7 +54,12 @@ class StatementsTest {
             router,
             cluster.writer,
             new Authenticator(router.mirror(), null),
-            new Resources(new SharedLoop(loop), new SharedWorkers(loop, 1), memory, memory),
+            new Resources(
+                new Door(loop, 1),
+                new SharedLoop(loop),
+                new SharedWorkers(loop, 1),
+                memory,
+                memory),
             new Statements(router, new Latencies(router), Duration.ofDays(1)));
     cluster.write("m v=1 1");
     answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());

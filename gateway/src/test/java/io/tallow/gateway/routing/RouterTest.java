@@ -10,6 +10,8 @@ import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +36,29 @@ class RouterTest {
 
     assertThat(cluster.write("m v=1 1").regions()).hasSize(1);
     assertThat(cluster.owner.received).hasSize(3);
+  }
+
+  @Test
+  void aWriteLeavesABusyOwnerAlone() {
+    cluster.owner.answers.addAll(Collections.nCopies(100, Outcome.BUSY));
+
+    assertThat(cluster.failureOf(cluster.send("north", "m v=1 1")).code().httpStatus())
+        .isEqualTo(503);
+    assertThat(cluster.owner.received).hasSizeLessThan(10);
+  }
+
+  @Test
+  void anOwnerThatIsStuckGetsNoMoreThanItsCredit() {
+    cluster.owner.gate = new CompletableFuture<>();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      writes.add(cluster.send("north", "m v=1 " + i));
+    }
+
+    cluster.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.owner.received).hasSize(32);
+    assertThat(writes).allMatch(write -> cluster.failureOf(write).code().httpStatus() == 503);
   }
 
   @Test

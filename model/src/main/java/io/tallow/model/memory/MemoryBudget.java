@@ -22,6 +22,9 @@ public final class MemoryBudget {
 
   private static final int ALL_SMALL = 32;
 
+  /** As a share of the capacity: what work that can wait leaves to work that cannot. */
+  private static final int KEPT_BY_WAITERS = 16;
+
   private final String what;
   private final long capacity;
   private final ErrorCode pastLargest;
@@ -70,7 +73,13 @@ public final class MemoryBudget {
     return heldByTenant.getOrDefault(tenant, 0L);
   }
 
-  private TallowException full() {
+  /** Why work fails that outlives its request. */
+  public static TallowException ended() {
+    return new TallowException(ErrorCode.CANCELLED, "the request has ended");
+  }
+
+  /** The refusal of work that has found no room. */
+  public TallowException full() {
     return new TallowException(ErrorCode.OVERLOADED, "other requests hold " + what);
   }
 
@@ -177,8 +186,9 @@ public final class MemoryBudget {
     private boolean tryGrant(long bytes, boolean isLoan) {
       check();
       boolean fitsOnceRepaid = bytes > largest() - amount && bytes <= largest() - amount + borrowed;
-      // Work that can wait leaves room for the work of its tenant that cannot.
-      boolean granted = !fitsOnceRepaid && tryTake(bytes, bytes / 2);
+
+      boolean granted =
+          !fitsOnceRepaid && tryTake(bytes, Math.max(bytes / 2, capacity / KEPT_BY_WAITERS));
       borrowed += granted && isLoan ? bytes : 0;
       return granted;
     }
@@ -262,7 +272,7 @@ public final class MemoryBudget {
 
     @Override
     public void close() {
-      stop(new TallowException(ErrorCode.CANCELLED, "the request has ended"));
+      stop(ended());
       release(Long.MAX_VALUE);
     }
   }

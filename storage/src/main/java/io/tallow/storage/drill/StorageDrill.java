@@ -133,8 +133,7 @@ public final class StorageDrill {
 
   private CompletableFuture<?> use(Target target, byte[] batch) {
     ScanPlan plan = plans.get((int) (target.regionId() % plans.size()));
-    return ask(new StorageRequest.Write(
-            List.of(new StorageRequest.Batch(target, batch)), Caller.NONE))
+    return ask(new StorageRequest.Write(List.of(new StorageRequest.Batch(target, batch))))
         .thenCompose(_ -> ask(new StorageRequest.Scan(List.of(target), plan, Caller.NONE, false)))
         .thenAccept(scanned -> answers += scanned.outcome() == Outcome.DONE ? 1 : 0);
   }

@@ -1,7 +1,5 @@
 package io.tallow.wire.fair;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,24 +15,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides who gets a resource next. It is thread-safe.
+ * Decides who gets a thread next. It refuses nobody, since work is admitted before it gets here. It
+ * is thread-safe.
  *
  * <ul>
  *   <li>The tenant that has lately used least goes first, and none holds more than is left free.
  *   <li>A tenant's requests are ranked by what each has used, and the ranks share its turns evenly.
  *       So a small request never waits for a large one to end, and large ones are not starved.
  *   <li>Within a rank the oldest request goes first, so that some finish when not all can.
- *   <li>A request that has waited too long is stopped.
  * </ul>
  */
 final class FairQueue {
   /** Requests that have used less are all small. Each rank above spans a factor of four. */
   private static final long SMALL_NANOS = Duration.ofMillis(1).toNanos();
-
-  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** A large request may wait for about five of its like to pass through its rank. */
-  private static final int WAIT_PER_USE = 16;
 
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(50);
 
@@ -48,12 +41,11 @@ final class FairQueue {
     private final Tenant tenant;
     private final Rank rank;
     private final long number = turns++;
-    private final long since = loop.nanoTime();
-    private long amount;
 
-    private Turn(Job job, long amount, Consumer<Turn> use) {
+    private int amount = 1;
+
+    private Turn(Job job, Consumer<Turn> use) {
       this.job = job;
-      this.amount = amount;
       this.use = use;
       this.tenant = tenants.computeIfAbsent(job.tenant(), _ -> new Tenant(floor));
       this.rank = tenant.ranks.computeIfAbsent(rankOf(job), _ -> new Rank(tenant.floor));
@@ -70,11 +62,6 @@ final class FairQueue {
           tenants.remove(job.tenant());
         }
       }
-    }
-
-    private boolean hasWaited(double shareOfLimit) {
-      long limit = LONGEST_WAIT_NANOS + WAIT_PER_USE * job.usedNanos();
-      return job.canBeShed() && (double) (loop.nanoTime() - since) > shareOfLimit * (double) limit;
     }
   }
 
@@ -111,7 +98,7 @@ final class FairQueue {
   }
 
   private final Loop loop;
-  private final TallowException overloaded;
+
   private final Runnable dispatch;
   private final Map<String, Tenant> tenants = new HashMap<>();
   private final Set<Tenant> contenders = new LinkedHashSet<>();
@@ -124,28 +111,17 @@ final class FairQueue {
   /**
    * Makes a queue.
    *
-   * @param shortage tells a request that is shed what it waited for
    * @param dispatch polls this queue. It is run on the loop now and then, while turns wait.
    */
-  FairQueue(Loop loop, long capacity, String shortage, Runnable dispatch) {
+  FairQueue(Loop loop, long capacity, Runnable dispatch) {
     this.loop = loop;
     this.free = capacity;
-    this.overloaded = new TallowException(ErrorCode.OVERLOADED, shortage);
+
     this.dispatch = dispatch;
   }
 
-  /** Throws OVERLOADED if the request would most likely only wait to be shed. */
-  synchronized void admit(Job job) {
-    Tenant tenant = tenants.get(job.tenant());
-    Rank rank = tenant == null ? null : tenant.ranks.get(rankOf(job));
-    Turn oldest = rank == null ? null : rank.waiting.peek();
-    if (oldest != null && oldest.hasWaited(0.25)) {
-      throw overloaded;
-    }
-  }
-
-  synchronized void add(Job job, long amount, Consumer<Turn> use) {
-    Turn turn = new Turn(job, amount, use);
+  synchronized void add(Job job, Consumer<Turn> use) {
+    Turn turn = new Turn(job, use);
     turn.tenant.turns++;
     turn.tenant.used = Math.max(turn.tenant.used, floor);
     turn.rank.used = Math.max(turn.rank.used, turn.tenant.floor);
@@ -206,7 +182,7 @@ final class FairQueue {
   private void sweep() {
     synchronized (this) {
       for (Tenant tenant : contenders) {
-        tenant.ranks.values().forEach(rank -> rank.waiting.removeIf(this::shed));
+        tenant.ranks.values().forEach(rank -> rank.waiting.removeIf(this::unwindIfStopped));
       }
       contenders.removeIf(tenant -> tenant.next() == null);
       sweeping = false;
@@ -215,10 +191,7 @@ final class FairQueue {
     dispatch.run();
   }
 
-  private boolean shed(Turn turn) {
-    if (turn.hasWaited(1)) {
-      turn.job.stop(overloaded);
-    }
+  private boolean unwindIfStopped(Turn turn) {
     if (!turn.job.isStopped()) {
       return false;
     }

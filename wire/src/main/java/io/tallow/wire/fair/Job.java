@@ -30,6 +30,8 @@ public final class Job {
   private final List<CompletableFuture<?>> pending = new ArrayList<>(0);
   private volatile boolean awaited;
   private long receivedBytes;
+  private long heldUpNanos;
+  private boolean closed;
 
   /** {@code id} is the same on every node that works for the request. */
   public Job(Loop loop, String tenant, long id, MemoryBudget budget) {
@@ -40,7 +42,7 @@ public final class Job {
     this.arrival = loop.nanoTime();
   }
 
-  /** A node's own work, such as flushes. It takes turns like a tenant, and is never shed. */
+  /** A node's own work, such as flushes. It takes turns like a tenant. */
   public static Job upkeep(Loop loop) {
     return unmetered(loop, UPKEEP);
   }
@@ -87,8 +89,18 @@ public final class Job {
     usedNanos.addAndGet(nanos);
   }
 
-  boolean canBeShed() {
-    return !tenant.equals(UPKEEP);
+  /** Notes a wait for admission, which comes off the time that the client is kept waiting later. */
+  public void heldUp(long nanos) {
+    heldUpNanos += nanos;
+  }
+
+  public long heldUpNanos() {
+    return heldUpNanos;
+  }
+
+  /** The client has had an answer, so its next wait starts afresh. */
+  public void answered() {
+    heldUpNanos = 0;
   }
 
   /** Ends the request's work. The first reason counts. Any thread may call it. */
@@ -103,8 +115,14 @@ public final class Job {
 
   /** Stops whatever is left of the work, and gives its memory back. */
   public void close() {
-    stop(new TallowException(ErrorCode.CANCELLED, "the request has ended"));
+    closed = true;
+    stop(MemoryBudget.ended());
     memory.close();
+  }
+
+  /** Whether nobody is left to hear how the request ends. */
+  public boolean isClosed() {
+    return closed;
   }
 
   /** Why the request was stopped, or null if it was not. */

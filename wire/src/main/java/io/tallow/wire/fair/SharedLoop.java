@@ -29,13 +29,8 @@ public final class SharedLoop {
 
   public SharedLoop(Loop loop) {
     this.loop = loop;
-    this.queue = new FairQueue(loop, 1, "the node is short of processor time", this::dispatch);
+    this.queue = new FairQueue(loop, 1, this::dispatch);
     this.lastEnd = loop.nanoTime();
-  }
-
-  /** Throws OVERLOADED if the tenant's requests of this size have long been waiting. */
-  public void admit(Job job) {
-    queue.admit(job);
   }
 
   /** Whether a task would run at once. */
@@ -46,7 +41,7 @@ public final class SharedLoop {
   /** Every task is run, also once the request is stopped: it should then check, and end. */
   public Executor of(Job job) {
     return task -> {
-      queue.add(job, 1, turn -> run(turn, task));
+      queue.add(job, turn -> run(turn, task));
       if (isFree()) {
         creditOtherWork(0);
         dispatch();

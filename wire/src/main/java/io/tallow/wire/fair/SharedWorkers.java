@@ -12,14 +12,13 @@ public final class SharedWorkers {
   /** There are two places a core, since a tenant gets half of them at most. */
   public SharedWorkers(Loop loop, int cores) {
     this.loop = loop;
-    this.queue =
-        new FairQueue(loop, 2L * cores, "the node is short of processor time", this::dispatch);
+    this.queue = new FairQueue(loop, 2L * cores, this::dispatch);
   }
 
   /** Every task is run, also once the request is stopped: it should then check, and end. */
   public Executor of(Job job) {
     return task -> {
-      queue.add(job, 1, turn -> run(turn, task));
+      queue.add(job, turn -> run(turn, task));
       dispatch();
     };
   }

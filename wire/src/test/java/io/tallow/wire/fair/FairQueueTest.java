@@ -1,11 +1,7 @@
 package io.tallow.wire.fair;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.wire.fair.FairQueue.Turn;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.runtime.Loop;
@@ -25,7 +21,7 @@ class FairQueueTest {
 
   private final World world = new World(1);
   private final Loop loop = world.machine("node").boot().loop();
-  private final FairQueue queue = new FairQueue(loop, 1, "busy", () -> {});
+  private final FairQueue queue = new FairQueue(loop, 1, () -> {});
   private long served;
 
   @Test
@@ -55,7 +51,7 @@ class FairQueueTest {
     }
     serve(500);
     Job small = job("north");
-    queue.add(small, 1, turn -> turn.end(1));
+    queue.add(small, turn -> turn.end(1));
     assertThat(queue.poll().job).isSameAs(small);
   }
 
@@ -65,7 +61,7 @@ class FairQueueTest {
     large.use(100 * MILLI);
     keepBusy(large, MILLI);
     for (int i = 0; i < 100; i++) {
-      queue.add(job("north"), 1, turn -> turn.end(MILLI));
+      queue.add(job("north"), turn -> turn.end(MILLI));
     }
     serve(100);
     assertThat(large.usedNanos()).isBetween(145 * MILLI, 155 * MILLI);
@@ -86,56 +82,32 @@ class FairQueueTest {
 
   @Test
   void aTenantLeavesRoomForANewcomer() {
-    var wide = new FairQueue(loop, 8, "busy", () -> {});
+    var wide = new FairQueue(loop, 8, () -> {});
     for (int i = 0; i < 20; i++) {
-      wide.add(job("flood"), 1, _ -> {});
+      wide.add(job("flood"), _ -> {});
     }
     assertThat(Stream.generate(wide::poll).takeWhile(Objects::nonNull)).hasSize(4);
-    wide.add(job("newcomer"), 1, _ -> {});
+    wide.add(job("newcomer"), _ -> {});
     assertThat(wide.poll().job.tenant()).isEqualTo("newcomer");
   }
 
   @Test
-  void workIsShedByHowLongItHasWaitedButUpkeepNever() {
-    queue.add(job("holder"), 1, _ -> {});
+  void workWaitsForAsLongAsItIsWanted() {
+    queue.add(job("holder"), _ -> {});
     var _ = queue.poll();
     Job waiter = job("north");
     Job flush = Job.upkeep(loop);
-    queue.add(waiter, 1, _ -> {});
-    queue.add(flush, 1, _ -> {});
+    queue.add(waiter, _ -> {});
+    queue.add(flush, _ -> {});
     assertThat(queue.poll()).isNull();
-    queue.admit(job("north"));
-    world.runFor(Duration.ofSeconds(1));
-    assertThatThrownBy(() -> queue.admit(job("north"))).hasMessage("busy");
-    queue.admit(job("south"));
-    assertThat(waiter.isStopped()).isFalse();
+
     world.runFor(Duration.ofSeconds(10));
-    assertThat(waiter.reason().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(waiter.isStopped()).isFalse();
+    waiter.close();
+    world.runFor(Duration.ofMillis(100));
+
     assertThat(queue.poll().job).as("it gets a turn to let go of what it holds").isSameAs(waiter);
     assertThat(flush.isStopped()).isFalse();
-  }
-
-  @Test
-  void writesThatHangMakeRoomInTheWindow() {
-    var window = new SharedWindow(loop, 2);
-    window.run(write("north", 1 << 20), CompletableFuture::new);
-    var next = window.run(write("north", 1 << 20), () -> completedFuture("stored"));
-    assertThat(window.run(write("south", 100), () -> completedFuture("stored"))).isCompleted();
-    world.runFor(Duration.ofMillis(400));
-    assertThat(next).isNotDone();
-    world.runFor(Duration.ofMillis(200));
-    assertThat(next).isCompletedWithValue("stored");
-  }
-
-  @Test
-  void aStoppedWriteLeavesTheWindowWithoutStarting() {
-    var window = new SharedWindow(loop, 2);
-    window.run(write("north", 1 << 20), CompletableFuture::new);
-    Job job = write("north", 1 << 20);
-    var write = window.run(job, () -> completedFuture("stored"));
-    job.close();
-    world.runFor(Duration.ofMillis(100));
-    assertThat(TallowException.of(write.exceptionNow()).code()).isEqualTo(ErrorCode.CANCELLED);
   }
 
   @Test
@@ -163,17 +135,10 @@ class FairQueueTest {
     return Job.unmetered(loop, tenant);
   }
 
-  private Job write(String tenant, int bytes) {
-    Job job = job(tenant);
-    job.received(bytes);
-    return job;
-  }
-
   /** The job asks for another turn during each, as a scan does. */
   private void keepBusy(Job job, long cost) {
     queue.add(
         job,
-        1,
         turn -> {
           job.use(cost);
           served += cost;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
-import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
@@ -189,8 +188,7 @@ class PeerNetworkTest {
   private CompletableFuture<StorageRequest.Written> write(int value) {
     var batch =
         new StorageRequest.Batch(new StorageRequest.Target(1, 1, 1, 1), new byte[] {(byte) value});
-    return network.call(
-        target.address(), new StorageRequest.Write(List.of(batch), Caller.NONE), LIMIT);
+    return network.call(target.address(), new StorageRequest.Write(List.of(batch)), LIMIT);
   }
 
   private void callAllFor(Duration time) {

@@ -1,0 +1,80 @@
+package io.tallow.gateway.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.routing.Door;
+import io.tallow.wire.Done;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window.Kind;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement's way through the door. It enters as a small query, before it is parsed, and
+ * changes lanes if it turns out to be wide. Its later pages are not held back.
+ */
+final class Admission {
+  /** A scan of more regions keeps many nodes busy at once. */
+  private static final int MOST_REGIONS_OF_SMALL = 8;
+
+  private final Door door;
+  private final Job job;
+  private Door.@Nullable Pass pass;
+  private @Nullable CompletableFuture<?> widened;
+  private boolean entered;
+  private boolean scanned;
+  private boolean ended;
+
+  Admission(Door door, Job job) {
+    this.door = door;
+    this.job = job;
+  }
+
+  CompletableFuture<?> enter() {
+    if (entered) {
+      return completedFuture(Done.DONE);
+    }
+    entered = true;
+    return admit(Kind.QUERY);
+  }
+
+  <T> CompletableFuture<T> scan(int regions, Supplier<CompletableFuture<T>> scan) {
+    scanned = true;
+    if (regions <= MOST_REGIONS_OF_SMALL || !entered || ended) {
+      return scan.get();
+    }
+    if (widened == null) {
+      leave();
+      widened = admit(Kind.WIDE_QUERY);
+    }
+    return widened.thenCompose(_ -> scan.get());
+  }
+
+  /** The statement has its first page, or has failed. */
+  void end() {
+    ended = true;
+    job.answered();
+    if (pass != null && scanned && !job.isStopped()) {
+      pass.finish();
+    }
+    leave();
+  }
+
+  /** The statement goes on to wait for something that says nothing about the load. */
+  void leave() {
+    if (pass != null) {
+      pass.leave();
+    }
+  }
+
+  private CompletableFuture<?> admit(Kind kind) {
+    return door.admit(job, kind)
+        .thenAccept(admitted -> {
+          pass = admitted;
+          if (ended) {
+            leave();
+          }
+        });
+  }
+}

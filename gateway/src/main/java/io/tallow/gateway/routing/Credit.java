@@ -1,0 +1,50 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window;
+import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What a gateway may have under way at each storage node. Credit returns when a call ends, and a
+ * call that has none waits. So a node that is stuck or slow gets a bounded amount of work.
+ */
+final class Credit {
+  private static final long BYTES = 16 << 20;
+
+  /** A call counts as at least this much, so one tenant has at most 32 of a kind at a node. */
+  private static final long LEAST_BYTES = BYTES / 64;
+
+  /** A larger write counts as this much, so that several can be worked on at once. */
+  private static final long MOST_BYTES = BYTES / 8;
+
+  private final Loop loop;
+  private final Map<String, Window> byNode = new HashMap<>();
+
+  Credit(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Fails with OVERLOADED if there was no credit while the call could still end in time. */
+  <R> CompletableFuture<R> call(
+      NodeIdentity node,
+      Job job,
+      Kind kind,
+      long bytes,
+      Deadline patience,
+      Supplier<CompletableFuture<R>> call) {
+    Window window =
+        byNode.computeIfAbsent(
+            node.name(), name -> new Window(loop, BYTES, name + " is behind with its work"));
+    Duration left = patience.remaining();
+    Duration longestWait =
+        left.minusNanos(Math.min(left.toNanos() / 2, Router.TIME_TO_FINISH.toNanos()));
+    return window.run(job, kind, Math.clamp(bytes, LEAST_BYTES, MOST_BYTES), longestWait, call);
+  }
+}

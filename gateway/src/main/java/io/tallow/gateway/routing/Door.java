@@ -1,0 +1,259 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.wire.Metric;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window;
+import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The one place where a request is admitted, or refused for overload. It keeps so few requests
+ * inside the cluster that they stay quick, and finds that number as TCP finds its window.
+ *
+ * <p>Live writes and small queries share one lane, and only their delay is measured. Backlogs and
+ * wide queries have a lane each, which narrows whenever live requests are late. Use it on its loop.
+ */
+public final class Door {
+  /** A request that is admitted at the last moment still has a second of its patience left. */
+  public static final Duration LONGEST_WAIT = Router.PATIENCE.minus(Router.TIME_TO_FINISH);
+
+  /** A request is late if it takes this much longer than the quickest of its kind. */
+  private static final long DELAY_NANOS = Duration.ofMillis(40).toNanos();
+
+  /**
+   * A live request that takes longer is stuck or large, and says nothing about the others, so it
+   * makes room for them. {@link Credit} bounds how many such requests a node gets.
+   */
+  private static final long LIVE_STAY_NANOS = 6 * DELAY_NANOS;
+
+  private static final long BULK_STAY_NANOS = Router.TIME_TO_FINISH.toNanos();
+
+  private static final int LEAST_LIVE = 8;
+  private static final int MOST_LIVE = 1024;
+
+  /**
+   * One tenant gets half. Under this limit, a bulk lane keeps its places and rests between uses.
+   */
+  private static final int BULK_PLACES = 2;
+
+  private static final double LEAST_BULK = 0.5;
+
+  /** Bulk work gives way once this share of the last few dozen live requests was late. */
+  private static final double TOLERATED_LATE_SHARE = 0.1;
+
+  private static final int RECENT_REQUESTS = 32;
+
+  private final Loop loop;
+  private final Lane live;
+  private final Lane backlogs;
+  private final Lane wideQueries;
+  private final Quickest quickestWrite = new Quickest();
+  private final Quickest quickestQuery = new Quickest();
+  private double lateShare;
+  private long strainedUntil;
+  private long lastTimelyEntry;
+
+  /** With nothing else to do, each core can parse one backlog while another is being stored. */
+  public Door(Loop loop, int cores) {
+    this.loop = loop;
+    int mostBulk = 2 * BULK_PLACES * cores;
+    live = new Lane("live", LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
+    backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    strainedUntil = loop.nanoTime();
+    lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
+  }
+
+  /** Fails with OVERLOADED after a long wait. The wait counts as {@link Job#heldUp}. */
+  public CompletableFuture<Pass> admit(Job job, Kind kind) {
+    Lane lane =
+        switch (kind) {
+          case WRITE, QUERY -> live;
+          case BACKLOG -> backlogs;
+          case WIDE_QUERY -> wideQueries;
+        };
+    return lane.admit(job, kind);
+  }
+
+  public List<Metric> metrics() {
+    return Stream.of(live, backlogs, wideQueries).flatMap(Lane::metrics).toList();
+  }
+
+  /** An admitted request's place. Only the first call of either method counts. */
+  public final class Pass {
+    private final Lane lane;
+    private final Kind kind;
+    private final Window.Place place;
+    private final long waitedNanos;
+    private final long enteredAt = loop.nanoTime();
+    private boolean ended;
+
+    private Pass(Lane lane, Kind kind, Window.Place place, long askedAt) {
+      this.lane = lane;
+      this.kind = kind;
+      this.place = place;
+      this.waitedNanos = enteredAt - askedAt;
+    }
+
+    /** The storage nodes have done its work, so its time tells how busy the cluster is. */
+    public void finish() {
+      if (!ended) {
+        ended = true;
+        long took = loop.nanoTime() - enteredAt;
+        if (lane.equals(live)) {
+          finishLive(took);
+        } else {
+          finishBulk(took);
+        }
+      }
+    }
+
+    /** It has failed, or goes on with something that the door does not measure. */
+    public void leave() {
+      if (!ended) {
+        ended = true;
+        release();
+      }
+    }
+
+    private void finishLive(long took) {
+      long delay = took - (kind == Kind.WRITE ? quickestWrite : quickestQuery).after(took);
+      lateShare += ((waitedNanos + delay > DELAY_NANOS ? 1 : 0) - lateShare) / RECENT_REQUESTS;
+      if (lateShare > TOLERATED_LATE_SHARE) {
+        strainedUntil = loop.nanoTime() + LIVE_STAY_NANOS;
+      }
+      // These balance when two in three are late, so one slow node does not close the door.
+      if (delay > DELAY_NANOS) {
+        live.setLimit(live.limit - 1);
+      } else {
+        lastTimelyEntry = enteredAt;
+        live.setLimit(live.limit + (place.hasWaited() ? 2 : 0));
+      }
+      release();
+    }
+
+    private void finishBulk(long took) {
+      long now = loop.nanoTime();
+      if (strainedUntil - now > 0 || live.window.hasWaiters()) {
+        lane.setLimit(lane.limit * 0.75);
+      } else if (place.hasWaited() || lane.limit < BULK_PLACES) {
+        // Beside live requests it widens by a place a second, since they pay for any overshoot.
+        boolean alone = now - lastTimelyEntry > BULK_STAY_NANOS;
+        lane.setLimit(
+            lane.limit
+                + (alone ? 1 : Math.min(1, (double) (now - lane.changedAt) / BULK_STAY_NANOS)));
+      }
+      if (lane.limit < BULK_PLACES && place.hasWaited()) {
+        long rest = (long) ((double) took * (BULK_PLACES / lane.limit - 1));
+        loop.schedule(Duration.ofNanos(rest), this::release);
+      } else {
+        release();
+      }
+    }
+
+    private void overstay() {
+      if (!ended && lane.equals(live)) {
+        ended = true;
+        // If a later one was on time, the trouble is this request's own.
+        live.setLimit(live.limit - (lastTimelyEntry - enteredAt > 0 ? 0 : 1));
+      }
+      release();
+    }
+
+    private void release() {
+      lane.inside.remove(this);
+      place.release();
+    }
+  }
+
+  private final class Lane {
+    final String name;
+    final Window window;
+    final long stayNanos;
+    final double least;
+    final double most;
+    final SequencedSet<Pass> inside = new LinkedHashSet<>();
+    double limit;
+    long changedAt = loop.nanoTime();
+    boolean watching;
+
+    Lane(String name, long stayNanos, double least, int first, double most) {
+      this.name = name;
+      this.window = new Window(loop, first, "the cluster is overloaded");
+      this.stayNanos = stayNanos;
+      this.least = least;
+      this.most = most;
+      this.limit = first;
+    }
+
+    CompletableFuture<Pass> admit(Job job, Kind kind) {
+      long askedAt = loop.nanoTime();
+      Duration longestWait = LONGEST_WAIT.minusNanos(job.heldUpNanos());
+      CompletableFuture<Pass> admitted =
+          window
+              .enter(job, kind, 1, longestWait)
+              .thenApply(place -> {
+                Pass pass = new Pass(this, kind, place, askedAt);
+                job.heldUp(pass.waitedNanos);
+                inside.add(pass);
+                return pass;
+              });
+      if (!watching) {
+        endOverstays();
+      }
+      return admitted;
+    }
+
+    /** Places matter only while someone waits, so a calm door sets no timer. */
+    void endOverstays() {
+      watching = true;
+      long now = loop.nanoTime();
+      while (!inside.isEmpty() && now - inside.getFirst().enteredAt >= stayNanos) {
+        inside.getFirst().overstay();
+      }
+      watching = window.hasWaiters();
+      if (watching) {
+        long oldest = inside.isEmpty() ? now : inside.getFirst().enteredAt;
+        loop.schedule(Duration.ofNanos(oldest + stayNanos - now), this::endOverstays);
+      }
+    }
+
+    void setLimit(double wanted) {
+      limit = Math.clamp(wanted, least, most);
+      changedAt = loop.nanoTime();
+      window.resize(Math.max(BULK_PLACES, (long) limit));
+    }
+
+    Stream<Metric> metrics() {
+      Map<String, String> lane = Map.of("lane", name);
+      return Stream.of(
+          new Metric("tallow_door_limit", "Requests that may be under way at once", lane, limit),
+          new Metric(
+              "tallow_door_waiting", "Requests that wait to be admitted", lane, window.waiters()));
+    }
+  }
+
+  /** What the network and the disks take for a request that meets no other. */
+  private final class Quickest {
+    private long nanos = Long.MAX_VALUE;
+
+    /**
+     * It rises only while the door is at its narrowest, or it would follow the door's own queue.
+     */
+    long after(long took) {
+      if (took < nanos) {
+        nanos = took;
+      } else if (live.limit <= LEAST_LIVE) {
+        nanos += Math.max(0, took - DELAY_NANOS / 2 - nanos) / RECENT_REQUESTS;
+      }
+      return nanos;
+    }
+  }
+}

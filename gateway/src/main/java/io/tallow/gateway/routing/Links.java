@@ -1,0 +1,7 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.wire.runtime.Network;
+
+/** What all deliveries of one gateway share. */
+record Links(CatalogMirror mirror, Network network, Credit credit, OwnerClocks clocks) {}

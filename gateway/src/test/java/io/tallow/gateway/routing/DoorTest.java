@@ -1,0 +1,150 @@
+package io.tallow.gateway.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A door before a cluster that serves requests in order, also those that nobody waits for. */
+class DoorTest {
+  private static final Duration SERVICE_TIME = Duration.ofMillis(5);
+  private static final long REFUSED = -1;
+
+  private final World world = new World(1);
+  private final Machine machine = world.machine("gateway");
+  private final Loop loop = machine.boot().loop();
+  private final Door door = new Door(loop, 2);
+  private long serverFreeAt;
+
+  @Test
+  void threeTimesTheCapacityStillGetsTheCapacity() {
+    var offered = offer(18_000, SERVICE_TIME.dividedBy(3), () -> write("greedy"));
+    long inTime = served(offered).filter(millis -> millis < Router.PATIENCE.toMillis()).count();
+
+    assertThat(inTime).isGreaterThan(5900);
+    assertThat(world.await(write("quiet"))).isBetween(0L, 100L);
+  }
+
+  @Test
+  void underOverloadTheQueriesThatAreAnsweredAreAnsweredQuickly() {
+    var offered =
+        offer(6000, SERVICE_TIME.dividedBy(3), () -> ask("greedy", Kind.QUERY, this::serve));
+
+    assertThat(served(offered).filter(millis -> millis < 100)).hasSizeGreaterThan(1900);
+  }
+
+  @Test
+  void aBurstIsAdmittedWhole() {
+    var offered = offer(500, Duration.ZERO, () -> write("sudden"));
+
+    assertThat(offered).allMatch(write -> world.await(write) != REFUSED);
+  }
+
+  @Test
+  void aPauseIsNotOverload() {
+    var offered = offer(40, Duration.ZERO, () -> write("north"));
+    machine.pause();
+    world.runFor(Duration.ofSeconds(1));
+    machine.resume();
+    offered.addAll(offer(100, Duration.ZERO, () -> write("north")));
+
+    assertThat(offered).allMatch(write -> world.await(write) != REFUSED);
+  }
+
+  @Test
+  void aDistantClusterIsNotTakenForABusyOne() {
+    Supplier<CompletableFuture<?>> distant = () -> loop.sleep(Duration.ofMillis(100));
+    var offered = offer(5000, Duration.ofMillis(1), () -> ask("north", Kind.WRITE, distant));
+
+    assertThat(offered.subList(3000, 5000)).allMatch(write -> world.await(write) / 50 == 2);
+  }
+
+  @Test
+  void requestsForAStuckNodeDoNotHoldUpTheOthers() {
+    var offered =
+        offer(
+            300,
+            SERVICE_TIME.multipliedBy(2),
+            () -> {
+              ask("north", Kind.WRITE, CompletableFuture::new);
+              return write("north");
+            });
+
+    assertThat(served(offered.subList(100, 300)).filter(millis -> millis < 100))
+        .hasSizeGreaterThan(195);
+  }
+
+  @Test
+  void backlogsGetWhatLiveRequestsLeave() {
+    int[] backlogs = new int[1];
+    for (int i = 0; i < 16; i++) {
+      keepSendingBacklog("tenant " + i, backlogs);
+    }
+    var live = offer(2000, SERVICE_TIME.multipliedBy(2), () -> write("north"));
+
+    assertThat(served(live).filter(millis -> millis < 100)).hasSizeGreaterThan(1950);
+    assertThat(backlogs[0]).as("of 500 that there is time for").isGreaterThan(250);
+  }
+
+  private void keepSendingBacklog(String tenant, int[] count) {
+    ask(tenant, Kind.BACKLOG, () -> serve(SERVICE_TIME.multipliedBy(4)))
+        .thenAccept(millis -> {
+          count[0] += millis == REFUSED ? 0 : 1;
+          keepSendingBacklog(tenant, count);
+        });
+  }
+
+  private List<CompletableFuture<Long>> offer(
+      int count, Duration gap, Supplier<CompletableFuture<Long>> request) {
+    List<CompletableFuture<Long>> offered = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      offered.add(request.get());
+      world.runFor(gap);
+    }
+    return offered;
+  }
+
+  private static Stream<Long> served(List<CompletableFuture<Long>> offered) {
+    return offered.stream().map(each -> each.getNow(REFUSED)).filter(millis -> millis != REFUSED);
+  }
+
+  private CompletableFuture<Long> write(String tenant) {
+    return ask(tenant, Kind.WRITE, this::serve);
+  }
+
+  /** Gives the milliseconds until the answer. */
+  private CompletableFuture<Long> ask(
+      String tenant, Kind kind, Supplier<CompletableFuture<?>> work) {
+    long start = loop.nanoTime();
+    return door.admit(Job.unmetered(loop, tenant), kind)
+        .thenCompose(pass -> work.get().thenRun(pass::finish))
+        .handle((_, failure) -> {
+          if (failure == null) {
+            return (loop.nanoTime() - start) / 1_000_000;
+          }
+          assertThat(TallowException.of(failure).code()).isEqualTo(ErrorCode.OVERLOADED);
+          return REFUSED;
+        });
+  }
+
+  private CompletableFuture<?> serve() {
+    return serve(SERVICE_TIME);
+  }
+
+  private CompletableFuture<?> serve(Duration cost) {
+    serverFreeAt = Math.max(serverFreeAt, loop.nanoTime()) + cost.toNanos();
+    return loop.sleep(Duration.ofNanos(serverFreeAt - loop.nanoTime()));
+  }
+}

@@ -1,0 +1,93 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.gateway.routing.Router;
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Role;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A try whose packets are held up must not undo a correction that its client makes later (S9). */
+final class HeldWriteTest {
+  private static final String DATABASE = "south";
+
+  private final Stage stage = new Stage(1);
+  private final TextClient client = new TextClient(stage.world, stage.cluster);
+  private final Machine first = stage.cluster.machines(Role.GATEWAY).getFirst();
+  private final Machine second = stage.cluster.machines(Role.GATEWAY).getLast();
+
+  @BeforeEach
+  void makeTable() {
+    stage.stopLoad();
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    assertThat(stage.await(write(second, job(second), 0)).status()).isEqualTo(204);
+    stage.world.links().allowRelays(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTryThatArrivesAfterItsDeadlineIsDropped(boolean hasHeardFromOwner) {
+    if (hasHeardFromOwner) {
+      stage.await(write(first, job(first), 0));
+    }
+    assertThat(stage.await(held(job(first), Duration.ofMillis(3800))).status()).isEqualTo(503);
+
+    correctAndCheck();
+  }
+
+  @Test
+  void aTryWhoseClientHasGoneIsDroppedWhileItWaits() {
+    stage.await(write(first, job(first), 0));
+    stage.cluster.machines(Role.DISK).forEach(Machine::pause);
+    for (int i = 0; i < 40; i++) {
+      write(first, job(first), 0);
+    }
+    Job job = job(first);
+    write(first, job, 1);
+    stage.world.runFor(Duration.ofMillis(100));
+    router(first).loop().execute(job::close);
+    stage.cluster.machines(Role.DISK).forEach(Machine::resume);
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(stored()).isZero();
+  }
+
+  private CompletableFuture<Answer> held(Job job, Duration delay) {
+    for (Machine owner : stage.cluster.machines(Role.STORAGE)) {
+      stage.world.links().impair(first.address(), owner.address(), delay, 0);
+    }
+    return write(first, job, 1);
+  }
+
+  private void correctAndCheck() {
+    assertThat(stage.await(write(second, job(second), 2)).status()).isEqualTo(204);
+    stage.world.links().repair();
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stored()).isEqualTo(2);
+  }
+
+  private long stored() {
+    return client.decide(DATABASE, "SELECT v FROM t").rows().integer(0, 0);
+  }
+
+  private Router router(Machine gateway) {
+    return stage.cluster.router(gateway);
+  }
+
+  private Job job(Machine gateway) {
+    return Job.unmetered(router(gateway).loop(), DATABASE);
+  }
+
+  private CompletableFuture<Answer> write(Machine gateway, Job job, int value) {
+    Router router = router(gateway);
+    return CompletableFuture.completedFuture("t v=" + value + "i 1")
+        .thenComposeAsync(line -> client.write(router, job, line), router.loop());
+  }
+}

@@ -1,0 +1,233 @@
+package io.tallow.wire.fair;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the work that is under way. The rest waits here, where waiting costs nothing.
+ *
+ * <p>Each tenant has one line for each kind of work. The lines take turns, and none holds more than
+ * is left free. Use it on its loop.
+ */
+public final class Window {
+  /** A line of queries that is this far behind serves its newest, since old ones get given up. */
+  private static final long LONG_LINE_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Requests of one kind cost about the same, so that a small one never waits for large ones. */
+  public enum Kind {
+    WRITE,
+    BACKLOG,
+    QUERY,
+    WIDE_QUERY;
+
+    /** A large farm's regular batch is smaller than this. */
+    private static final long BACKLOG_BYTES = 512 << 10;
+
+    public static Kind ofWrite(Job job) {
+      return job.receivedBytes() < BACKLOG_BYTES ? WRITE : BACKLOG;
+    }
+
+    boolean isQuery() {
+      return this == QUERY || this == WIDE_QUERY;
+    }
+  }
+
+  /** One request's part of the window. */
+  public final class Place {
+    private final Line line;
+    private final long amount;
+    private final long askedAt = loop.nanoTime();
+    private final CompletableFuture<Place> granted = new CompletableFuture<>();
+    private boolean waited;
+    private boolean taken;
+
+    private Place(Line line, long amount) {
+      this.line = line;
+      this.amount = amount;
+    }
+
+    /** Whether there was no room for it at first. */
+    public boolean hasWaited() {
+      return waited;
+    }
+
+    /** Calling it again does nothing. */
+    public void release() {
+      if (taken) {
+        taken = false;
+        held -= amount;
+        line.held -= amount;
+        forgetIfIdle(line);
+        dispatch();
+      }
+    }
+  }
+
+  private record LineName(String tenant, Kind kind) {}
+
+  private static final class Line {
+    final LineName name;
+    final SequencedSet<Place> waiting = new LinkedHashSet<>(0);
+    long held;
+
+    Line(LineName name) {
+      this.name = name;
+    }
+  }
+
+  private final Loop loop;
+  private final String shortage;
+  private final Map<LineName, Line> lines = new HashMap<>();
+
+  /** The lines in which someone waits, the next to be served first. */
+  private final SequencedSet<Line> round = new LinkedHashSet<>();
+
+  private long capacity;
+  private long held;
+  private boolean dispatching;
+
+  /** {@code shortage} tells a request that gave up what it waited for. */
+  public Window(Loop loop, long capacity, String shortage) {
+    this.loop = loop;
+    this.capacity = capacity;
+    this.shortage = shortage;
+  }
+
+  /**
+   * Gives a place, at once if there is room. It fails if the job is stopped first, and with
+   * OVERLOADED after the longest wait. Cancelling the future leaves the line.
+   */
+  public CompletableFuture<Place> enter(Job job, Kind kind, long amount, Duration longestWait) {
+    Line line = lines.computeIfAbsent(new LineName(job.tenant(), kind), Line::new);
+    Place place = new Place(line, amount);
+    if (!dispatching && line.waiting.isEmpty() && fits(place)) {
+      grant(place);
+      return place.granted;
+    }
+    place.waited = true;
+    line.waiting.add(place);
+    round.add(line);
+    Loop.Timer limit =
+        loop.schedule(
+            longestWait,
+            () ->
+                place.granted.completeExceptionally(
+                    new TallowException(ErrorCode.OVERLOADED, shortage)));
+    job.failOnStop(place.granted)
+        .whenComplete((_, failure) -> {
+          limit.cancel();
+          if (failure != null) {
+            leaveLine(place);
+            forgetIfIdle(line);
+          }
+        });
+    return place.granted;
+  }
+
+  /** Holds a place until the work ends. Cancelling the future cancels the wait, or the work. */
+  public <T> CompletableFuture<T> run(
+      Job job, Kind kind, long amount, Duration longestWait, Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<Place> entered = enter(job, kind, amount, longestWait);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    entered
+        .thenCompose(place -> {
+          CompletableFuture<T> started = start(work);
+          Network.passCancel(result, started);
+          return started.whenComplete((_, _) -> place.release());
+        })
+        .whenComplete((value, failure) -> {
+          var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+        });
+    return entered.isDone() ? result : Network.passCancel(result, entered);
+  }
+
+  private static <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> work) {
+    try {
+      return work.get();
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
+  public void resize(long newCapacity) {
+    boolean grown = newCapacity > capacity;
+    capacity = newCapacity;
+    if (grown) {
+      dispatch();
+    }
+  }
+
+  public boolean hasWaiters() {
+    return !round.isEmpty();
+  }
+
+  public int waiters() {
+    return round.stream().mapToInt(line -> line.waiting.size()).sum();
+  }
+
+  public long held() {
+    return held;
+  }
+
+  private void dispatch() {
+    if (dispatching) {
+      return;
+    }
+    dispatching = true;
+    for (Place next; (next = next()) != null; ) {
+      round.addLast(next.line);
+      leaveLine(next);
+      grant(next);
+    }
+    dispatching = false;
+  }
+
+  private @Nullable Place next() {
+    if (held < capacity) {
+      for (Line line : round) {
+        Place oldest = line.waiting.getFirst();
+        boolean isLong = loop.nanoTime() - oldest.askedAt > LONG_LINE_NANOS;
+        Place place = isLong && line.name.kind().isQuery() ? line.waiting.getLast() : oldest;
+        if (fits(place)) {
+          return place;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean fits(Place place) {
+    long left = capacity - held - place.amount;
+    return left >= 0 && (place.line.held == 0 || place.line.held + place.amount <= left);
+  }
+
+  private void grant(Place place) {
+    place.taken = true;
+    held += place.amount;
+    place.line.held += place.amount;
+    place.granted.complete(place);
+  }
+
+  private void leaveLine(Place place) {
+    place.line.waiting.remove(place);
+    if (place.line.waiting.isEmpty()) {
+      round.remove(place.line);
+    }
+  }
+
+  private void forgetIfIdle(Line line) {
+    if (line.held == 0 && line.waiting.isEmpty()) {
+      lines.remove(line.name);
+    }
+  }
+}

@@ -161,11 +161,11 @@ final class DetectionTest {
     owner.pause();
     stage.world.runFor(Duration.ofSeconds(3));
     owner.resume();
-    stage.world.runFor(Duration.ofSeconds(2));
+    stage.world.runFor(Duration.ofMillis(600));
     assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSize(4);
 
     stage.world.machine(stage.bystander).kill();
-    stage.world.runFor(Duration.ofSeconds(1));
+    stage.world.runFor(Duration.ofMillis(300));
 
     assertThat(stage.owners()).doesNotContain(stage.firstOwner, stage.bystander);
   }

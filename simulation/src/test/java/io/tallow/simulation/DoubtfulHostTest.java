@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aHostCutFromAnySetOfOthersLeavesNoRegionBlind(long seed) {
-    start(seed);
+    stage = Stage.onSevenHosts(seed);
     var random = stage.world.random();
     List<String> hosts = stage.cluster.hosts();
     String struck = hosts.get(random.nextInt(hosts.size()));
@@ -52,15 +54,16 @@ final class DoubtfulHostTest {
     int directions = random.nextInt(3);
     for (String other : others) {
       if (directions != 1) {
-        cut(struck, other);
+        stage.cut(struck, other);
       }
       if (directions != 2) {
-        cut(other, struck);
+        stage.cut(other, struck);
       }
     }
 
     boolean isolated = others.size() == hosts.size() - 1;
-    List<Machine> gateways = isolated ? gatewaysOff(struck) : stage.cluster.machines(Role.GATEWAY);
+    List<Machine> gateways =
+        isolated ? stage.gatewaysOff(struck) : stage.cluster.machines(Role.GATEWAY);
     assertThat(worstTimeToServe(gateways, Duration.ofSeconds(10)))
         .as("%s cut from %s", struck, others)
         .isLessThan(Duration.ofSeconds(3));
@@ -72,7 +75,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void twoSetsOfHostsCutFromEachOtherAreServedThroughTheRest(long seed) {
-    start(seed);
+    stage = Stage.onSevenHosts(seed);
     var random = stage.world.random();
     List<String> hosts = new ArrayList<>(stage.cluster.hosts());
     Collections.shuffle(hosts, random);
@@ -81,9 +84,9 @@ final class DoubtfulHostTest {
     boolean bothWays = random.nextBoolean();
     for (String one : hosts.subList(0, middle)) {
       for (String other : hosts.subList(middle, end)) {
-        cut(one, other);
+        stage.cut(one, other);
         if (bothWays) {
-          cut(other, one);
+          stage.cut(other, one);
         }
       }
     }
@@ -105,17 +108,17 @@ final class DoubtfulHostTest {
 
   @Test
   void aHostCutFromAllButTheCoordinatorsHostsIsEmptiedAndGivenNothing() {
-    start(8);
+    stage = Stage.onSevenHosts(8);
     for (String other : List.of("host-4", "host-6", "host-7")) {
-      cut(DOUBTED, other);
-      cut(other, DOUBTED);
+      stage.cut(DOUBTED, other);
+      stage.cut(other, DOUBTED);
     }
     List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
 
     assertThat(worstTimeToServe(gateways, Duration.ofSeconds(10)))
         .isLessThan(Duration.ofSeconds(1));
     for (int second = 0; second < 60; second++) {
-      assertThat(regionsOn(STORAGE)).as("after %d s", 10 + second).isZero();
+      assertThat(stage.regionsOn(STORAGE)).as("after %d s", 10 + second).isZero();
       assertThat(worstTimeToServe(gateways, Duration.ofSeconds(1)))
           .isLessThan(Duration.ofSeconds(1));
     }
@@ -123,9 +126,9 @@ final class DoubtfulHostTest {
 
   @Test
   void aHostCutFromTheGatewaysIsNamedAndEmptiedWithoutAFailover() {
-    start(1);
-    cut(DOUBTED, "host-1");
-    cut(DOUBTED, "host-2");
+    stage = Stage.onSevenHosts(1);
+    stage.cut(DOUBTED, "host-1");
+    stage.cut(DOUBTED, "host-2");
 
     assertThat(worstTimeToServe(stage.cluster.machines(Role.GATEWAY), Duration.ofSeconds(40)))
         .isLessThan(Duration.ofSeconds(1));
@@ -140,12 +143,12 @@ final class DoubtfulHostTest {
 
   @ParameterizedTest
   @MethodSource("impairments")
-  void aSlowHostIsAvoidedUntilItHasServedATrialRegion(Impairment impairment, long seed) {
-    start(seed);
+  void aSlowHostIsAvoidedUntilItsProbationIsOver(Impairment impairment, long seed) {
+    stage = Stage.onSevenHosts(seed);
     Runnable undo = impair(impairment, DOUBTED);
 
     stage.world.runFor(Duration.ofSeconds(12));
-    assertThat(worstTimeToServe(gatewaysOff(DOUBTED), Duration.ofSeconds(20)))
+    assertThat(worstTimeToServe(stage.gatewaysOff(DOUBTED), Duration.ofSeconds(20)))
         .isLessThan(Duration.ofMillis(100));
     assertThat(stage.state().leases().all())
         .filteredOn(lease -> lease.isLive() && !lease.node().host().equals(DOUBTED))
@@ -157,21 +160,23 @@ final class DoubtfulHostTest {
     if (impairment == Impairment.DISK) {
       return;
     }
-    assertThat(regionsOn(STORAGE)).isZero();
+    assertThat(stage.regionsOn(STORAGE)).isZero();
 
     undo.run();
-    stage.world.runUntil(() -> regionsOn(STORAGE) > 0, Duration.ofMinutes(1));
-    stage.world.runFor(Duration.ofSeconds(3));
-    assertThat(regionsOn(STORAGE)).isOne();
-    assertThat(stage.report(STORAGE).health()).isEqualTo("probation");
-    stage.until("it is given more", () -> regionsOn(STORAGE) > 1);
+    for (int second = 0; !stage.report(STORAGE).health().equals("probation"); second++) {
+      assertThat(second).isLessThan(60);
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(stage.regionsOn(STORAGE)).isZero();
+    stage.world.runUntil(() -> stage.regionsOn(STORAGE) > 1, Duration.ofMinutes(1));
+    assertThat(stage.regionsOn(STORAGE)).isGreaterThan(1);
     assertThat(stage.report(STORAGE).health()).isEqualTo("healthy");
   }
 
   @ParameterizedTest
   @MethodSource("impairments")
   void aSlowLeaderHandsOverAndGivesUpOnNoOtherHost(Impairment impairment, long seed) {
-    start(seed);
+    stage = Stage.onSevenHosts(seed);
     Machine leader = stage.leader();
     String host = stage.cluster.hostOf(leader);
     impair(impairment, host);
@@ -182,7 +187,7 @@ final class DoubtfulHostTest {
     Machine successor = stage.leader();
     stage.world.runFor(Duration.ofSeconds(20));
     assertThat(stage.leader()).isSameAs(successor);
-    assertThat(timeToChangeASchema(gatewaysOff(host).getFirst()))
+    assertThat(timeToChangeASchema(stage.gatewaysOff(host).getFirst()))
         .isLessThan(Duration.ofMillis(100));
     assertThat(stage.results("failover"))
         .allMatch(failover -> failover.subject().startsWith(host.replace("host", "storage")));
@@ -191,7 +196,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("impairments")
   void whenAllAreSlowNobodyIs(Impairment impairment, long seed) {
-    start(seed);
+    stage = Stage.onSevenHosts(seed);
     stage.cluster.hosts().forEach(host -> impair(impairment, host));
 
     stage.world.runFor(Duration.ofSeconds(20));
@@ -202,14 +207,14 @@ final class DoubtfulHostTest {
 
   @Test
   void theFifthHostToFallSilentIsGivenUpAsSoonAsTheFirst() {
-    start(5);
+    stage = Stage.onSevenHosts(5);
     for (String host : List.of("host-7", "host-6", "host-5", "host-4", "host-3")) {
       long next = stage.world.nanoTime() + Duration.ofSeconds(5).toNanos();
       List<Machine> machines = stage.cluster.onHost(host);
       boolean led = machines.contains(stage.leader());
       machines.forEach(Machine::pause);
 
-      assertThat(stage.timeToServe(gatewaysOff(host)))
+      assertThat(stage.timeToServe(stage.gatewaysOff(host)))
           .as(host)
           .isBetween(Duration.ofMillis(450), Duration.ofMillis(led ? 1500 : 800));
 
@@ -222,7 +227,7 @@ final class DoubtfulHostTest {
 
   @Test
   void theThirdProcessToStallIsGivenUpAsSoonAsTheFirst() {
-    start(9);
+    stage = Stage.onSevenHosts(9);
     for (String node : List.of("storage-7", "storage-6", STORAGE)) {
       stage.world.machine(node).pause();
       assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
@@ -237,13 +242,13 @@ final class DoubtfulHostTest {
 
   @Test
   void aSplitFromMostHostsIsWaitedOutForHalfAMinute() {
-    start(10);
+    stage = Stage.onSevenHosts(10);
     Runnable split =
         () -> {
           for (String most : List.of("host-4", "host-5", "host-6", "host-7")) {
             for (String few : List.of("host-1", "host-2", "host-3")) {
-              cut(most, few);
-              cut(few, most);
+              stage.cut(most, few);
+              stage.cut(few, most);
             }
           }
         };
@@ -258,16 +263,24 @@ final class DoubtfulHostTest {
 
     split.run();
     stage.world.runFor(Duration.ofSeconds(35));
-    assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSizeLessThanOrEqualTo(3);
+    Set<String> heard = stage.cluster.hosts().stream().limit(3).collect(Collectors.toSet());
+    assertThat(stage.state().leases().all())
+        .filteredOn(lease -> !heard.contains(lease.node().host()))
+        .allSatisfy(lease -> {
+          Stream<NodeIdentity> replicas = lease.lastSegment().replicas().stream();
+          boolean canBeSealed = replicas.filter(disk -> heard.contains(disk.host())).count() >= 2;
+          assertThat(lease.phase()).isEqualTo(canBeSealed ? Lease.Phase.SEALED : Lease.Phase.LIVE);
+        });
+    assertThat(stage.results("failover")).isNotEmpty();
   }
 
   @Test
   void probationIsHeldAgainstAThirdOfTheNodesAtMost() {
-    start(11);
+    stage = Stage.onSevenHosts(11);
     List<String> returned = List.of(STORAGE, "storage-6", "storage-7");
     returned.forEach(
         node -> stage.killForAWhile(stage.world.machine(node), Duration.ofMillis(500)));
-    stage.world.runFor(Duration.ofSeconds(3));
+    stage.world.runFor(Duration.ofMillis(900));
     assertThat(returned).allMatch(node -> stage.report(node).health().equals("probation"));
 
     stage.await(stage.change(Stage.createTable("later", 14)));
@@ -277,10 +290,10 @@ final class DoubtfulHostTest {
 
   @Test
   void aRescueAvoidsEveryNodeOfADoubtfulHost() {
-    start(6);
+    stage = Stage.onSevenHosts(6);
     stage.cluster.addNode("storage-8", Role.STORAGE, DOUBTED);
-    cut(DOUBTED, "host-1");
-    cut(DOUBTED, "host-2");
+    stage.cut(DOUBTED, "host-1");
+    stage.cut(DOUBTED, "host-2");
     stage.world.runFor(Duration.ofSeconds(5));
 
     stage.world.machine("storage-4").kill();
@@ -291,7 +304,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aGatewayThatIsCutOffTogetherWithTheLeaderSendsItsClientsAwayAtOnce() {
-    start(12);
+    stage = Stage.onSevenHosts(12);
     String host = stage.cluster.hostOf(stage.leader());
     Machine gateway = stage.cluster.addNode("gateway-3", Role.GATEWAY, host);
     stage.world.runFor(Duration.ofSeconds(2));
@@ -299,7 +312,7 @@ final class DoubtfulHostTest {
 
     stage.cluster.hosts().stream()
         .filter(other -> !other.equals(host))
-        .forEach(other -> cut(other, host));
+        .forEach(other -> stage.cut(other, host));
     stage.world.runFor(Duration.ofMillis(1300));
 
     assertThat(stage.cluster.router(gateway).isFit()).isFalse();
@@ -307,7 +320,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aGatewaySendsItsClientsAwayOnlyWhenAnotherWouldDoBetter() {
-    start(7);
+    stage = Stage.onSevenHosts(7);
     List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
     Supplier<List<Boolean>> fitness =
         () -> gateways.stream().map(gateway -> stage.cluster.router(gateway).isFit()).toList();
@@ -320,7 +333,7 @@ final class DoubtfulHostTest {
     stage.world.runFor(Duration.ofSeconds(10));
     stage.cluster.hosts().stream()
         .filter(host -> !host.equals("host-1"))
-        .forEach(host -> cut("host-1", host));
+        .forEach(host -> stage.cut("host-1", host));
     stage.world.runFor(Duration.ofSeconds(4));
     assertThat(fitness.get()).as("one is cut from everything").containsExactly(false, true);
 
@@ -332,32 +345,8 @@ final class DoubtfulHostTest {
         .isFalse();
   }
 
-  private void start(long seed) {
-    stage = new Stage(seed);
-    for (int host = 5; host <= 7; host++) {
-      stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
-      stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
-    }
-    stage.world.runFor(Duration.ofSeconds(1));
-    stage.await(stage.change(Stage.createTable("wide", 21)));
-    stage.world.runFor(Duration.ofSeconds(1));
-    assertThat(regionsOn(STORAGE)).isPositive();
-  }
-
   private Runnable impair(Impairment impairment, String host) {
     return impairment.apply(stage.world, stage.cluster.onHost(host), stage.cluster.machines());
-  }
-
-  private void cut(String from, String to) {
-    for (Machine sender : stage.cluster.onHost(from)) {
-      stage.cluster.onHost(to).forEach(m -> stage.world.links().cut(sender.address(), m.address()));
-    }
-  }
-
-  private List<Machine> gatewaysOff(String host) {
-    return stage.cluster.machines(Role.GATEWAY).stream()
-        .filter(gateway -> !stage.cluster.hostOf(gateway).equals(host))
-        .toList();
   }
 
   private Duration worstTimeToServe(List<Machine> gateways, Duration during) {
@@ -378,10 +367,5 @@ final class DoubtfulHostTest {
             .thenComposeAsync(
                 change -> router.changeSchema(change, "pitch", Router.PATIENCE), router.loop()));
     return Duration.ofNanos(stage.world.nanoTime() - start);
-  }
-
-  private int regionsOn(String node) {
-    Lease lease = stage.state().leases().find(stage.state().node(node).lease());
-    return lease == null ? 0 : stage.state().regions().countOwnedBy(lease.id());
   }
 }

@@ -105,6 +105,20 @@ final class Stage {
     world.runFor(Duration.ofMillis(300));
   }
 
+  /** Three more hosts, and a table with regions on all seven. */
+  static Stage onSevenHosts(long seed) {
+    Stage stage = new Stage(seed);
+    for (int host = 5; host <= 7; host++) {
+      stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
+      stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
+    }
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage.await(stage.change(createTable("wide", 21)));
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(stage.regionsOn("storage-5")).isPositive();
+    return stage;
+  }
+
   static SchemaChange createTable(String name, int regions) {
     List<ColumnDefinition> columns =
         List.of(
@@ -167,6 +181,16 @@ final class Stage {
     return state().regions().all().stream().map(this::ownerName).toList();
   }
 
+  int regionsOn(String node) {
+    return state().regions().countOwnedBy(state().node(node).lease());
+  }
+
+  List<Machine> gatewaysOff(String host) {
+    return cluster.machines(Role.GATEWAY).stream()
+        .filter(gateway -> !cluster.hostOf(gateway).equals(host))
+        .toList();
+  }
+
   Machine leader() {
     return world.machine(consensus.leaderName().orElseThrow());
   }
@@ -206,6 +230,13 @@ final class Stage {
   void cut(List<Machine> machines, Role from) {
     for (Machine one : machines) {
       cluster.machines(from).forEach(m -> world.links().cutBothWays(one.address(), m.address()));
+    }
+  }
+
+  /** Loses what one host sends to another. */
+  void cut(String from, String to) {
+    for (Machine sender : cluster.onHost(from)) {
+      cluster.onHost(to).forEach(m -> world.links().cut(sender.address(), m.address()));
     }
   }
 

@@ -49,6 +49,17 @@ public record Probe(
   public record Complaint(Address peer, boolean cut) {}
 
   /**
+   * How a node fared for cores over about a second, in percent of that time.
+   *
+   * @param running its loop ran
+   * @param waiting its loop was ready, and had no core
+   * @param used its process used all the cores that it may use
+   */
+  public record Cores(int running, int waiting, int used) {
+    public static final Cores UNKNOWN = new Cores(0, 0, 0);
+  }
+
+  /**
    * A node's state.
    *
    * @param lease the lease that a storage node believes it holds, or 0
@@ -58,6 +69,7 @@ public record Probe(
    *     cause to time it
    * @param busy whether its loop has been behind with its own work since the last reply
    * @param wallNanos the node's wall clock, which {@code Presence} fills in
+   * @param cores the same
    */
   public record Reply(
       long bootId,
@@ -67,14 +79,15 @@ public record Probe(
       @Nullable DiskHealth disk,
       long syncMillis,
       boolean busy,
-      long wallNanos) {
+      long wallNanos,
+      @Since(value = 3, hint = true) @Nullable Cores cores) {
     public Reply(
         long bootId,
         long lease,
         boolean healthy,
         List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME);
+      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME, null);
     }
 
     public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
@@ -82,15 +95,16 @@ public record Probe(
     }
 
     public Reply withSyncMillis(long millis) {
-      return new Reply(bootId, lease, healthy, complaints, disk, millis, busy, wallNanos);
+      return new Reply(bootId, lease, healthy, complaints, disk, millis, busy, wallNanos, cores);
     }
 
     public Reply with(List<Complaint> found, boolean wasBusy) {
-      return new Reply(bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos);
+      return new Reply(bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos, cores);
     }
 
-    public Reply at(long nowNanos) {
-      return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos);
+    public Reply at(long nowNanos, Cores lately) {
+      return new Reply(
+          bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately);
     }
   }
 }

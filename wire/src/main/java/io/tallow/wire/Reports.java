@@ -19,7 +19,8 @@ public final class Reports {
    * @param lease a storage node's live lease, or 0
    * @param missingCopies the objects and segments that a disk node lacks; if it is down, its
    *     regions
-   * @param health healthy, probation, suspect, slow, cut_off or dead: the node's or its host's
+   * @param health healthy, probation, suspect, starved, slow, cut_off or dead: the node's or its
+   *     host's
    * @param doubt why it is not healthy
    */
   public record Node(

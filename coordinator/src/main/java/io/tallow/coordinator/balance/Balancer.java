@@ -2,7 +2,6 @@ package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
@@ -13,9 +12,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -28,8 +25,6 @@ public final class Balancer {
   /** A region that has been moved, or whose split was tried, is left alone for this long. */
   private static final Duration REST = Duration.ofMinutes(5);
 
-  private static final int FEWEST_MOVES_A_ROUND = 64;
-  private static final int MOST_MOVES_A_ROUND = 256;
   private static final int SPLITS_A_ROUND = 4;
 
   /** A new leader knows no rates until it has asked every node twice. */
@@ -47,18 +42,18 @@ public final class Balancer {
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
-  private final WorkUnderWay started;
+  private final Cures cures;
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
   private int regionsLastRound;
   private int rounds;
 
-  public Balancer(Term term, ClusterState state, Liveness liveness, WorkUnderWay started) {
+  public Balancer(Term term, ClusterState state, Liveness liveness, Cures cures) {
     this.term = term;
     this.state = state;
     this.liveness = liveness;
-    this.started = started;
+    this.cures = cures;
     survey = new LoadSurvey(term, state);
   }
 
@@ -74,7 +69,6 @@ public final class Balancer {
   private void round() {
     long now = term.nanoTime();
     restingUntil.values().removeIf(until -> until - now < 0);
-    started.forgetFinished();
     List<Lease> leases =
         state.leases().all().stream()
             .filter(lease -> liveness.canServe(lease) && !state.isDraining(lease))
@@ -88,38 +82,15 @@ public final class Balancer {
     int regions = state.regions().countOwned();
     boolean growing = regions > GROWTH * regionsLastRound;
     regionsLastRound = regions;
-    if (rounds++ < ROUNDS_TO_LEARN || growing || !started.isEmpty()) {
+    // So would moves among the survivors of a host that is only restarting.
+    boolean recovering = liveness.isRecovering(PERIOD.multipliedBy(3));
+    if (rounds++ < ROUNDS_TO_LEARN || growing || recovering || cures.isMoving()) {
       return;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
-    startTrials(leases);
     split(leases, totalRate);
-    if (started.isEmpty()) {
+    if (!cures.isMoving()) {
       move(leases, totalRate);
-    }
-  }
-
-  /** Gives each empty node that is due one region, from the fullest node that can spare one. */
-  private void startTrials(List<Lease> leases) {
-    Iterator<Region> spare =
-        leases.stream()
-            .filter(lease -> state.regions().countOwnedBy(lease.id()) > 1)
-            .sorted(Comparator.comparingInt(lease -> -state.regions().countOwnedBy(lease.id())))
-            .flatMap(lease ->
-                state.regions().ownedBy(lease.id()).stream()
-                    .filter(Balancer::isSettled)
-                    .min(
-                        Comparator.comparing((Region region) -> !isMovable(region))
-                            .thenComparingDouble(survey::rate))
-                    .stream())
-            .iterator();
-    for (Lease lease : leases) {
-      if (state.regions().countOwnedBy(lease.id()) == 0
-          && liveness.isDueForTrial(lease.node().name())
-          && spare.hasNext()) {
-        long region = spare.next().id();
-        begin(region, MoveRegion.of(region, lease.node().name()));
-      }
     }
   }
 
@@ -132,6 +103,7 @@ public final class Balancer {
         leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, totalRate / leases.size());
     List<Region> due =
         leases.stream()
+            .filter(lease -> cures.admits(lease.id()))
             .filter(l ->
                 survey.of(l).highestWriteRate() > hot
                     || survey.of(l).mostStoredBytes() > LARGE_BYTES)
@@ -141,7 +113,7 @@ public final class Balancer {
             .filter(region -> isMovable(region) && region.range().first() < region.range().last())
             .limit(SPLITS_A_ROUND)
             .toList();
-    due.forEach(region -> begin(region.id(), SplitRegion.of(region.id())));
+    due.forEach(region -> begin(region.id(), region.lease(), SplitRegion.of(region.id())));
   }
 
   private void move(List<Lease> leases, double totalRate) {
@@ -159,35 +131,32 @@ public final class Balancer {
       carriers.add(
           new MovePlanner.Carrier(
               lease.node().name(),
-              mayReceive(lease.node().name()),
+              cures.admits(lease.id()),
               presence * load.regions() + perRate * load.rate(),
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
-    int most = Math.clamp(2L * leases.size(), FEWEST_MOVES_A_ROUND, MOST_MOVES_A_ROUND);
+    int most = cures.free();
     TenantSpread spread = new TenantSpread(state.regions());
     BiPredicate<MovePlanner.Item, String> suits =
         (item, node) -> spread.allows(item.group().databaseId(), state.node(node).lease());
     for (MovePlanner.Move move : MovePlanner.plan(carriers, most, suits)) {
-      begin(move.regionId(), MoveRegion.of(move.regionId(), move.target()));
+      begin(
+          move.regionId(),
+          state.node(move.target()).lease(),
+          MoveRegion.of(move.regionId(), move.target()));
     }
-  }
-
-  /** A node on probation is trusted only when too many are in doubt to do without it. */
-  private boolean mayReceive(String node) {
-    return liveness.isTrusted(node)
-        && !liveness.finding(node).verdict().isWorseThan(Verdict.PROBATION);
   }
 
   private boolean isMovable(Region region) {
     return isSettled(region) && !restingUntil.containsKey(region.id());
   }
 
-  private static boolean isSettled(Region region) {
+  static boolean isSettled(Region region) {
     return !region.hidden() && region.tenure().isConfirmed();
   }
 
-  private void begin(long regionId, Submission<Task> submission) {
+  private void begin(long regionId, long target, Submission<Task> submission) {
     rest(regionId);
-    started.start(regionId, submission);
+    cures.start(regionId, target, submission);
   }
 }

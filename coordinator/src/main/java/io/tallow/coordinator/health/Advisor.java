@@ -85,7 +85,7 @@ final class Advisor {
     relays = nextRelays();
     forGateways =
         state.nodes(Role.STORAGE).stream()
-            .filter(node -> liveness.isDueForTrial(node.name()))
+            .filter(node -> liveness.finding(node.name()).verdict() == Verdict.PROBATION)
             .limit(MOST_WATCHED)
             .map(node -> node.identity().address())
             .toList();
@@ -96,7 +96,7 @@ final class Advisor {
     Stream<Address> yardsticks =
         liveness.health.hosts().stream()
             .filter(host -> !host.name.equals(self.host()))
-            .filter(host -> host.standing.verdict() != Verdict.DEAD && !host.nodes.isEmpty())
+            .filter(host -> !host.nodes.getFirst().isDead())
             .limit(YARDSTICKS)
             .map(host -> host.nodes.getFirst().identity.address());
     forFollowers =

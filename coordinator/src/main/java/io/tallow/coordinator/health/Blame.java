@@ -1,6 +1,5 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
@@ -22,32 +21,28 @@ final class Blame {
   private final Map<String, Finding> hosts = new HashMap<>();
   private final String leaderHost;
   private final int mostImpaired;
-  private final long now;
+  private final Health health;
 
   /** Only nodes that answer the leader count, as witnesses or as the accused. */
-  Blame(
-      Map<Address, NodeWatch> nodes,
-      List<NodeWatch> witnesses,
-      NodeIdentity leader,
-      int hosts,
-      long now) {
-    this.now = now;
+  Blame(Health health, List<NodeWatch> witnesses, NodeIdentity leader) {
+    this.health = health;
     leaderHost = leader.host();
-    mostImpaired = Math.max(1, hosts / 3);
+    mostImpaired = Math.max(1, health.hosts().size() / 3);
     Map<String, Set<String>> cuts = new TreeMap<>();
     for (NodeWatch witness : witnesses) {
       String from = witness.identity.host();
       for (Probe.Complaint complaint :
           witness.reply == null ? List.<Probe.Complaint>of() : witness.reply.complaints()) {
-        NodeWatch accused = nodes.get(complaint.peer());
-        if (accused == null || accused.evidence.verdict() == Verdict.DEAD) {
+        NodeWatch accused = health.byAddress.get(complaint.peer());
+        if (accused == null || accused.isDead()) {
           continue;
         }
-        if (complaint.cut()) {
+        if (!complaint.cut()) {
+          slowTo.computeIfAbsent(accused, _ -> new TreeSet<>()).add(from);
+        } else if (!health.isBusy(accused)) {
+          // Otherwise the direct path may only be full of rows.
           cuts.computeIfAbsent(from, _ -> new TreeSet<>()).add(accused.identity.host());
           cuts.computeIfAbsent(accused.identity.host(), _ -> new TreeSet<>()).add(from);
-        } else {
-          slowTo.computeIfAbsent(accused, _ -> new TreeSet<>()).add(from);
         }
       }
     }
@@ -62,7 +57,7 @@ final class Blame {
 
   Finding of(NodeWatch node) {
     Set<String> witnesses = slowTo.get(node);
-    return witnesses == null || isBusy(node)
+    return witnesses == null || health.isBusy(node)
         ? Finding.HEALTHY
         : new Finding(Verdict.SLOW, "it answers " + list(witnesses) + " late");
   }
@@ -78,7 +73,7 @@ final class Blame {
     }
     List<NodeWatch> slow = host.nodes.stream().filter(slowTo::containsKey).toList();
     List<Role> roles = slow.stream().map(node -> node.identity.role()).distinct().toList();
-    long idle = slow.stream().filter(node -> !isBusy(node)).count();
+    long idle = slow.stream().filter(node -> !health.isBusy(node)).count();
     if (idle * 2 <= slow.size() || (roles.size() < 2 && idle * 2 <= host.nodes.size())) {
       return cut;
     }
@@ -86,10 +81,6 @@ final class Blame {
     slow.forEach(node -> witnesses.addAll(slowTo.getOrDefault(node, Set.of())));
     return cut.orWorse(
         new Finding(Verdict.SLOW, host.name + " answers " + list(witnesses) + " late"));
-  }
-
-  private boolean isBusy(NodeWatch node) {
-    return now < node.busyUntil;
   }
 
   /** Blames the host with the most cuts, and so on until every cut has one end blamed. */

@@ -1,33 +1,75 @@
 package io.tallow.coordinator.health;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
+
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that is known of the health of nodes and hosts. It has no clock and sends nothing: evidence
- * is told to it with the time, and each {@link Review} turns that into verdicts.
+ * The evidence on all nodes and hosts, which each {@link Review} turns into verdicts. It sends
+ * nothing, and its clock counts only the time in which the leader was listening: silence during the
+ * leader's own pause says nothing about anyone else.
  */
 final class Health {
-  final Timings timings;
+  static final long NEVER = Long.MIN_VALUE / 2;
+  static final long SECOND = 1_000_000_000;
+  static final Duration REVIEW_PERIOD = Duration.ofMillis(50);
+
+  /** How long a process may be silent, from when its answer was due. It may be collecting. */
+  final long silence;
+
+  /** The same for all of a host's nodes together. The other waits are multiples of it. */
+  final long hostSilence;
+
+  /** The silence after which witnesses are asked to try a node. */
+  final long inquiry;
+
+  /** The longest wait for any silence. */
+  final long patience;
+
   final Map<Address, NodeWatch> byAddress = new HashMap<>();
   private final Map<String, NodeWatch> nodes = new LinkedHashMap<>();
   private final Map<String, HostWatch> hosts = new LinkedHashMap<>();
+  long now;
 
-  Health(Timings timings) {
-    this.timings = timings;
+  /** How late many hosts are with their answers, or have just been. */
+  long commonPause;
+
+  /** Whether most storage nodes are behind with their work, so that none could help another. */
+  boolean strained;
+
+  Health(Duration setting) {
+    silence = setting.toNanos();
+    hostSilence = silence * 5 / 7;
+    inquiry = hostSilence * 3 / 10;
+    patience = hostSilence * 10;
+  }
+
+  void advance(long elapsed) {
+    long listened = Math.min(elapsed, 2 * REVIEW_PERIOD.toNanos());
+    now += listened;
+    // The others may have been paused with the leader, and may wake a little later.
+    hosts().forEach(host -> host.lately.note(Math.min(elapsed - listened, patience / 2), now));
   }
 
   /** Starts afresh with a node's new life or lease. Only its record stays. */
   void expect(NodeIdentity identity, long dueAt) {
-    NodeWatch node = nodes.computeIfAbsent(identity.name(), _ -> new NodeWatch(identity, timings));
+    NodeWatch node = nodes.computeIfAbsent(identity.name(), _ -> new NodeWatch(identity));
     if (!node.identity.host().equals(identity.host())) {
       leaveHost(node);
     }
@@ -40,21 +82,20 @@ final class Health {
     }
     node.reply = null;
     node.gone = false;
-    node.uselessSince = NodeWatch.NEVER;
+    node.uselessSince = NEVER;
     node.evidence = Finding.HEALTHY;
     node.dueAt = dueAt;
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
+    host.coldAt = now;
   }
 
-  /** The host may have failed with the last leader, which was last heard at this time. */
-  void silentSince(String host, long time) {
-    hosts.computeIfPresent(
-        host,
-        (_, watch) -> {
-          watch.silentFrom = time;
-          return watch;
-        });
+  /** The host may have failed with the last leader, which was last heard this long ago. */
+  void silentFor(String host, long nanos) {
+    HostWatch watch = hosts.get(host);
+    if (watch != null) {
+      watch.silentFrom = now - nanos;
+    }
   }
 
   void forget(String name) {
@@ -66,28 +107,28 @@ final class Health {
   }
 
   /** The node has answered a probe, and will keep the next for {@code hold}. */
-  void answered(String name, Probe.Reply reply, long hold, long now) {
+  void answered(String name, Probe.Reply reply, long hold) {
     note(
         name,
         node -> {
-          showedLife(node, hold, now);
+          if (node.reply != null && !node.isDead()) {
+            hostOf(node).lately.note(now - node.dueAt, now);
+          }
+          showedLife(node, hold);
           node.reply = reply;
           node.gone = false;
           node.dueAt = now + hold;
-          if (reply.busy()) {
-            node.busyUntil = now + timings.busyMemory();
-          }
           if (reply.healthy() || node.identity.role() != Role.STORAGE) {
-            node.uselessSince = NodeWatch.NEVER;
-          } else if (node.uselessSince == NodeWatch.NEVER) {
+            node.uselessSince = NEVER;
+          } else if (node.uselessSince == NEVER) {
             node.uselessSince = now;
           }
         });
   }
 
   /** A witness has reached the node, or its process has said that it runs. */
-  void seen(String name, long now) {
-    note(name, node -> showedLife(node, 0, now));
+  void seen(String name) {
+    note(name, node -> showedLife(node, 0));
   }
 
   /** A witness that was asked at this time has not reached the node. */
@@ -100,8 +141,8 @@ final class Health {
   }
 
   /** A lease can be lost between two reviews, and for reasons that they do not see. */
-  void lostLease(String name, String reason, long now) {
-    note(name, node -> node.standing.advance(new Finding(Verdict.DEAD, reason), true, now));
+  void lostLease(String name, String reason) {
+    note(name, node -> node.conclude(new Finding(Verdict.DEAD, reason), now));
   }
 
   @Nullable NodeWatch find(String name) {
@@ -117,22 +158,56 @@ final class Health {
   }
 
   HostWatch hostOf(NodeWatch node) {
-    return hosts.computeIfAbsent(node.identity.host(), name -> new HostWatch(name, timings));
+    return hosts.computeIfAbsent(node.identity.host(), HostWatch::new);
   }
 
-  /** The worse of the node's own standing and its host's. */
-  Finding findingOf(NodeWatch node) {
-    return hostOf(node).standing.finding().orWorse(node.standing.finding());
+  boolean isUp(NodeWatch node) {
+    return !node.gone && now - node.dueAt < Math.min(hostSilence, SECOND / 2);
   }
 
-  boolean isUp(NodeWatch node, long now) {
-    return !node.gone && now - node.dueAt < timings.suspicion();
+  /** True for all that fell silent together with a host, by the time that host is given up. */
+  boolean isSilent(long nanos) {
+    return nanos >= hostSilence / 2;
   }
 
-  private void showedLife(NodeWatch node, long hold, long now) {
+  boolean isBehind(NodeWatch node) {
+    return now - node.behindAt < SECOND / 2;
+  }
+
+  /** It outlasts the witnesses' memory of late answers. */
+  boolean isBusy(NodeWatch node) {
+    return now - node.busyAt < 8 * SECOND;
+  }
+
+  /** So many hosts that the cause is load or the network, and the rest could not do their work. */
+  int manyHosts() {
+    return 1 + Math.max(2, hosts.size() / 3);
+  }
+
+  /** The longest silence that so many hosts share. The most silent rack counts as one host. */
+  long sharedBy(int count, ToLongFunction<HostWatch> silenceOf) {
+    Map<String, LongSummaryStatistics> racks =
+        hosts().stream()
+            .filter(host -> host.rack() != null)
+            .collect(groupingBy(HostWatch::rack, TreeMap::new, summarizingLong(silenceOf)));
+    var worst = racks.entrySet().stream().max(comparingLong(rack -> rack.getValue().getSum()));
+    LongStream others =
+        hosts().stream()
+            .filter(host -> worst.isEmpty() || !worst.get().getKey().equals(host.rack()))
+            .mapToLong(silenceOf);
+    long[] all =
+        LongStream.concat(others, worst.stream().mapToLong(rack -> rack.getValue().getMax()))
+            .sorted()
+            .toArray();
+    return count > all.length ? 0 : all[all.length - count];
+  }
+
+  private void showedLife(NodeWatch node, long hold) {
     HostWatch host = hostOf(node);
-    if (node.evidence.verdict() != Verdict.DEAD && node.reply != null) {
-      host.recoveredAfter(now - node.silentFrom, now);
+    long pause = now - node.silentFrom;
+    // A longer one was an outage, and must not delay the verdict on the next.
+    if (node.reply != null && pause < 2 * silence && pause > 2 * commonPause) {
+      host.habit.note(pause, now);
     }
     node.silentFrom = Math.max(node.silentFrom, now + hold);
     // The host's next sign is due with that of whichever node is probed most often.

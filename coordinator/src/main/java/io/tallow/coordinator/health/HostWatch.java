@@ -1,38 +1,35 @@
 package io.tallow.coordinator.health;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The nodes of one host, its standing, and how long its silences have lately lasted. */
+/** The evidence on one host as a whole. */
 final class HostWatch {
   final String name;
   final List<NodeWatch> nodes = new ArrayList<>();
-  final Standing standing;
-  private final Timings timings;
+
+  /** Its own pauses, which lengthen its own limit. */
+  final Pauses habit = new Pauses(Duration.ofSeconds(30));
+
+  /** Its late answers. When many hosts have them, it is nobody's fault. */
+  final Pauses lately = new Pauses(Duration.ofSeconds(3));
 
   /** From when all its nodes count as silent. */
-  long silentFrom = NodeWatch.NEVER;
+  long silentFrom = Health.NEVER;
 
-  private double strain;
-  private long strainAt;
+  /** When one of its nodes last started, with code that has yet to be compiled. */
+  long coldAt;
 
-  HostWatch(String name, Timings timings) {
+  /** When it last had no cause to be called starved. */
+  long fedAt;
+
+  HostWatch(String name) {
     this.name = name;
-    this.timings = timings;
-    standing = new Standing(timings);
   }
 
-  /** One of its nodes was silent for this long, and was right not to be given up. */
-  void recoveredAfter(long silence, long now) {
-    if (silence > timings.inquiry() && silence > strain(now)) {
-      strain = (double) silence;
-      strainAt = now;
-    }
-  }
-
-  long strain(long now) {
-    return strain == 0
-        ? 0
-        : (long) (strain * Math.pow(0.5, (double) (now - strainAt) / timings.strainHalfLife()));
+  @Nullable String rack() {
+    return nodes.getFirst().identity.rack();
   }
 }

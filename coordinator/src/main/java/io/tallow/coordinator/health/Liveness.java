@@ -5,16 +5,23 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.disk.client.LogSealer;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What failover, placement, balancing and reports ask about health. */
@@ -23,11 +30,11 @@ public final class Liveness {
   public static final Object CAPACITY = "capacity";
 
   private static final Finding UNKNOWN = new Finding(Verdict.SUSPECT, "it has not been heard yet");
-  private static final Duration COLD_START_QUIET = Duration.ofSeconds(10);
-  private static final Duration COLD_START_LIMIT = Duration.ofSeconds(20);
+
+  /** After a blackout, nodes are waited for until none has returned for so long. */
+  private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
   final Health health;
-  final AttentiveClock clock;
   final WitnessedClock wallClock;
   private final Loop loop;
   private final ClusterState state;
@@ -36,33 +43,39 @@ public final class Liveness {
   /** For each role, the best verdict that at least half of its working nodes reach. */
   private final Map<Role, Verdict> usual = new EnumMap<>(Role.class);
 
-  private final long termStart;
   private final long firstIdOfTerm;
-  private long lastGrant;
-  private boolean inheritedLeaseAnswered;
+  private long reviewedAt;
+  private long leaseLostAt = Health.NEVER;
+
+  /** The storage nodes that have started since all were down. Null if there was no such time. */
+  private @Nullable Set<String> returned = new HashSet<>();
+
+  private long returnedAt;
+
+  /** An answer from a lease below this shows that there was no blackout. */
+  private long survivorsBelow;
 
   public Liveness(Term term, ClusterState state, CoordinatorConfig config) {
-    health = new Health(Timings.of(config.silence()));
-    clock = new AttentiveClock(term);
+    health = new Health(config.silence());
     loop = term.environment().loop();
     wallClock = new WitnessedClock(loop);
     this.state = state;
     this.config = config;
-    termStart = clock.now();
-    lastGrant = termStart;
+    reviewedAt = loop.nanoTime();
     firstIdOfTerm = state.nextId();
+    survivorsBelow = mostHostsAwaitTheirFailovers() ? 0 : firstIdOfTerm;
   }
 
   /** How the node stands, or its host if that is worse. */
   public Finding finding(String node) {
     NodeWatch watch = health.find(node);
-    return watch == null ? UNKNOWN : health.findingOf(watch);
+    return watch == null ? UNKNOWN : watch.finding;
   }
 
   /** Whether the node answers probes on time. */
   public boolean isUp(String node) {
     NodeWatch watch = health.find(node);
-    return watch != null && health.isUp(watch, clock.now());
+    return watch != null && health.isUp(watch);
   }
 
   /** Whether the node is up and reports no trouble. */
@@ -75,8 +88,8 @@ public final class Liveness {
   public boolean isTrusted(String node) {
     NodeWatch watch = health.find(node);
     return watch != null
-        && !health
-            .findingOf(watch)
+        && !watch
+            .finding
             .verdict()
             .isWorseThan(usual.getOrDefault(watch.identity.role(), Verdict.HEALTHY));
   }
@@ -86,13 +99,39 @@ public final class Liveness {
     return finding(node).verdict().isImpaired() && !isTrusted(node);
   }
 
-  /** Whether the node is on probation, and has waited long enough for a trial region. */
-  public boolean isDueForTrial(String node) {
+  /** Whether the node, or most of the cluster, has more work than time. */
+  public boolean isBehind(String node) {
     NodeWatch watch = health.find(node);
-    return watch != null
-        && health.findingOf(watch).verdict() == Verdict.PROBATION
-        && watch.standing.hasWaited(clock.now())
-        && health.hostOf(watch).standing.hasWaited(clock.now());
+    return health.strained || (watch != null && health.isBehind(watch));
+  }
+
+  /** Whether a lease could take on more work than it must. */
+  public boolean isAtEase(Lease lease) {
+    return canServe(lease)
+        && isTrusted(lease.node().name())
+        && !watch(lease).finding.verdict().isWorseThan(Verdict.PROBATION)
+        && !health.isBehind(watch(lease))
+        && !state.isDraining(lease);
+  }
+
+  /** Whether a lease was lost within this time, or nodes are returning from a blackout. */
+  public boolean isRecovering(Duration lately) {
+    return health.now - leaseLostAt < lately.toNanos()
+        || (isAfterBlackout() && leaseLostAt != Health.NEVER);
+  }
+
+  /** Whether enough of its log's replicas answer for a failover to finish (S12). */
+  public boolean canSeal(Lease lease) {
+    Segment open = lease.lastSegment();
+    return open == null
+        || LogSealer.canVouch(
+            open,
+            replica -> {
+              NodeWatch disk = health.find(replica.name());
+              return disk == null || disk.gone || health.isSilent(health.now - disk.silentFrom)
+                  ? null
+                  : disk.identity.bootId();
+            });
   }
 
   public Probe.@Nullable Reply lastReply(String node) {
@@ -103,7 +142,7 @@ public final class Liveness {
   /** For how long the node's answer to this leader has been overdue. */
   public Duration silence(String node) {
     NodeWatch watch = health.find(node);
-    return Duration.ofNanos(Math.max(0, clock.now() - (watch == null ? termStart : watch.dueAt)));
+    return Duration.ofNanos(Math.max(0, health.now - (watch == null ? 0 : watch.dueAt)));
   }
 
   /** Whether a lease could serve a region if it were given one now. */
@@ -145,15 +184,11 @@ public final class Liveness {
   }
 
   /**
-   * Whether a lease seems to have ended with the whole cluster, which is now starting again. Its
-   * regions then wait for their own node, or the first node up would be handed them all.
+   * Whether all storage nodes seem to have been down, and are now starting. Regions then wait for
+   * their own nodes, or the first node up would be handed them all.
    */
-  public boolean endedInColdStart(long lease) {
-    long now = clock.now();
-    return lease < firstIdOfTerm
-        && !inheritedLeaseAnswered
-        && now - lastGrant < COLD_START_QUIET.toNanos()
-        && now - termStart < COLD_START_LIMIT.toNanos();
+  public boolean isAfterBlackout() {
+    return returned != null;
   }
 
   /**
@@ -169,36 +204,47 @@ public final class Liveness {
   }
 
   public void leaseLost(String node, String reason) {
-    health.lostLease(node, reason, clock.now());
+    health.lostLease(node, reason);
+    leaseLostAt = health.now;
   }
 
   /** Hears from a process whose loop is too busy to answer. */
   public void busy(String node, long bootId) {
     NodeWatch watch = health.find(node);
     if (watch != null && watch.identity.bootId() == bootId) {
-      health.seen(node, clock.now());
+      health.seen(node);
     }
   }
 
-  void leaseGranted() {
-    lastGrant = clock.now();
+  NodeWatch watch(Lease lease) {
+    return Objects.requireNonNull(health.find(lease.node().name()));
+  }
+
+  void leaseGranted(String node) {
+    if (returned != null && returned.add(node)) {
+      returnedAt = health.now;
+    }
   }
 
   void leaseAnswered(long lease) {
-    inheritedLeaseAnswered |= lease < firstIdOfTerm;
+    if (lease < survivorsBelow) {
+      returned = null;
+    }
   }
 
   /** Brings every verdict up to date. */
   void review() {
-    clock.tick();
-    long now = clock.now();
-    new Review(health, config.self(), now).run(this::isDraining, this::isUntried);
+    long time = loop.nanoTime();
+    health.advance(time - reviewedAt);
+    reviewedAt = time;
+    new Review(health, config.self()).run(this::isDraining);
+    followBlackout();
     Map<Role, List<Verdict>> verdicts = new EnumMap<>(Role.class);
     for (NodeWatch node : health.nodes()) {
-      if (health.isUp(node, now)) {
+      if (health.isUp(node)) {
         verdicts
             .computeIfAbsent(node.identity.role(), _ -> new ArrayList<>())
-            .add(health.findingOf(node).verdict());
+            .add(node.finding.verdict());
       }
     }
     usual.clear();
@@ -217,13 +263,36 @@ public final class Liveness {
     return node != null && node.draining();
   }
 
-  /** Without the balancer, or without a region to spare, time alone ends a probation. */
-  private boolean isUntried(String name) {
-    Node node = state.findNode(name);
-    return node != null
-        && config.autoBalance()
-        && state.leases().findLive(node.lease()) != null
-        && state.regions().countOwnedBy(node.lease()) == 0
-        && state.regions().countOwned() > state.leases().all().size();
+  private void followBlackout() {
+    if (state.leases().all().stream()
+        .noneMatch(lease -> lease.isLive() && isUp(lease.node().name()))) {
+      returned = new HashSet<>();
+      returnedAt = health.now;
+      survivorsBelow = state.nextId();
+    } else if (health.now - returnedAt > BLACKOUT_QUIET || returnedAreAllServing()) {
+      returned = null;
+    }
+  }
+
+  private boolean returnedAreAllServing() {
+    return returned != null
+        && state.leases().all().stream()
+            .allMatch(lease ->
+                lease.isLive()
+                    ? lease.id() >= survivorsBelow && canServe(lease)
+                    : state.regions().countOwnedBy(lease.id()) == 0);
+  }
+
+  /** Then the last leader was waiting for them, and leases that it granted prove nothing. */
+  private boolean mostHostsAwaitTheirFailovers() {
+    Collection<Lease> leases = state.leases().all();
+    Stream<Lease> waiting =
+        leases.stream()
+            .filter(lease -> !lease.isLive() && state.regions().countOwnedBy(lease.id()) > 0);
+    return 2 * countHosts(waiting) > Math.max(2, countHosts(leases.stream()));
+  }
+
+  private static long countHosts(Stream<Lease> leases) {
+    return leases.map(lease -> lease.node().host()).distinct().count();
   }
 }

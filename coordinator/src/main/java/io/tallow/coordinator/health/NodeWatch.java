@@ -1,14 +1,24 @@
 package io.tallow.coordinator.health;
 
+import static io.tallow.coordinator.health.Health.NEVER;
+
+import io.tallow.model.Backoff;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The evidence on one node, and its standing. */
+/** The evidence on one node, and what has been made of it. */
 final class NodeWatch {
-  static final long NEVER = Long.MIN_VALUE / 2;
+  /** After one death it is short, so that a restarted host is full again before the next goes. */
+  private static final Backoff PROBATION =
+      Backoff.doubling(Duration.ofSeconds(1), Duration.ofMinutes(10));
 
-  final Standing standing;
+  /** Bad service takes seconds to show again, so it starts at 8 s and each spell counts twice. */
+  private static final int STRIKES_FOR_BAD_SERVICE = 4;
+
+  private static final int PROBATIONS_UNTIL_FORGIVEN = 32;
+
   NodeIdentity identity;
   Probe.@Nullable Reply reply;
 
@@ -21,11 +31,17 @@ final class NodeWatch {
   /** When a witness began a try that got no answer. */
   long missedAt = NEVER;
 
-  /** Until when its lateness is put down to its own work, which is the balancer's business. */
-  long busyUntil = NEVER;
+  /** When its loop last had more work than time. */
+  long behindAt = NEVER;
+
+  /** When its own work, or its host's, last explained a late answer. */
+  long busyAt = NEVER;
 
   /** Since when a storage node has said that it cannot reach its disks. */
   long uselessSince = NEVER;
+
+  /** Until when it keeps its lease, since a failover could lately not have finished. */
+  long sparedUntil = NEVER;
 
   /** Whether nothing listens at the node's address. */
   boolean gone;
@@ -33,13 +49,53 @@ final class NodeWatch {
   /** What the evidence said at the last review. */
   Finding evidence = Finding.HEALTHY;
 
-  NodeWatch(NodeIdentity identity, Timings timings) {
+  /** The same, or probation if that is worse. */
+  Finding finding = Finding.HEALTHY;
+
+  private Finding probation = Finding.HEALTHY;
+  private long probationUntil = NEVER;
+  private int strikes;
+
+  NodeWatch(NodeIdentity identity) {
     this.identity = identity;
-    standing = new Standing(timings);
   }
 
   /** Whether a witness has tried it in vain since its last sign of life. */
   boolean isMissed() {
     return missedAt >= silentFrom;
+  }
+
+  boolean isDead() {
+    return evidence.verdict() == Verdict.DEAD;
+  }
+
+  Probe.Cores cores() {
+    return reply == null || reply.cores() == null ? Probe.Cores.UNKNOWN : reply.cores();
+  }
+
+  /** The way back from anything worse than suspicion is a wait, which doubles with each strike. */
+  void conclude(Finding found, long now) {
+    if (found.verdict().isWorseThan(Verdict.SUSPECT)) {
+      if (now >= probationUntil) {
+        boolean forgiven = now - probationUntil > PROBATIONS_UNTIL_FORGIVEN * probationNanos();
+        strikes = forgiven ? 0 : strikes;
+        strikes =
+            found.verdict() == Verdict.DEAD
+                ? strikes + 1
+                : Math.max(STRIKES_FOR_BAD_SERVICE, strikes + 2);
+        probation = new Finding(Verdict.PROBATION, "until lately, " + found.reason());
+      }
+      probationUntil = now + probationNanos();
+    }
+    finding = now < probationUntil ? found.orWorse(probation) : found;
+  }
+
+  /** An operator took it out of use, so what happens to it meanwhile is not held against it. */
+  void excuse() {
+    probationUntil = NEVER;
+  }
+
+  private long probationNanos() {
+    return PROBATION.after(Math.max(1, strikes)).toNanos();
   }
 }

@@ -80,7 +80,7 @@ public final class Prober {
   /** Every node gets a full period, except those that may have failed with the last leader. */
   public void start(@Nullable Predecessor predecessor) {
     String formerHost = predecessor == null ? null : otherHostOf(predecessor.address());
-    long now = liveness.clock.now();
+    long now = health.now;
     Deque<Runnable> firstProbes = new ArrayDeque<>();
     for (Node node : committed.nodes()) {
       Line line = new Line(node.name());
@@ -90,17 +90,17 @@ public final class Prober {
         firstProbes.addFirst(() -> probe(line, 0));
       } else {
         // Silence means nothing until the node has been asked.
-        health.expect(node.identity(), now + health.timings.patience());
+        health.expect(node.identity(), now + health.patience);
         firstProbes.add(() -> {
           if (isCurrent(line)) {
-            health.expect(node.identity(), liveness.clock.now());
+            health.expect(node.identity(), health.now);
             probe(line, 0);
           }
         });
       }
     }
     if (predecessor != null && formerHost != null) {
-      health.silentSince(formerHost, predecessor.heardAt());
+      health.silentFor(formerHost, term.nanoTime() - predecessor.heardAt());
     }
     connectGradually(firstProbes);
     term.every(ADVICE_PERIOD, advisor::refresh);
@@ -138,13 +138,13 @@ public final class Prober {
   /** Gives a node a full period from now, while its new lease commits. */
   public void leaseGranted(NodeIdentity node) {
     expect(node);
-    liveness.leaseGranted();
+    liveness.leaseGranted(node.name());
   }
 
   private Line expect(NodeIdentity node) {
     Line line = new Line(node.name());
     lines.put(node.name(), line);
-    health.expect(node, liveness.clock.now());
+    health.expect(node, health.now);
     return line;
   }
 
@@ -215,7 +215,7 @@ public final class Prober {
   private void answered(Node node, Line line, Probe probe, Probe.Reply reply) {
     boolean wasHealthy = liveness.lastReply(line.node) != null && liveness.isHealthy(line.node);
     int hold = holdFor(node);
-    health.answered(line.node, reply, TimeUnit.MILLISECONDS.toNanos(hold), liveness.clock.now());
+    health.answered(line.node, reply, TimeUnit.MILLISECONDS.toNanos(hold));
     line.failuresInARow = 0;
     if (!node.identity().host().equals(config.self().host())) {
       liveness.wallClock.witness(reply.wallNanos());

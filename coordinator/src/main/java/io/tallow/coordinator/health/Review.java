@@ -1,210 +1,200 @@
 package io.tallow.coordinator.health;
 
+import static io.tallow.coordinator.health.Health.NEVER;
+import static io.tallow.coordinator.health.Health.SECOND;
+
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.node.SyncTimer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
-/** Turns the evidence of one moment into a verdict on every node and host. */
+/**
+ * Turns the evidence of one moment into a verdict on every node. Silence is judged against the
+ * host's own pauses, and service against the node's peers.
+ */
 final class Review {
-  private static final Finding GONE = dead("its process is gone");
-  private static final Finding SILENT = dead("it is silent, to witnesses too");
-  private static final Finding MUTE = dead("it does not answer the leader");
-  private static final Finding TOO_SLOW = dead("it is too slow to hand its regions over");
-  private static final Finding USELESS = dead("it cannot reach its disks");
-  private static final Finding LATE = new Finding(Verdict.SUSPECT, "its answer is overdue");
-  private static final Finding TROUBLED = new Finding(Verdict.SUSPECT, "it cannot write");
-  private static final Finding SLOW_DISK = new Finding(Verdict.SLOW, "its disk is slow");
+  /** The longest that any verdict, or any failover, is put off. */
+  static final long LONGEST_WAIT = 30 * SECOND;
 
   private static final int TIMES_THE_USUAL = 4;
 
+  /** In percent of the time: a loop's wait for a core that shows a host to be short of them. */
+  private static final int WAITING = 20;
+
+  private static final int SATURATED = 80;
+
   private final Health health;
-  private final Timings timings;
   private final long now;
   private final Blame blame;
-  private final long commonStrain;
   private final boolean disksAreToBlame;
-  private final Map<Role, Long> usualSyncMillis = new EnumMap<>(Role.class);
+  private final long usualSync;
+  private final long usualDiskSync;
+  private final long usualWait;
 
-  Review(Health health, NodeIdentity leader, long now) {
+  Review(Health health, NodeIdentity leader) {
     this.health = health;
-    this.timings = health.timings;
-    this.now = now;
-    List<NodeWatch> witnesses = new ArrayList<>();
-    Map<Role, List<Long>> syncs = new EnumMap<>(Role.class);
-    List<String> useless = new ArrayList<>();
-    int storage = 0;
-    for (NodeWatch node : health.nodes()) {
-      Probe.Reply reply = node.reply;
-      if (reply == null || !health.isUp(node, now)) {
-        continue;
-      }
-      if (!reply.complaints().isEmpty()) {
-        witnesses.add(node);
-      }
-      if (node.identity.role() == Role.COORDINATOR || reply.disk() != null) {
-        syncs.computeIfAbsent(node.identity.role(), _ -> new ArrayList<>()).add(reply.syncMillis());
-      }
-      if (node.uselessSince != NodeWatch.NEVER) {
-        useless.add(node.identity.host());
-      }
-      storage += node.identity.role() == Role.STORAGE ? 1 : 0;
-    }
-    blame = new Blame(health.byAddress, witnesses, leader, health.hosts().size(), now);
-    disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
-    syncs.forEach((role, all) ->
-        usualSyncMillis.put(role, all.stream().sorted().toList().get((all.size() - 1) / 2)));
-    commonStrain = commonStrain();
+    now = health.now;
+    List<NodeWatch> up =
+        health.nodes().stream().filter(node -> node.reply != null && health.isUp(node)).toList();
+    up.forEach(this::noteLoad);
+    List<NodeWatch> storage = ofRole(up, Role.STORAGE);
+    List<String> useless =
+        storage.stream()
+            .filter(node -> node.uselessSince != NEVER)
+            .map(node -> node.identity.host())
+            .toList();
+    disksAreToBlame =
+        useless.size() * 3 > storage.size() && useless.stream().distinct().count() > 1;
+    health.strained = storage.stream().filter(health::isBehind).count() * 2 > storage.size();
+    blame = new Blame(health, up, leader);
+    usualSync = median(ofRole(up, Role.COORDINATOR), Review::syncMillis);
+    usualDiskSync = Math.max(usualSync, median(ofRole(up, Role.DISK), Review::syncMillis));
+    usualWait = median(List.copyOf(health.hosts()), Review::waitForEachRun);
+    health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
   }
 
-  /**
-   * Advances every standing.
-   *
-   * @param draining whether an operator has taken a node out of use
-   * @param untried whether a node has no region, and could be given one
-   */
-  void run(Predicate<String> draining, Predicate<String> untried) {
+  /** Takes whether an operator has taken a node out of use. */
+  void run(Predicate<String> draining) {
     for (HostWatch host : health.hosts()) {
-      long strain = Math.max(commonStrain, host.strain(now));
-      Finding ofHost = judge(host, strain);
-      long limit = limit(timings.silence(), strain);
+      long allowed = 2 * Math.max(health.commonPause, host.habit.longest(now));
+      long limit =
+          health.strained ? health.patience : Math.clamp(allowed, health.silence, health.patience);
+      Finding ofHost =
+          judge(host, host.nodes.size() > 1 ? Math.max(allowed, health.hostSilence) : limit);
       // Nodes that fell silent together were last heard up to one probe apart.
-      if (host.nodes.stream().anyMatch(node -> !node.gone && isSilent(node, limit))) {
-        judgeNodes(host, ofHost, limit, limit * 2 / 3);
-      } else {
-        judgeNodes(host, ofHost, limit, Long.MAX_VALUE);
-      }
-      boolean hostUntried = false;
+      boolean anySilent =
+          host.nodes.stream()
+              .anyMatch(node -> !node.gone && node.isMissed() && now - node.silentFrom > limit);
       for (NodeWatch node : host.nodes) {
-        boolean waits = node.standing.verdict() != Verdict.HEALTHY || isOnProbation(host);
-        boolean nodeUntried = waits && untried.test(node.identity.name());
-        node.standing.advance(node.evidence, nodeUntried, now);
-        hostUntried |= nodeUntried && node.evidence.verdict() == Verdict.HEALTHY;
-        if (waits && draining.test(node.identity.name())) {
-          node.standing.excuse();
-          host.standing.excuse();
+        Finding own = judge(node, limit, anySilent);
+        node.evidence = node.gone ? own : ofHost.orWorse(own);
+        if (node.finding.verdict() != Verdict.HEALTHY && draining.test(node.identity.name())) {
+          node.excuse();
         }
+        node.conclude(node.evidence, now);
       }
-      host.standing.advance(ofHost, hostUntried, now);
     }
   }
 
-  private static boolean isOnProbation(HostWatch host) {
-    return host.standing.verdict() == Verdict.PROBATION;
-  }
-
-  /**
-   * The silence that a third of the hosts have lately shown. When many are late at once, the cause
-   * is load or lies near the leader, and failovers would only add to it.
-   */
-  private long commonStrain() {
-    long[] strains = new long[health.hosts().size()];
-    int count = 0;
-    for (HostWatch host : health.hosts()) {
-      long strain = host.strain(now);
-      for (NodeWatch node : host.nodes) {
-        if (node.evidence.verdict() != Verdict.DEAD && !node.gone) {
-          strain = Math.max(strain, now - node.silentFrom);
-        }
-      }
-      strains[count++] = strain;
+  private void noteLoad(NodeWatch node) {
+    int wanted = node.cores().running() + node.cores().waiting();
+    if (wanted > SATURATED || (node.reply != null && node.reply.busy())) {
+      node.behindAt = now;
+      node.busyAt = now;
     }
-    Arrays.sort(strains);
-    int rank = count - 1 - Math.max(2, count / 3);
-    return rank < 0 ? 0 : strains[rank];
-  }
-
-  private long limit(long usual, long strain) {
-    return Math.clamp(2 * strain, usual, timings.patience());
-  }
-
-  private boolean isSilent(NodeWatch node, long limit) {
-    return node.isMissed() && now - node.silentFrom > limit;
-  }
-
-  private Finding judge(HostWatch host, long strain) {
-    int running = 0;
-    boolean missed = false;
-    for (NodeWatch node : host.nodes) {
-      running += node.gone ? 0 : 1;
-      missed |= !node.gone && node.isMissed() && node.missedAt >= host.silentFrom;
+    if (node.cores().waiting() > WAITING) {
+      health.hostOf(node).nodes.forEach(neighbour -> neighbour.busyAt = now);
     }
-    if (running == 0) {
-      return dead("every process on " + host.name + " is gone");
-    }
+  }
+
+  private long lateness(HostWatch host) {
+    return host.nodes.stream()
+        .filter(node -> !node.isDead() && !node.gone)
+        .mapToLong(node -> now - node.dueAt)
+        .reduce(host.lately.longest(now), Math::max);
+  }
+
+  private Finding judge(HostWatch host, long limit) {
     long silence = now - host.silentFrom;
-    long usual = running > 1 ? timings.hostSilence() : timings.silence();
-    boolean stillDead = host.standing.verdict() == Verdict.DEAD && silence > usual;
-    if (stillDead || (missed && silence > limit(usual, strain))) {
+    if (silence > Math.min(limit, health.patience)
+        && host.nodes.stream()
+            .anyMatch(node -> !node.gone && node.isMissed() && node.missedAt >= host.silentFrom)) {
       return dead(host.name + " is silent, to witnesses too");
     }
-    Finding blamed = blame.of(host);
-    return silence > timings.witnessWait()
-        ? blamed.orWorse(new Finding(Verdict.SUSPECT, host.name + " is silent"))
-        : blamed;
+    Finding served = blame.of(host).orWorse(judgeCores(host));
+    return silence > 2 * health.inquiry
+        ? served.orWorse(new Finding(Verdict.SUSPECT, host.name + " is silent"))
+        : served;
   }
 
-  private void judgeNodes(HostWatch host, Finding ofHost, long limit, long besideAnother) {
-    for (NodeWatch node : host.nodes) {
-      long silence = now - node.silentFrom;
-      boolean stillDead = node.evidence.verdict() == Verdict.DEAD && silence > timings.silence();
-      if (node.gone) {
-        node.evidence = GONE;
-      } else if (ofHost.verdict() == Verdict.DEAD) {
-        node.evidence = ofHost;
-      } else if (stillDead || isSilent(node, limit) || silence > besideAnother) {
-        node.evidence = SILENT;
-      } else {
-        node.evidence = now - node.dueAt > timings.patience() ? MUTE : judgeService(node, limit);
-      }
+  /** Its nodes wait for cores that they do not use themselves, and other hosts' nodes do not. */
+  private Finding judgeCores(HostWatch host) {
+    if (now - host.coldAt < LONGEST_WAIT
+        || host.nodes.stream().noneMatch(node -> node.cores().waiting() > WAITING)
+        || sum(host, node -> node.cores().used()) > SATURATED
+        || waitForEachRun(host) < Math.max(100, TIMES_THE_USUAL * usualWait)) {
+      host.fedAt = now;
     }
+    return now - host.fedAt > 3 * SECOND
+        ? new Finding(Verdict.STARVED, host.name + " has lost cores to other work")
+        : Finding.HEALTHY;
   }
 
-  /** The verdict on a node that is there. */
-  private Finding judgeService(NodeWatch node, long limit) {
-    if (node.uselessSince != NodeWatch.NEVER) {
-      if (disksAreToBlame) {
-        node.uselessSince = now;
-      } else if (now - node.uselessSince > limit) {
-        return USELESS;
-      }
+  private Finding judge(NodeWatch node, long limit, boolean besideASilentOne) {
+    long silence = now - node.silentFrom;
+    if (node.gone) {
+      return dead("its process is gone");
     }
-    if (isTooSlow(node)) {
-      return TOO_SLOW;
+    if (node.isDead() && silence > health.hostSilence) {
+      return node.evidence;
+    }
+    if (besideASilentOne && silence > limit * 2 / 3) {
+      return dead("it is silent, to witnesses too");
+    }
+    if (now - node.dueAt > patienceWith(node)) {
+      return dead("it does not answer the leader");
+    }
+    if (node.uselessSince != NEVER && (disksAreToBlame || health.isBehind(node))) {
+      node.uselessSince = now;
+    }
+    if (node.uselessSince != NEVER && now - node.uselessSince > limit) {
+      return dead("it cannot reach its disks");
     }
     Finding finding = blame.of(node);
-    Probe.Reply reply = node.reply;
     // A sync is timed on the node's loop.
-    if (reply != null && now >= node.busyUntil && hasSlowDisk(node.identity.role(), reply)) {
-      finding = finding.orWorse(SLOW_DISK);
+    if (!health.isBusy(node) && hasSlowDisk(node)) {
+      finding = finding.orWorse(new Finding(Verdict.SLOW, "its disk is slow"));
     }
-    if (reply != null && !reply.healthy()) {
-      finding = finding.orWorse(TROUBLED);
+    if (node.reply != null && !node.reply.healthy()) {
+      finding = finding.orWorse(new Finding(Verdict.SUSPECT, "it cannot write"));
     }
-    return health.isUp(node, now) ? finding : finding.orWorse(LATE);
+    return health.isUp(node)
+        ? finding
+        : finding.orWorse(new Finding(Verdict.SUSPECT, "its answer is overdue"));
   }
 
-  /** A node that is only busy is never held to be slow, and keeps the leader's whole patience. */
-  private boolean isTooSlow(NodeWatch node) {
-    return node.identity.role() == Role.STORAGE
-        && now - node.dueAt > timings.slowAnswer()
-        && now >= node.busyUntil
-        && (node.evidence.equals(TOO_SLOW) || health.findingOf(node).verdict() == Verdict.SLOW);
+  /** For a process that runs. One that is slow could not hand its regions over in time. */
+  private long patienceWith(NodeWatch node) {
+    if (node.identity.role() == Role.STORAGE
+        && node.evidence.verdict().isWorseThan(Verdict.CUT_OFF)
+        && !health.isBusy(node)) {
+      return 3 * health.hostSilence;
+    }
+    return health.strained && !node.isDead() ? LONGEST_WAIT : health.patience;
   }
 
-  private boolean hasSlowDisk(Role role, Probe.Reply reply) {
-    long usual =
-        Math.max(
-            usualSyncMillis.getOrDefault(role, 0L),
-            usualSyncMillis.getOrDefault(Role.COORDINATOR, 0L));
-    return (reply.disk() != null && reply.disk().slow())
-        || reply.syncMillis() > Math.max(SyncTimer.SLOW.toMillis(), TIMES_THE_USUAL * usual);
+  private boolean hasSlowDisk(NodeWatch node) {
+    long usual = node.identity.role() == Role.DISK ? usualDiskSync : usualSync;
+    Probe.Reply reply = node.reply;
+    return (reply != null && reply.disk() != null && reply.disk().slow())
+        || syncMillis(node) > Math.max(SyncTimer.SLOW.toMillis(), TIMES_THE_USUAL * usual);
+  }
+
+  private static long syncMillis(NodeWatch node) {
+    return node.reply == null ? 0 : node.reply.syncMillis();
+  }
+
+  /** How long its loops wait for a core, in percent of how long they run. */
+  private static long waitForEachRun(HostWatch host) {
+    long running = sum(host, node -> node.cores().running());
+    return 100 * sum(host, node -> node.cores().waiting()) / Math.max(1, running);
+  }
+
+  private static long sum(HostWatch host, ToLongFunction<NodeWatch> value) {
+    return host.nodes.stream().mapToLong(value).sum();
+  }
+
+  private static <T> long median(List<T> all, ToLongFunction<T> value) {
+    return all.isEmpty()
+        ? 0
+        : all.stream().mapToLong(value).sorted().toArray()[(all.size() - 1) / 2];
+  }
+
+  private static List<NodeWatch> ofRole(List<NodeWatch> nodes, Role role) {
+    return nodes.stream().filter(node -> node.identity.role() == role).toList();
   }
 
   private static Finding dead(String reason) {

@@ -46,7 +46,9 @@ public final class Succession {
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(Verdict.SLOW, "it is draining");
-    } else if (own.verdict() == Verdict.SLOW || periodsCutOff > PERIODS_CUT_OFF) {
+    } else if (own.verdict() == Verdict.CUT_OFF
+        ? periodsCutOff > PERIODS_CUT_OFF
+        : own.verdict().isImpaired()) {
       handOver(Verdict.PROBATION, own.reason());
     }
   }

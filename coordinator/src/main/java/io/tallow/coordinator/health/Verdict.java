@@ -5,10 +5,12 @@ import java.util.Locale;
 /** How a node or a host stands, from best to worst. */
 public enum Verdict {
   HEALTHY,
-  /** It seems well again, and has yet to prove it. */
+  /** It seems well again, and is given nothing new for a while. */
   PROBATION,
   /** It is given no new work, and keeps what it has. */
   SUSPECT,
+  /** Other work has taken its host's cores, and it gives up regions until the rest suffice. */
+  STARVED,
   /** Several hosts reach it only through others, and it is emptied by planned moves. */
   CUT_OFF,
 
@@ -24,7 +26,7 @@ public enum Verdict {
 
   /** Whether it still serves, but so badly that its work should go elsewhere. */
   public boolean isImpaired() {
-    return this == SLOW || this == CUT_OFF;
+    return isWorseThan(SUSPECT) && this != DEAD;
   }
 
   public String label() {

@@ -5,7 +5,6 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.Role;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,20 +12,18 @@ import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reviews the evidence many times a second, and revokes the leases of the dead. */
+/** Reviews the evidence many times a second, and revokes the leases of the dead if that helps. */
 public final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
-  private static final Duration PERIOD = Duration.ofMillis(50);
 
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
+  private final Health health;
   private final CoordinatorConfig config;
   private final Witnesses witnesses;
   private final BiConsumer<Long, String> revoke;
-  private final Map<Standing, Verdict> logged = new HashMap<>();
-  private long nowhereToGoAt = NodeWatch.NEVER;
-  private long wholeAt;
+  private final Map<NodeWatch, Verdict> logged = new HashMap<>();
 
   public Watchdog(
       Term term,
@@ -39,69 +36,77 @@ public final class Watchdog {
     this.liveness = liveness;
     this.config = config;
     this.revoke = revoke;
-    wholeAt = liveness.clock.now();
-    witnesses = new Witnesses(term, state, liveness, config.self());
+    health = liveness.health;
+    witnesses = new Witnesses(term, state, health, config.self());
   }
 
   public void start() {
-    term.every(PERIOD, this::check);
+    term.every(Health.REVIEW_PERIOD, this::check);
   }
 
   private void check() {
     liveness.review();
     witnesses.askAboutTheSilent();
-    for (HostWatch host : liveness.health.hosts()) {
-      log(host.name, host.standing);
-      host.nodes.forEach(node -> log(node.identity.name(), node.standing));
+    health.nodes().forEach(this::log);
+    List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
+    if (!doomed.isEmpty()) {
+      boolean hasSuccessors = !isSplit() && state.leases().all().stream().anyMatch(this::hasRoom);
+      doomed.forEach(lease -> revokeOrSpare(lease, hasSuccessors));
     }
-    long now = liveness.clock.now();
-    // With nowhere to put the regions, fencing could only stop a node that may still be serving.
-    // When the first node is heard again, the others get time to follow.
-    if (state.leases().all().stream().noneMatch(liveness::canServe) || isSplit(now)) {
-      nowhereToGoAt = now;
-    } else if (now - nowhereToGoAt > 3 * liveness.health.timings.silence()) {
-      List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
-      doomed.forEach(
-          lease -> revoke.accept(lease.id(), liveness.finding(lease.node().name()).reason()));
+  }
+
+  /** A failover that cannot finish could only stop a node that may still be serving. */
+  private void revokeOrSpare(Lease lease, boolean hasSuccessors) {
+    NodeWatch node = liveness.watch(lease);
+    long now = health.now;
+    if (!hasSuccessors || !liveness.canSeal(lease)) {
+      // What ends the wait may bring this node back too, so it then gets as long again, or 2 s.
+      long longer = Math.max(now, node.sparedUntil) + 2 * Health.REVIEW_PERIOD.toNanos();
+      node.sparedUntil = Math.min(longer, now + 4 * health.hostSilence);
+    } else if (now >= node.sparedUntil) {
+      revoke.accept(lease.id(), node.evidence.reason());
     }
+  }
+
+  private boolean hasRoom(Lease lease) {
+    return liveness.canServe(lease) && state.roomOf(lease) > 0;
   }
 
   /**
-   * When most hosts fall silent, the network has more likely split. Their regions would swamp the
+   * When many hosts fall silent, the network has more likely split. Their regions would swamp the
    * rest for far longer than such a split tends to last.
    */
-  private boolean isSplit(long now) {
-    Health health = liveness.health;
-    long silent =
-        health.hosts().stream()
-            .filter(
-                host -> host.nodes.stream().noneMatch(node -> node.gone || health.isUp(node, now)))
-            .count();
-    if (silent * 2 <= health.hosts().size()) {
-      wholeAt = now;
-    }
-    return wholeAt != now && now - wholeAt < health.timings.split();
+  private boolean isSplit() {
+    int many = Math.min(health.manyHosts(), health.hosts().size() / 2 + 1);
+    return health.isSilent(health.sharedBy(many, this::unexplainedSilence));
+  }
+
+  private long unexplainedSilence(HostWatch host) {
+    long silence = Math.max(0, health.now - host.silentFrom);
+    return silence > Review.LONGEST_WAIT || host.nodes.stream().anyMatch(node -> node.gone)
+        ? 0
+        : silence;
   }
 
   private boolean isDoomed(Lease lease) {
-    NodeWatch node = liveness.health.find(lease.node().name());
-    if (!lease.isLive() || node == null || node.evidence.verdict() != Verdict.DEAD) {
+    NodeWatch node = health.find(lease.node().name());
+    if (!lease.isLive() || node == null || !node.isDead()) {
       return false;
     }
     // One that answers but cannot write keeps its lease if no other node would do better.
-    return node.uselessSince == NodeWatch.NEVER
-        || !liveness.isUp(lease.node().name())
+    return node.uselessSince == Health.NEVER
+        || !health.isUp(node)
         || (state.regions().countOwnedBy(lease.id()) > 0
             && liveness.usable(Role.DISK).size() >= config.fewestCopies());
   }
 
   /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */
-  private void log(String name, Standing standing) {
-    Verdict verdict = standing.verdict();
-    if (verdict.isImpaired() && logged.put(standing, verdict) != verdict) {
-      LOG.warn("{} is {}: {}", name, verdict.label(), standing.finding().reason());
-    } else if (verdict == Verdict.HEALTHY && !logged.isEmpty() && logged.remove(standing) != null) {
-      LOG.info("{} is healthy again", name);
+  private void log(NodeWatch node) {
+    Verdict verdict = node.finding.verdict();
+    if (verdict.isImpaired() && logged.put(node, verdict) != verdict) {
+      LOG.warn("{} is {}: {}", node.identity.name(), verdict.label(), node.finding.reason());
+    } else if (verdict == Verdict.HEALTHY && !logged.isEmpty() && logged.remove(node) != null) {
+      LOG.info("{} is healthy again", node.identity.name());
     }
   }
 }

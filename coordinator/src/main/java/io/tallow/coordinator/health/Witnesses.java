@@ -25,28 +25,26 @@ final class Witnesses {
 
   private final Term term;
   private final ClusterState state;
-  private final Liveness liveness;
   private final Health health;
   private final NodeIdentity self;
   private final Map<String, Long> askedAt = new HashMap<>();
 
-  Witnesses(Term term, ClusterState state, Liveness liveness, NodeIdentity self) {
+  Witnesses(Term term, ClusterState state, Health health, NodeIdentity self) {
     this.term = term;
     this.state = state;
-    this.liveness = liveness;
-    this.health = liveness.health;
+    this.health = health;
     this.self = self;
   }
 
   void askAboutTheSilent() {
-    long now = liveness.clock.now();
-    long pause = health.timings.inquiry();
+    long now = health.now;
+    long pause = health.inquiry;
     askedAt.values().removeIf(time -> now - time >= pause);
     List<NodeWatch> all = null;
     for (NodeWatch node : health.nodes()) {
       long silentFrom = Math.min(node.silentFrom, health.hostOf(node).silentFrom + pause / 2);
       if (now - silentFrom > pause
-          && node.evidence.verdict() != Verdict.DEAD
+          && !node.isDead()
           && askedAt.size() < MOST_INQUIRIES_AT_ONCE
           && askedAt.putIfAbsent(node.identity.name(), now) == null) {
         all = all == null ? List.copyOf(health.nodes()) : all;
@@ -65,8 +63,9 @@ final class Witnesses {
     int wanted = chosen.size() + OTHERS;
     NodeIdentity lastResort = self;
     for (int draw = 0; draw < DRAWS && chosen.size() < wanted; draw++) {
-      NodeIdentity other = all.get(term.random().nextInt(all.size())).identity;
-      if (liveness.isUp(other.name()) && !chosen.contains(other) && !other.equals(silent)) {
+      NodeWatch drawn = all.get(term.random().nextInt(all.size()));
+      NodeIdentity other = drawn.identity;
+      if (health.isUp(drawn) && !chosen.contains(other) && !other.equals(silent)) {
         if (isApart(other, silent)) {
           chosen.add(other);
         } else if (!other.host().equals(silent.host()) || other.host().equals(self.host())) {
@@ -82,14 +81,14 @@ final class Witnesses {
   }
 
   private void ask(NodeIdentity witness, NodeIdentity silent, long now) {
-    long waitMillis = Duration.ofNanos(health.timings.witnessWait()).toMillis();
+    long waitMillis = Duration.ofNanos(2 * health.inquiry).toMillis();
     term.call(
         witness.address(),
         new PeerRequest.Relay(silent.address(), new PeerRequest.Ping(), waitMillis),
-        Duration.ofNanos(health.timings.patience()),
+        Duration.ofNanos(health.patience),
         (relayed, _) -> {
           if (relayed != null && relayed.failure() == null) {
-            health.seen(silent.name(), liveness.clock.now());
+            health.seen(silent.name());
           } else if (relayed != null) {
             health.missed(silent.name(), now);
           }

@@ -36,10 +36,12 @@ final class AdminRequests {
   private final Workspace workspace;
   private final Reporter reporter;
   private final Balancer balancer;
+  private final Membership membership;
   private final Executor<Task, Change> executor;
   private final Catalog catalog;
 
-  AdminRequests(Workspace workspace, Reporter reporter, Balancer balancer) {
+  AdminRequests(Workspace workspace, Reporter reporter, Balancer balancer, Membership membership) {
+    this.membership = membership;
     this.balancer = balancer;
     this.workspace = workspace;
     this.reporter = reporter;
@@ -79,6 +81,9 @@ final class AdminRequests {
     }
     if (operation instanceof Operation.MoveRegion move && workspace.config().autoBalance()) {
       balancer.rest(move.regionId());
+    }
+    if (operation instanceof Operation.ForceSeal seal) {
+      membership.revokeIfDead(seal.lease());
     }
     long id = executor.submit(Operations.submission(operation).withKey("operation:" + key));
     return report(reporter.procedure(id));

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.balance.Cures;
 import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -16,9 +17,6 @@ import java.util.stream.Stream;
 /** Sees to it that every region has a standing heir, and that no node is heir to too many. */
 final class HeirNamer {
   private static final Duration PERIOD = Duration.ofMillis(250);
-  private static final int MOST_A_ROUND = 500;
-  private static final int ROUNDS_AFTER_FAILOVER = 3;
-  private static final int MOST_ROUNDS_YIELDED = 12;
 
   /**
    * Choices that are no longer good, such as those made while few nodes were up, are made again.
@@ -29,12 +27,11 @@ final class HeirNamer {
 
   private final Workspace workspace;
   private final ClusterState state;
-  private int troubledRounds;
-  private int calmRounds;
-  private int lostLeases;
+  private final Cures cures;
   private int rounds;
 
-  HeirNamer(Workspace workspace) {
+  HeirNamer(Workspace workspace, Cures cures) {
+    this.cures = cures;
     this.workspace = workspace;
     state = workspace.state();
   }
@@ -46,29 +43,16 @@ final class HeirNamer {
   private void round() {
     List<Long> unfit = state.regions().heirs().stream().filter(heir -> !stays(heir)).toList();
     boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0;
-    if (yieldsToFailover() || (unfit.isEmpty() && !review)) {
+    if (cures.free() == 0 || (unfit.isEmpty() && !review)) {
       return;
     }
     var chooser =
-        new HeirChooser(state, workspace.context().heirs()::canInherit, workspace.term().random());
+        new HeirChooser(state, lease -> cures.admits(lease.id()), workspace.term().random());
     if (chooser.hasChoice()) {
       Stream<Region> heirless =
           unfit.stream().flatMap(heir -> state.regions().leftTo(heir).stream());
       name(chooser, review ? Stream.concat(heirless, misplaced(chooser)) : heirless);
     }
-  }
-
-  /** New heirs' reads would slow a failover down, so they wait until it is over, or for a while. */
-  private boolean yieldsToFailover() {
-    int lost = (int) state.leases().all().stream().filter(lease -> !lease.isLive()).count();
-    boolean isNews = lost > lostLeases;
-    lostLeases = lost;
-    if (isNews || state.regions().unconfirmed().stream().anyMatch(state::isFailingOver)) {
-      calmRounds = 0;
-      return ++troubledRounds <= MOST_ROUNDS_YIELDED;
-    }
-    troubledRounds = 0;
-    return ++calmRounds <= ROUNDS_AFTER_FAILOVER;
   }
 
   private boolean stays(long heir) {
@@ -101,14 +85,15 @@ final class HeirNamer {
     Map<Long, List<Region>> byOwner = new TreeMap<>();
     regions
         .filter(this::isSettled)
-        .limit(MOST_A_ROUND)
+        .limit(cures.free())
         .forEach(
             region -> byOwner.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region));
     byOwner.forEach((owner, due) -> {
       HeirChooser.Circle circle = chooser.circleOf(state.leases().get(owner), this::stays);
       for (Region region : due) {
         Long heir = circle.choose(region.group());
-        if (heir != null && heir != region.heir()) {
+        if (heir != null && heir != region.heir() && cures.admits(heir)) {
+          cures.take(heir);
           workspace.change(new Change.HeirNamed(region.id(), heir));
         }
       }

@@ -2,8 +2,8 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
-import io.tallow.coordinator.balance.Evacuation;
-import io.tallow.coordinator.balance.WorkUnderWay;
+import io.tallow.coordinator.balance.Cures;
+import io.tallow.coordinator.balance.Relief;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
@@ -36,6 +36,7 @@ public final class Leader {
   private final SchemaRequests schemas;
   private final StatementTries tries;
   private final Reporter reporter;
+  private final Cures cures;
   private final Balancer balancer;
   private final AdminRequests admin;
 
@@ -67,12 +68,15 @@ public final class Leader {
     schemas = new SchemaRequests(workspace);
     tries = new StatementTries(workspace);
     reporter = new Reporter(workspace, consensus);
-    balancer = new Balancer(term, workspace.state(), workspace.liveness(), newWork());
-    admin = new AdminRequests(workspace, reporter, balancer);
-  }
-
-  private WorkUnderWay newWork() {
-    return new WorkUnderWay(workspace.ledger(), workspace.executor());
+    cures =
+        new Cures(
+            term,
+            workspace.state(),
+            workspace.liveness(),
+            workspace.ledger(),
+            workspace.executor());
+    balancer = new Balancer(term, workspace.state(), workspace.liveness(), cures);
+    admin = new AdminRequests(workspace, reporter, balancer, membership);
   }
 
   public static TallowException notLeader() {
@@ -86,9 +90,8 @@ public final class Leader {
     membership.start(predecessor);
     succession.start();
     reconciler.start();
-    new SlowOpenings(workspace).start();
-    new Evacuation(term, workspace.state(), workspace.liveness(), newWork()).start();
-    new HeirNamer(workspace).start();
+    new Relief(term, workspace.context(), cures).start();
+    new HeirNamer(workspace, cures).start();
     new DroppedTableKeeper(workspace).start();
     new FullDisks(workspace).start();
     term.every(

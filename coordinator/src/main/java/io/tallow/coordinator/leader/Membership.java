@@ -2,9 +2,11 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Prober;
+import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.health.Watchdog;
 import io.tallow.coordinator.procedures.Failover;
 import io.tallow.coordinator.state.Change;
@@ -103,6 +105,15 @@ final class Membership implements Prober.Listener {
     workspace.liveness().leaseLost(lease.node().name(), reason);
     workspace.change(new Change.LeaseRevoked(lease.id()));
     workspace.executor().submit(Failover.of(lease));
+  }
+
+  /** A dead node keeps its lease while its log cannot be sealed, unless an operator forces that. */
+  void revokeIfDead(long leaseId) {
+    Lease lease = state.leases().findLive(leaseId);
+    Finding finding = lease == null ? null : workspace.liveness().finding(lease.node().name());
+    if (finding != null && finding.verdict() == Verdict.DEAD) {
+      revoke(leaseId, finding.reason());
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -172,8 +173,10 @@ final class Reconciler {
     send(lease.id(), open, closuresOpen, since);
   }
 
-  /** A node that is not heard at all is the watchdog's business. */
+  /** A node that is not heard is the watchdog's business, and one that is behind gets time. */
   private boolean isHeard(Lease lease) {
-    return workspace.liveness().isUp(lease.node().name());
+    Liveness liveness = workspace.liveness();
+    String node = lease.node().name();
+    return liveness.isUp(node) && !liveness.isBehind(node) && liveness.canSeal(lease);
   }
 }

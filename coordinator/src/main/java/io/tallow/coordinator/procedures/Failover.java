@@ -65,7 +65,7 @@ public sealed interface Failover extends Task {
         return context.done();
       }
       String node = state.leases().get(leaseId).node().name();
-      boolean anywhere = !context.liveness().endedInColdStart(leaseId);
+      boolean anywhere = !context.liveness().isAfterBlackout();
       Predicate<Lease> wanted = lease -> anywhere || lease.node().name().equals(node);
       // If the other nodes cannot hold them all, the rest wait: they would run out of memory too.
       for (int count = regions.size(); count > 0; count /= 2) {

@@ -13,6 +13,7 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,7 @@ public sealed interface MoveRegion extends Task {
     /** The lease that the region could go to now, if there is one. */
     @Nullable Long destination(Context context, Region region) {
       if (target == null) {
-        Map<Long, Long> next =
-            context.heirs().choose(List.of(region), lease -> lease.id() != region.lease());
-        return next == null ? null : next.get(region.id());
+        return nextOwner(context, region);
       }
       Node node = context.state().findNode(target);
       Lease lease = node == null ? null : context.state().leases().findLive(node.lease());
@@ -75,6 +74,28 @@ public sealed interface MoveRegion extends Task {
     Task first = new Release(new Move(region.id(), null), region.epoch());
     String subject = "region " + region.id() + ", whose owner is in doubt";
     return Submission.system(TYPE, subject, Locks.region(region.id()), first);
+  }
+
+  /**
+   * Moves a region back to the node that a failover took it from. That node takes it over as an
+   * heir would, log and all, so there is no flush.
+   */
+  static Submission<Task> home(Region region, String node) {
+    Task first = new WarmUp(new Move(region.id(), node), region.epoch());
+    String subject = "region " + region.id() + " back to " + node;
+    return Submission.system(TYPE, subject, Locks.region(region.id()), first);
+  }
+
+  /** Where a region goes if no target is named: to a lease that is at ease, if there is one. */
+  static @Nullable Long nextOwner(Context context, Region region) {
+    Predicate<Lease> other = lease -> lease.id() != region.lease();
+    for (Predicate<Lease> wanted : List.of(other.and(context.liveness()::isAtEase), other)) {
+      Map<Long, Long> next = context.heirs().choose(List.of(region), wanted);
+      if (next != null) {
+        return next.get(region.id());
+      }
+    }
+    return null;
   }
 
   /** A flush first leaves the next owner little to replay. */

@@ -1,11 +1,14 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.KeyRange;
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key range of one table.
  *
  * @param hidden true while a procedure prepares it; gateways then know nothing of it
+ * @param home the storage node that a failover took it from, until it is back there
  */
 public record Region(
     long id,
@@ -14,7 +17,8 @@ public record Region(
     KeyRange range,
     boolean hidden,
     Tenure tenure,
-    Contents contents) {
+    Contents contents,
+    @Since(3) @Nullable String home) {
 
   /** Regions of one group hold the same devices, so one request tends to touch them all. */
   public record Group(long databaseId, long firstKey) {}
@@ -48,18 +52,22 @@ public record Region(
   }
 
   Region with(Tenure newTenure) {
-    return new Region(id, databaseId, tableId, range, hidden, newTenure, contents);
+    return new Region(id, databaseId, tableId, range, hidden, newTenure, contents, home);
   }
 
   Region with(Contents newContents) {
-    return new Region(id, databaseId, tableId, range, hidden, tenure, newContents);
+    return new Region(id, databaseId, tableId, range, hidden, tenure, newContents, home);
+  }
+
+  Region withHome(@Nullable String node) {
+    return new Region(id, databaseId, tableId, range, hidden, tenure, contents, node);
   }
 
   Region hiddenIn(long newTableId) {
-    return new Region(id, databaseId, newTableId, range, true, tenure, contents);
+    return new Region(id, databaseId, newTableId, range, true, tenure, contents, home);
   }
 
   Region shown() {
-    return new Region(id, databaseId, tableId, range, false, tenure, contents);
+    return new Region(id, databaseId, tableId, range, false, tenure, contents, home);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All regions, and the ways to look them up. */
@@ -22,6 +23,7 @@ public final class Regions {
   private final IdIndex<Long> byOwner = new IdIndex<>();
   private final IdIndex<Long> byHeir = new IdIndex<>();
   private final IdIndex<Long> byReplayedLease = new IdIndex<>();
+  private final IdIndex<String> byHome = new IdIndex<>();
   private final IdIndex<String> byDisk = new IdIndex<>();
   private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
@@ -81,6 +83,15 @@ public final class Regions {
 
   public int countLeftTo(long heir) {
     return byHeir.count(heir);
+  }
+
+  /** The nodes from which failovers have taken regions that are not yet back, in order. */
+  public List<String> homes() {
+    return byHome.keys().stream().sorted().toList();
+  }
+
+  public List<Region> awayFrom(String home) {
+    return resolve(byHome.get(home));
   }
 
   /** The live leases, those with the fewest regions first. */
@@ -153,6 +164,7 @@ public final class Regions {
   private void refile(long id, @Nullable Region old, @Nullable Region now) {
     byTable.refile(id, old, now, region -> List.of(region.tableId()));
     byHeir.refile(id, old, now, region -> List.of(region.heir()));
+    byHome.refile(id, old, now, region -> Stream.ofNullable(region.home()).toList());
     byDisk.refile(id, old, now, region -> region.contents().disks());
     byReplayedLease.refile(id, old, now, Regions::replayedLeases);
     if (old != null && now != null && old.lease() == now.lease()) {

@@ -233,17 +233,29 @@ final class Transition {
     long databaseId = catalog.table(c.tableId()).schema().databaseId();
     Tenure tenure = Tenure.begin(c.lease(), 1, state.index());
     Contents contents = Contents.empty(c.disks());
-    put(new Region(c.id(), databaseId, c.tableId(), c.range(), true, tenure, contents));
+    put(new Region(c.id(), databaseId, c.tableId(), c.range(), true, tenure, contents, null));
   }
 
   private void assign(Region region, long newLease) {
     Lease owner = leases.get(region.lease());
-    Region assigned = region.handedOver(owner, finalLogEnd(region, owner), newLease, state.index());
+    Region assigned =
+        region
+            .handedOver(owner, finalLogEnd(region, owner), newLease, state.index())
+            .withHome(homeAfter(region, owner, newLease));
     put(assigned);
     publish(assigned);
     leave(region);
     // The new orders supersede a closure, and must not race with one.
     leases.removeClosure(newLease, region.id());
+  }
+
+  private @Nullable String homeAfter(Region region, Lease owner, long newLease) {
+    String home = region.home();
+    if (state.version() >= 3 && !owner.isLive() && (home == null || state.findNode(home) == null)) {
+      home = owner.node().name();
+    }
+    Lease next = leases.find(newLease);
+    return next == null || next.node().name().equals(home) ? null : home;
   }
 
   /** Where the region's records end, now that its owner can log no more (S8). */

@@ -22,21 +22,20 @@ import org.junit.jupiter.api.Test;
 class HealthTest {
   private static final int STEP_MILLIS = 50;
 
-  private final Health health = new Health(Timings.of(Duration.ofMillis(700)));
+  private final Health health = new Health(Duration.ofMillis(700));
   private final Set<String> silent = new HashSet<>();
   private final Set<String> busy = new HashSet<>();
   private final Set<String> diskless = new HashSet<>();
-  private final Set<String> untried = new HashSet<>();
+  private final Map<String, Probe.Cores> cores = new HashMap<>();
   private final Map<String, List<Probe.Complaint>> complaints = new HashMap<>();
   private final List<String> names =
       IntStream.rangeClosed(1, 6).boxed().flatMap(i -> Stream.of("s" + i, "d" + i)).toList();
   private boolean witnessesAnswer = true;
-  private long now;
 
   HealthTest() {
     for (String name : names) {
       Role role = name.startsWith("s") ? Role.STORAGE : Role.DISK;
-      health.expect(new NodeIdentity(name, role, "h" + name.charAt(1), address(name), 1), now);
+      health.expect(new NodeIdentity(name, role, "h" + name.charAt(1), address(name), 1), 0);
     }
     run(1000);
   }
@@ -87,6 +86,16 @@ class HealthTest {
     silent.clear();
     silent.addAll(List.of("s5", "d5"));
     assertThat(millisUntil("s5", Verdict.DEAD)).isBetween(1500, 3000);
+  }
+
+  @Test
+  void aSilentRackIsGivenUpAsSoonAsOneHost() {
+    for (NodeWatch node : health.nodes()) {
+      node.identity = node.identity.inRack(node.identity.host().compareTo("h3") > 0 ? "b" : "a");
+    }
+    silent.addAll(List.of("s4", "d4", "s5", "d5", "s6", "d6"));
+
+    assertThat(millisUntil("s5", Verdict.DEAD)).isBetween(500, 600);
   }
 
   @Test
@@ -153,27 +162,96 @@ class HealthTest {
   }
 
   @Test
-  void probationLastsUntilATrialRegionHasBeenServed() {
-    health.lostLease("s2", "it was gone", now);
-    untried.add("s2");
-    run(60_000);
-    assertThat(finding("s2"))
-        .isEqualTo(new Finding(Verdict.PROBATION, "until lately, it was gone"));
+  void aNodeWaitsTwiceAsLongAfterEachFailureUntilItIsForgiven() {
+    List<Integer> waits = new ArrayList<>();
+    for (int failure = 1; failure <= 5; failure++) {
+      run(failure == 5 ? (int) Duration.ofMinutes(5).toMillis() : 0);
+      health.lostLease("s2", "it was gone");
+      run(STEP_MILLIS);
+      assertThat(finding("s2"))
+          .isEqualTo(new Finding(Verdict.PROBATION, "until lately, it was gone"));
+      waits.add(STEP_MILLIS + millisUntil("s2", Verdict.HEALTHY));
+    }
 
-    untried.clear();
-    assertThat(millisUntil("s2", Verdict.HEALTHY)).isEqualTo(5000);
+    assertThat(waits).containsExactly(1000, 2000, 4000, 8000, 1000);
   }
 
   @Test
-  void aNodeWaitsTwiceAsLongAfterEachFailureUntilItIsForgiven() {
-    List<Long> waits = new ArrayList<>();
-    for (int failure = 1; failure <= 5; failure++) {
-      run(failure == 5 ? (int) Duration.ofMinutes(31).toMillis() : 0);
-      health.lostLease("s2", "it was gone", now);
-      waits.add(Math.round(millisUntil("s2", Verdict.HEALTHY) / 1000.0));
+  void aNodeWaitsFourTimesAsLongAfterEachSpellOfSlowness() {
+    List<Integer> waits = new ArrayList<>();
+    for (int spell = 1; spell <= 3; spell++) {
+      findSlow("s2");
+      complaints.clear();
+      waits.add(millisUntil("s2", Verdict.HEALTHY));
     }
 
-    assertThat(waits).containsExactly(10L, 15L, 25L, 45L, 10L);
+    assertThat(waits).containsExactly(8000, 32_000, 128_000);
+  }
+
+  @Test
+  void aHostThatPausesIsGivenLongerAndOthersAreNot() {
+    for (int millis : new int[] {400, 350, 650, 300, 1000}) {
+      silent.addAll(List.of("s2", "d2"));
+      run(millis);
+      assertThat(verdict("s2")).as("after %d ms", millis).isNotEqualTo(Verdict.DEAD);
+      silent.clear();
+      run(4000);
+    }
+
+    silent.addAll(List.of("s3", "d3"));
+    assertThat(millisUntil("s3", Verdict.DEAD)).isBetween(500, 600);
+    silent.clear();
+    run(120_000);
+    silent.addAll(List.of("s2", "d2"));
+    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(500, 600);
+  }
+
+  @Test
+  void aPauseOfEveryNodeIsNobodysFailureThoughSomeWakeLate() {
+    silent.addAll(List.of("s2", "d2"));
+    health.advance(Duration.ofSeconds(10).toNanos());
+    run(2000);
+
+    assertThat(names).noneMatch(name -> verdict(name) == Verdict.DEAD);
+  }
+
+  @Test
+  void whileMostNodesAreBehindOneThatStillRunsIsNotGivenUp() {
+    busy.addAll(names);
+    run(1000);
+    silent.add("s2");
+
+    assertThat(millisUntil("s2", Verdict.DEAD)).isGreaterThan(30_000);
+  }
+
+  @Test
+  void aHostThatWaitsForCoresThatItDoesNotUseIsStarvedOnceItIsWarm() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30)));
+    cores.put("s2", new Probe.Cores(15, 70, 25));
+    cores.put("d2", new Probe.Cores(15, 30, 25));
+
+    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(30_000, 33_000);
+    assertThat(names).filteredOn(name -> verdict(name) != Verdict.HEALTHY).hasSize(2);
+  }
+
+  @Test
+  void aHostThatWaitsForItsOwnWorkIsNeitherStarvedNorSlowNorCutOff() {
+    cores.put("s2", new Probe.Cores(15, 50, 75));
+    cores.put("d2", new Probe.Cores(5, 10, 20));
+    findSlow("s2", "d2");
+    complain("s3", true, "d2");
+    complain("s4", true, "d2");
+    run(60_000);
+
+    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+  }
+
+  @Test
+  void whenAllWaitForCoresNobodyIsStarved() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(10, 40, 10)));
+    run(60_000);
+
+    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
   }
 
   private void findSlow(String... nodes) {
@@ -189,7 +267,7 @@ class HealthTest {
 
   private int millisUntil(String node, Verdict verdict) {
     int millis = 0;
-    for (; verdict(node) != verdict && millis < 100_000; millis += STEP_MILLIS) {
+    for (; verdict(node) != verdict && millis < 300_000; millis += STEP_MILLIS) {
       run(STEP_MILLIS);
     }
     return millis;
@@ -198,26 +276,27 @@ class HealthTest {
   private void run(int millis) {
     long step = Duration.ofMillis(STEP_MILLIS).toNanos();
     for (int passed = 0; passed < millis; passed += STEP_MILLIS) {
-      now += step;
+      health.advance(step);
       for (String name : names) {
         if (busy.contains(name)) {
-          health.seen(name, now);
+          health.seen(name);
         }
         if (!silent.contains(name)) {
           var found = complaints.getOrDefault(name, List.of());
-          var reply = new Probe.Reply(1, 0, !diskless.contains(name), List.of());
-          health.answered(name, reply.with(found, busy.contains(name)), step, now);
+          var reply =
+              new Probe.Reply(1, 0, !diskless.contains(name), List.of())
+                  .at(0, cores.getOrDefault(name, Probe.Cores.UNKNOWN));
+          health.answered(name, reply.with(found, busy.contains(name)), step);
         } else if (witnessesAnswer) {
-          health.missed(name, now - health.timings.witnessWait());
+          health.missed(name, health.now - 2 * health.inquiry);
         }
       }
-      new Review(health, Objects.requireNonNull(health.find("s1")).identity, now)
-          .run(_ -> false, untried::contains);
+      new Review(health, Objects.requireNonNull(health.find("s1")).identity).run(_ -> false);
     }
   }
 
   private Finding finding(String node) {
-    return health.findingOf(Objects.requireNonNull(health.find(node)));
+    return Objects.requireNonNull(health.find(node)).finding;
   }
 
   private Verdict verdict(String node) {

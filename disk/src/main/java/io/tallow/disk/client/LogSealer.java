@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Seals the open segment of a revoked lease (S12).
@@ -41,6 +43,19 @@ public final class LogSealer implements LogRecovery {
   public LogSealer(Loop loop, Network network) {
     this.loop = loop;
     this.network = network;
+  }
+
+  /** Takes each replica's present boot id, or null if it does not answer. */
+  public static boolean canVouch(Segment open, Function<NodeIdentity, @Nullable Long> bootIdOf) {
+    int answering = 0;
+    int unrestarted = 0;
+    for (NodeIdentity replica : open.replicas()) {
+      Long bootId = bootIdOf.apply(replica);
+      answering += bootId == null ? 0 : 1;
+      unrestarted += bootId != null && bootId == replica.bootId() ? 1 : 0;
+    }
+    int replicas = open.replicas().size();
+    return answering == replicas || unrestarted >= Math.max(1, replicas - 1);
   }
 
   @Override
@@ -85,12 +100,8 @@ public final class LogSealer implements LogRecovery {
     }
 
     boolean isVouchedFor() {
-      long unrestarted =
-          tails.entrySet().stream()
-              .filter(reply -> reply.getKey().bootId() == reply.getValue().bootId())
-              .count();
-      int replicas = open.replicas().size();
-      return tails.size() == replicas || unrestarted >= Math.max(1, replicas - 1);
+      return canVouch(
+          open, replica -> tails.containsKey(replica) ? tails.get(replica).bootId() : null);
     }
 
     long longest(ToLongFunction<Tail> length) {

@@ -79,7 +79,7 @@ export function table(columns, rows, keyOf = () => "") {
 }
 
 const GOOD = ["up", "open", "succeeded"];
-const BAD = ["down", "unhealthy", "dead", "slow", "cut_off", "failing_over", "unavailable", "failed", "rolled_back"];
+const BAD = ["down", "unhealthy", "dead", "slow", "starved", "cut_off", "failing_over", "unavailable", "failed", "rolled_back"];
 
 export const toneOf = (state) => (GOOD.includes(state) ? "good" : BAD.includes(state) ? "bad" : "busy");
 

@@ -3,6 +3,7 @@ package io.tallow.wire.node;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
+import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +20,15 @@ public final class Presence {
   private final Supplier<Probe.Reply> state;
   private boolean probed;
   private @Nullable NodeIdentity rackToReport;
+  private Probe.Cores cores = Probe.Cores.UNKNOWN;
+  private CoreTimes coreTimes = CoreTimes.UNKNOWN;
+  private long coresReadAt;
 
   public Presence(Loop loop, CoordinatorClient coordinator, Supplier<Probe.Reply> state) {
     this.loop = loop;
     this.coordinator = coordinator;
     this.state = state;
+    coresReadAt = loop.nanoTime();
   }
 
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
@@ -67,6 +72,26 @@ public final class Presence {
       reportRack(rackToReport);
     }
     return loop.sleep(Duration.ofMillis(probe.holdMillis()))
-        .thenApply(_ -> state.get().at(loop.wallNanos()));
+        .thenApply(_ -> state.get().at(loop.wallNanos(), cores()));
+  }
+
+  private Probe.Cores cores() {
+    long elapsed = loop.nanoTime() - coresReadAt;
+    if (elapsed >= CHECK_PERIOD.toNanos()) {
+      CoreTimes total = loop.coreTimes();
+      CoreTimes spent = total.since(coreTimes);
+      coreTimes = total;
+      coresReadAt += elapsed;
+      cores =
+          new Probe.Cores(
+              percent(spent.ranNanos(), elapsed),
+              percent(spent.waitedNanos(), elapsed),
+              percent(spent.usedNanos(), elapsed));
+    }
+    return cores;
+  }
+
+  private static int percent(long part, long whole) {
+    return Math.clamp(Math.round(100.0 * part / whole), 0, 100);
   }
 }

@@ -1,0 +1,157 @@
+package io.tallow.coordinator.balance;
+
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Verdict;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.procedures.MoveRegion;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Submission;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Moves regions that would be better off elsewhere, the most urgent first, as far as the {@link
+ * Cures} allow. These are planned moves, which fail no request.
+ */
+public final class Relief {
+  private static final long FIRST_DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** Relays serve a node that is cut off as well as ever, so there is no hurry. */
+  private static final int MOVES_AT_ONCE_AROUND_A_CUT = 4;
+
+  /** A starved node gives up a share of its regions, and is then measured again. */
+  private static final int ROUNDS_BETWEEN_SHARES = 10;
+
+  private static final int SHARES = 6;
+
+  private record Opening(long epoch, long since, long deadlineNanos) {}
+
+  private final Term term;
+  private final Context context;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Cures cures;
+  private Map<Long, Opening> openings = new HashMap<>();
+  private long rounds;
+
+  public Relief(Term term, Context context, Cures cures) {
+    this.term = term;
+    this.context = context;
+    this.cures = cures;
+    state = context.state();
+    liveness = context.liveness();
+  }
+
+  public void start() {
+    term.every(Cures.PERIOD, this::round);
+  }
+
+  private void round() {
+    rounds++;
+    cures.renew();
+    moveUnopened();
+    for (Lease lease : List.copyOf(state.leases().all())) {
+      if (lease.isLive() && liveness.shouldStandAside(lease.node().name())) {
+        relieve(lease);
+      }
+    }
+    if (context.config().autoBalance()) {
+      state.regions().homes().forEach(this::handBack);
+    }
+  }
+
+  /**
+   * An owner may be unable to open a region, as when it alone cannot reach the region's disks (S4).
+   * Its time counts only while it has nothing else to blame, and each owner gets twice as long as
+   * the last, so that an opening that is merely slow succeeds in the end.
+   */
+  private void moveUnopened() {
+    long now = term.nanoTime();
+    Map<Long, Opening> stillOpening = new HashMap<>();
+    for (Region region : state.regions().unconfirmed()) {
+      if (region.tenure().confirmedAt() != 0) {
+        continue;
+      }
+      Opening last = openings.get(region.id());
+      long deadline = last == null ? FIRST_DEADLINE_NANOS : last.deadlineNanos();
+      Lease owner = state.leases().get(region.lease());
+      if (last == null
+          || last.epoch() != region.epoch()
+          || !owner.isLive()
+          || liveness.isBehind(owner.node().name())) {
+        last = new Opening(region.epoch(), now, deadline);
+      } else if (now - last.since() > deadline && move(region, MoveRegion::unopened)) {
+        last = new Opening(region.epoch(), now, 2 * deadline);
+      }
+      stillOpening.put(region.id(), last);
+    }
+    openings = stillOpening;
+  }
+
+  private void relieve(Lease lease) {
+    List<Region> regions = state.regions().ownedBy(lease.id());
+    long moving = regions.stream().filter(cures::includes).count();
+    Verdict verdict = liveness.finding(lease.node().name()).verdict();
+    long atOnce =
+        switch (verdict) {
+          case CUT_OFF -> MOVES_AT_ONCE_AROUND_A_CUT;
+          case STARVED ->
+              rounds % ROUNDS_BETWEEN_SHARES == 0 ? Math.ceilDiv(regions.size(), SHARES) : 0;
+          default -> regions.size();
+        };
+    for (Region region : byGroup(regions)) {
+      if (moving < atOnce
+          && !region.hidden()
+          && !cures.includes(region)
+          && move(region, MoveRegion::evacuating)) {
+        moving++;
+      }
+    }
+  }
+
+  /** Gives a node that has returned the regions that its failover took. */
+  private void handBack(String name) {
+    Node node = state.findNode(name);
+    Lease home = node == null ? null : state.leases().findLive(node.lease());
+    if (home == null || !cures.admits(home.id())) {
+      return;
+    }
+    int room = state.roomOf(home);
+    for (Region region : byGroup(state.regions().awayFrom(name))) {
+      if (cures.includes(region)) {
+        room--;
+      } else if (room > 0 && cures.admits(home.id()) && Balancer.isSettled(region)) {
+        room--;
+        cures.start(region.id(), home.id(), MoveRegion.home(region, name));
+      }
+    }
+  }
+
+  /** Returns false if the region's next owner would not be better off, or the budget is spent. */
+  private boolean move(Region region, Function<Region, Submission<Task>> how) {
+    Long target = cures.free() == 0 ? null : MoveRegion.nextOwner(context, region);
+    if (target == null || !cures.admits(target)) {
+      return false;
+    }
+    cures.start(region.id(), target, how.apply(region));
+    return true;
+  }
+
+  /** Regions that one request touches should leave together. */
+  private static List<Region> byGroup(List<Region> regions) {
+    return regions.stream()
+        .sorted(
+            Comparator.comparingLong(Region::databaseId)
+                .thenComparingLong(region -> region.group().firstKey()))
+        .toList();
+  }
+}

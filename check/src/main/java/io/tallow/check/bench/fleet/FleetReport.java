@@ -82,7 +82,7 @@ public final class FleetReport {
     if (!roles.isEmpty()) {
       out.println(usage(roles));
     }
-    if (!faults.isEmpty()) {
+    if (!faults.isEmpty() && episodes.isEmpty()) {
       out.println(blindTimes());
     }
     if (!results.getFirst().costs().isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
+import tools.jackson.core.JacksonException;
 
 /**
  * Everything that one generator measured, as it is saved. Times are microseconds since 1970.
@@ -135,7 +136,12 @@ public record FleetResult(
   }
 
   static FleetResult read(Path file) throws IOException {
-    return Json.MAPPER.readValue(Files.readAllBytes(file), FleetResult.class);
+    try {
+      return Json.MAPPER.readValue(Files.readAllBytes(file), FleetResult.class);
+    } catch (JacksonException other) {
+      throw new IOException(
+          file + " is not a result that this release's `bench fleet` saved", other);
+    }
   }
 
   void write(Path file) throws IOException {

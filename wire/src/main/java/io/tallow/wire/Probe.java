@@ -40,9 +40,18 @@ public record Probe(
    * @param standAside a gateway or a disk node should send its clients to others, which do better
    * @param watch the nodes that it should keep measuring, whether or not it has work for them
    * @param relays more nodes to try, for a peer that none of those it knows can reach
+   * @param sharesHost a gateway is on the leader's host, so a probe shows no path to any other
    */
-  public record Advice(boolean standAside, List<Address> watch, List<Address> relays) {
+  public record Advice(
+      boolean standAside,
+      List<Address> watch,
+      List<Address> relays,
+      @Since(value = 3, hint = true) boolean sharesHost) {
     public static final Advice NONE = new Advice(false, List.of(), List.of());
+
+    public Advice(boolean standAside, List<Address> watch, List<Address> relays) {
+      this(standAside, watch, relays, false);
+    }
   }
 
   /** A peer that the witness reaches only through another node, or else finds slower than most. */

@@ -38,7 +38,10 @@ final class Advisor {
       case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
       case GATEWAY ->
           new Probe.Advice(
-              liveness.shouldStandAside(name) || isUnheard(node) || isAlone(), forGateways, relays);
+              liveness.shouldStandAside(name) || isUnheard(node),
+              forGateways,
+              relays,
+              node.host().equals(self.host()) && liveness.health.hosts().size() > 2);
       case COORDINATOR ->
           name.equals(self.name())
               ? Probe.Advice.NONE
@@ -58,15 +61,6 @@ final class Advisor {
         .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
         .map(disk -> disk.identity().address())
         .toList();
-  }
-
-  /** A leader whose host is cut from all others still probes that host's gateways for a while. */
-  private boolean isAlone() {
-    return liveness.health.hosts().size() > 2
-        && liveness.health.nodes().stream()
-            .allMatch(node ->
-                node.identity.host().equals(self.host())
-                    || (!node.gone && !liveness.isUp(node.identity.name())));
   }
 
   /** A probe may still reach a node whose answers reach nobody. */

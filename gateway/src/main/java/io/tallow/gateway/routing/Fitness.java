@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Knows whether this gateway's clients would be better off with another. The leader says so while
  * it is heard. Otherwise either the coordinators are away, which is the same for every gateway, or
- * this one is cut off, and trying some storage hosts tells which.
+ * this one is cut off, and trying some storage hosts tells which. A leader on the gateway's own
+ * host would be cut off with it, so such a gateway always tries.
  */
 final class Fitness {
   private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
@@ -41,6 +42,9 @@ final class Fitness {
   private final NodeIdentity self;
   private final CatalogMirror mirror;
   private long probedAt;
+  private Probe.Advice advice = Probe.Advice.NONE;
+  private long newestEvidenceAt;
+  private boolean reachesFew;
   private @Nullable String trouble;
 
   Fitness(Loop loop, Network network, NodeIdentity self, CatalogMirror mirror) {
@@ -49,10 +53,14 @@ final class Fitness {
     this.self = self;
     this.mirror = mirror;
     probedAt = loop.nanoTime();
+    newestEvidenceAt = probedAt;
   }
 
   void start() {
-    loop.sleep(PERIOD).thenCompose(_ -> check()).whenComplete((_, _) -> start());
+    loop.schedule(PERIOD, this::start);
+    if (!isProbed() || advice.sharesHost()) {
+      tryOtherHosts();
+    }
   }
 
   boolean isFit() {
@@ -61,21 +69,26 @@ final class Fitness {
 
   void probed(Probe probe) {
     probedAt = loop.nanoTime();
-    note(probe.advice().standAside() ? "the leader finds it slow or cut off" : null);
+    advice = probe.advice();
+    if (!advice.sharesHost()) {
+      newestEvidenceAt = probedAt;
+      reachesFew = false;
+    }
+    judge();
   }
 
-  private CompletableFuture<?> check() {
-    if (isProbed()) {
-      return CompletableFuture.completedFuture(true);
-    }
+  private void tryOtherHosts() {
+    long began = loop.nanoTime();
     Collection<Address> owners = ownersOnOtherHosts();
     CompletableFuture<Integer> reached = CompletableFuture.completedFuture(0);
     for (Address owner : owners) {
       reached = reached.thenCombine(ping(owner), Integer::sum);
     }
-    return reached.thenAccept(count -> {
-      if (!isProbed()) {
-        note(2 * count < owners.size() ? "it reaches no leader and few storage hosts" : null);
+    reached.thenAccept(count -> {
+      if (began - newestEvidenceAt > 0) {
+        newestEvidenceAt = began;
+        reachesFew = 2 * count < owners.size();
+        judge();
       }
     });
   }
@@ -110,7 +123,11 @@ final class Fitness {
     return byHost.values();
   }
 
-  private void note(@Nullable String found) {
+  private void judge() {
+    String found = reachesFew ? "it reaches few storage hosts" : null;
+    if (isProbed() && advice.standAside()) {
+      found = "the leader finds it starved, slow or cut off";
+    }
     if (found != null && trouble == null) {
       LOG.warn("sending clients to other gateways: {}", found);
     } else if (found == null && trouble != null) {

@@ -104,7 +104,7 @@ final class ModelCoordinator implements Network.Handler {
   private DiskDuties duties(FetchDuties request) {
     List<LogDuty> logDuties = new ArrayList<>();
     logs.forEach((lease, log) ->
-        logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments))));
+        logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments), false)));
     List<RegionDuty> regionDuties = new ArrayList<>();
     regions.forEach((regionId, placement) -> {
       if (request.regionIds() != null

@@ -170,6 +170,9 @@ class DiskRepairTest {
     long lease = state().regions().all().iterator().next().lease();
     assertThat(run(new Operation.ForceSeal(lease)).error()).contains("no failover is waiting");
 
+    // Forcing may lose what the third replica has yet to get, so it is given time to catch up.
+    simulation.calm();
+    world.runFor(Duration.ofSeconds(1));
     List<NodeIdentity> replicas = state().leases().get(lease).lastSegment().replicas();
     world.machine(state().leases().get(lease).node().name()).pause();
     world.runFor(Duration.ofMillis(100));

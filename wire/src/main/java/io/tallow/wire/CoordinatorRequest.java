@@ -61,11 +61,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *
    * @param keep the replicas that serve the writer well
    * @param avoid the names of disk nodes that failed the writer
+   * @param lease the writer's
    */
-  record ChooseDisks(List<NodeIdentity> keep, List<String> avoid)
+  record ChooseDisks(
+      List<NodeIdentity> keep, List<String> avoid, @Since(value = 3, hint = true) long lease)
       implements CoordinatorRequest<Disks> {}
 
-  /** Disk nodes on distinct hosts. There are fewer than {@code wanted} while hosts are down. */
+  /**
+   * Disk nodes on distinct hosts or racks. There are fewer than {@code wanted} while those are
+   * down.
+   */
   record Disks(List<NodeIdentity> disks, int wanted) {}
 
   /** Seals a lease's open segment where {@code next} begins, and opens that, in one entry (S11). */

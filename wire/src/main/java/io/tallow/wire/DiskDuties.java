@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 
 /**
@@ -8,8 +9,16 @@ import java.util.List;
  */
 public record DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions)
     implements SharedReply {
-  /** A lease's log. Nobody needs its entries before {@code trimmedBefore} any more. */
-  public record LogDuty(long lease, long trimmedBefore, List<Segment> segments) {}
+  /**
+   * A lease's log. Nobody needs its entries before {@code trimmedBefore} any more.
+   *
+   * @param misplaced whether its writer should replace this disk node, for its rack or its cell
+   */
+  public record LogDuty(
+      long lease,
+      long trimmedBefore,
+      List<Segment> segments,
+      @Since(value = 3, hint = true) boolean misplaced) {}
 
   public record RegionDuty(long regionId, Placement placement) {}
 }

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 public final class Reports {
   private Reports() {}
 
-  public record Nodes(List<Node> nodes) implements SharedReply {}
+  /** {@code rackRisks} say why the loss of a rack might not be survived. */
+  public record Nodes(
+      List<Node> nodes, @Since(value = 3, hint = true) @Nullable List<String> rackRisks)
+      implements SharedReply {}
 
   /**
    * A node.

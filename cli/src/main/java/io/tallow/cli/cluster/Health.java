@@ -42,7 +42,11 @@ final class Health implements AutoCloseable {
   }
 
   List<Reports.Node> nodes() throws IOException {
-    return client.askLeader(new AdminRequest.ListNodes(), PATIENCE).nodes();
+    return report().nodes();
+  }
+
+  Reports.Nodes report() throws IOException {
+    return client.askLeader(new AdminRequest.ListNodes(), PATIENCE);
   }
 
   /** Says why no further node should be stopped now, if there is a reason. */

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -30,11 +31,14 @@ final class StatusCommand implements Callable<Integer> {
     Map<String, Reports.Node> reports = new HashMap<>();
     List<String> remarks = new ArrayList<>();
     try (var health = new Health(folder, layout)) {
-      health.nodes().forEach(report -> reports.put(report.node(), report));
+      Reports.Nodes all = health.report();
+      all.nodes().forEach(report -> reports.put(report.node(), report));
       List<Reports.Region> regions = health.regions();
       long open = regions.stream().filter(region -> region.state().equals("open")).count();
       remarks.add("Regions: %d of %d serving".formatted(open, regions.size()));
       remarks.addAll(shortages(layout, regions, reports));
+      Objects.requireNonNullElse(all.rackRisks(), List.<String>of())
+          .forEach(risk -> remarks.add("Racks: " + risk));
     } catch (IOException unreachable) {
       remarks.add("No leader: " + unreachable.getMessage());
     }

@@ -9,13 +9,15 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.Database;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Every few seconds, splits the regions that are too much for a node, or else evens nodes out. */
@@ -46,6 +48,7 @@ public final class Balancer {
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
+  private final Set<Integer> cellsBeingLevelled = new HashSet<>();
   private int regionsLastRound;
   private int rounds;
 
@@ -130,20 +133,19 @@ public final class Balancer {
       LoadSurvey.Summary load = survey.of(lease);
       carriers.add(
           new MovePlanner.Carrier(
-              lease.node().name(),
+              lease.id(),
+              state.cellOf(lease.node().name()),
               cures.admits(lease.id()),
               presence * load.regions() + perRate * load.rate(),
               () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
     }
     int most = cures.free();
     TenantSpread spread = new TenantSpread(state.regions());
-    BiPredicate<MovePlanner.Item, String> suits =
-        (item, node) -> spread.allows(item.group().databaseId(), state.node(node).lease());
-    for (MovePlanner.Move move : MovePlanner.plan(carriers, most, suits)) {
-      begin(
-          move.regionId(),
-          state.node(move.target()).lease(),
-          MoveRegion.of(move.regionId(), move.target()));
+    List<Long> tenants = state.catalog().databases().stream().map(Database::id).toList();
+    for (MovePlanner.Move move :
+        MovePlanner.plan(carriers, most, spread, tenants, cellsBeingLevelled)) {
+      String target = state.leases().get(move.target()).node().name();
+      begin(move.regionId(), move.target(), MoveRegion.of(move.regionId(), target));
     }
   }
 

@@ -20,14 +20,17 @@ final class LoadSurvey {
   /** A scan counts as much as writing this many bytes. */
   private static final long SCAN_BYTES = 8 << 10;
 
-  /** The share of a rate that the latest interval decides, so that one burst moves nothing. */
+  /** The share of a write rate that the latest interval decides, so that a burst splits nothing. */
   private static final double SMOOTHING = 0.3;
+
+  /** Work is averaged over about so many intervals, so that a wavering load moves nothing. */
+  private static final int INTERVALS_AVERAGED = 20;
 
   /** Dropped regions are forgotten once their readings are this share of all. */
   private static final double STALE_SHARE = 0.2;
 
   private record Reading(
-      RegionRequest.RegionLoad counters, long at, double writeRate, double scanRate) {}
+      RegionRequest.RegionLoad counters, long at, double writeRate, double rate, int intervals) {}
 
   /**
    * One lease's regions, taken together.
@@ -69,7 +72,7 @@ final class LoadSurvey {
   /** The region's recent work, in bytes a second. */
   double rate(Region region) {
     Reading reading = readings.get(region.id());
-    return reading == null ? 0 : reading.writeRate() + SCAN_BYTES * reading.scanRate();
+    return reading == null ? 0 : reading.rate();
   }
 
   double writeRate(Region region) {
@@ -113,9 +116,10 @@ final class LoadSurvey {
   /** Rates follow a region to its next owner, whose counters start again. */
   private void note(RegionRequest.RegionLoad now) {
     long at = term.nanoTime();
-    Reading last = readings.getOrDefault(now.regionId(), new Reading(now, at, 0, 0));
+    Reading last = readings.getOrDefault(now.regionId(), new Reading(now, at, 0, 0, 0));
     double writeRate = last.writeRate();
-    double scanRate = last.scanRate();
+    double rate = last.rate();
+    int intervals = last.intervals();
     RegionRequest.RegionLoad before = last.counters();
     if (before.epoch() == now.epoch() && at > last.at()) {
       // Two readings can come close together, and a short interval would exaggerate a burst.
@@ -123,9 +127,12 @@ final class LoadSurvey {
       if (seconds < 1 || now.writtenBytes() < before.writtenBytes()) {
         return;
       }
-      writeRate += SMOOTHING * ((now.writtenBytes() - before.writtenBytes()) / seconds - writeRate);
-      scanRate += SMOOTHING * ((now.scans() - before.scans()) / seconds - scanRate);
+      long written = now.writtenBytes() - before.writtenBytes();
+      writeRate += SMOOTHING * (written / seconds - writeRate);
+      intervals = Math.min(intervals + 1, INTERVALS_AVERAGED);
+      rate +=
+          ((written + SCAN_BYTES * (now.scans() - before.scans())) / seconds - rate) / intervals;
     }
-    readings.put(now.regionId(), new Reading(now, at, writeRate, scanRate));
+    readings.put(now.regionId(), new Reading(now, at, writeRate, rate, intervals));
   }
 }

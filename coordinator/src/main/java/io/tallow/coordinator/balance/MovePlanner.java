@@ -1,69 +1,188 @@
 package io.tallow.coordinator.balance;
 
+import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.state.Region;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Works out one round of moves. Each makes two nodes more alike, so none is ever undone. */
+/**
+ * Works out one round of moves, with each node in one pair at most. A move makes two nodes more
+ * alike, or takes a tenant off a node that it has too many of. Neither kind undoes the other.
+ */
 final class MovePlanner {
-  /** Nodes within these shares of the average are left alone. */
-  private static final double HEAVY = 1.25;
+  /** Nodes within this share of the average are left alone. */
+  private static final double TOLERANCE = 0.25;
 
-  private static final double LIGHT = 0.75;
+  /** A cell that is being levelled anyway goes this far, or noise would soon start it again. */
+  private static final double TOLERANCE_ONCE_BEGUN = 0.15;
+
   private static final double OVERSHOOT = 0.8;
   private static final int MOVES_PER_NODE = 16;
+  private static final int RECEIVERS_TRIED = 8;
 
   /** A region, weighed so that the average one weighs 1. */
-  record Item(long regionId, Region.Group group, double weight, boolean movable) {}
+  record Item(long regionId, Region.Group group, double weight, boolean movable) {
+    long tenant() {
+      return group.databaseId();
+    }
+  }
 
   /** A storage node. Its regions are listed only if some may have to leave it. */
-  record Carrier(String node, boolean mayReceive, double weight, Supplier<List<Item>> items) {}
+  record Carrier(
+      long lease, int cell, boolean mayReceive, double weight, Supplier<List<Item>> items) {}
 
-  record Move(long regionId, String target) {}
+  record Move(long regionId, long target) {}
 
-  private MovePlanner() {}
+  /** One tenant's regions on one node. */
+  private record Share(Carrier carrier, List<Item> items, double weight) {}
 
-  /**
-   * Pairs the heaviest nodes with the lightest, each node at most once. Regions that do not suit
-   * the lighter node go there only if no others can.
-   */
-  static List<Move> plan(List<Carrier> carriers, int mostMoves, BiPredicate<Item, String> suits) {
-    double average = carriers.stream().mapToDouble(Carrier::weight).average().orElse(0);
-    List<Carrier> lightestFirst =
-        carriers.stream().sorted(Comparator.comparingDouble(Carrier::weight)).toList();
-    Iterator<Carrier> receivers = lightestFirst.stream().filter(Carrier::mayReceive).iterator();
-    Carrier light = receivers.hasNext() ? receivers.next() : null;
-    List<Move> moves = new ArrayList<>();
-    for (Carrier heavy : lightestFirst.reversed()) {
-      if (light == null
-          || moves.size() >= mostMoves
-          || heavy.weight() <= average
-          || (heavy.weight() < HEAVY * average && light.weight() > LIGHT * average)) {
+  private final List<Carrier> lightestFirst;
+  private final TenantSpread spread;
+  private final int mostMoves;
+  private final double average;
+  private final Set<Long> paired = new HashSet<>();
+  private final List<Move> moves = new ArrayList<>();
+
+  private MovePlanner(List<Carrier> carriers, int mostMoves, TenantSpread spread) {
+    lightestFirst = carriers.stream().sorted(Comparator.comparingDouble(Carrier::weight)).toList();
+    this.spread = spread;
+    this.mostMoves = mostMoves;
+    average = carriers.stream().mapToDouble(Carrier::weight).average().orElse(0);
+  }
+
+  /** {@code begun} holds the cells that are being levelled, and is updated for the next round. */
+  static List<Move> plan(
+      List<Carrier> carriers,
+      int mostMoves,
+      TenantSpread spread,
+      List<Long> tenants,
+      Set<Integer> begun) {
+    MovePlanner planner = new MovePlanner(carriers, mostMoves, spread);
+    planner.levelCells(begun);
+    tenants.stream().filter(tenant -> spread.excess(tenant) > 0).forEach(planner::gather);
+    return planner.moves;
+  }
+
+  /** Copies must follow a region into another cell, so that is only for cells that are at rest. */
+  private void levelCells(Set<Integer> begun) {
+    Map<Integer, List<Carrier>> cells =
+        lightestFirst.stream()
+            .collect(Collectors.groupingBy(Carrier::cell, LinkedHashMap::new, Collectors.toList()));
+    cells.forEach((cell, carriers) -> {
+      if (level(carriers, begun.contains(cell) ? TOLERANCE_ONCE_BEGUN : TOLERANCE)) {
+        begun.add(cell);
+      } else if (moves.size() < mostMoves) {
+        begun.remove(cell);
+      }
+    });
+    if (cells.size() > 1) {
+      level(
+          lightestFirst.stream().filter(each -> !begun.contains(each.cell())).toList(), TOLERANCE);
+    }
+  }
+
+  /** Pairs the heaviest nodes with the lightest, and returns whether anything moves. */
+  private boolean level(List<Carrier> carriers, double tolerance) {
+    int before = moves.size();
+    for (Carrier heavy : carriers.reversed()) {
+      List<Carrier> receivers =
+          carriers.stream()
+              .takeWhile(light -> isWorthMoving(heavy, light, tolerance))
+              .filter(light -> light.mayReceive() && !paired.contains(light.lease()))
+              .limit(RECEIVERS_TRIED)
+              .toList();
+      if (receivers.isEmpty() || moves.size() >= mostMoves) {
         break;
       }
-      String target = light.node();
-      double gap = heavy.weight() - light.weight();
-      List<Item> movable = heavy.items().get().stream().filter(Item::movable).toList();
-      List<Item> chosen =
-          choose(movable.stream().filter(item -> suits.test(item, target)).toList(), gap);
-      if (chosen.isEmpty()) {
-        chosen = choose(movable, gap);
-      }
-      for (Item item : chosen) {
-        moves.add(new Move(item.regionId(), target));
-      }
-      if (!chosen.isEmpty()) {
-        light = receivers.hasNext() ? receivers.next() : null;
+      if (!paired.contains(heavy.lease())) {
+        relieve(heavy, receivers);
       }
     }
-    return moves;
+    return moves.size() > before;
+  }
+
+  private boolean isWorthMoving(Carrier heavy, Carrier light, double tolerance) {
+    double margin = tolerance * average;
+    return heavy.weight() - light.weight() > margin
+        && (heavy.weight() >= average + margin || light.weight() <= average - margin);
+  }
+
+  /** A tenant at its limit takes another node only if it alone makes this one heavy. */
+  private void relieve(Carrier heavy, List<Carrier> receivers) {
+    List<Item> items = heavy.items().get();
+    Map<Long, Double> shares =
+        items.stream()
+            .collect(Collectors.groupingBy(Item::tenant, Collectors.summingDouble(Item::weight)));
+    for (Carrier light : receivers) {
+      List<Item> suitable =
+          items.stream()
+              .filter(Item::movable)
+              .filter(item ->
+                  !spread.wouldCrowd(item.tenant(), light.lease(), 1)
+                      || shares.getOrDefault(item.tenant(), 0.0) >= (1 + TOLERANCE) * average)
+              .toList();
+      List<Item> chosen = choose(suitable, heavy.weight() - light.weight());
+      if (!chosen.isEmpty()) {
+        move(chosen, heavy, light);
+        return;
+      }
+    }
+  }
+
+  /** Adds a tenant's smallest shares to others in their cells, unless they would fill a node. */
+  private void gather(long tenant) {
+    List<Share> shares =
+        lightestFirst.stream()
+            .filter(carrier -> spread.leases(tenant).contains(carrier.lease()))
+            .map(carrier -> shareOf(tenant, carrier))
+            .toList();
+    int excess = spread.excess(tenant);
+    for (Share small : shares.stream().sorted(Comparator.comparingDouble(Share::weight)).toList()) {
+      if (excess == 0 || moves.size() >= mostMoves) {
+        return;
+      }
+      Optional<Share> other = shares.stream().filter(each -> canJoin(small, each)).findFirst();
+      if (other.isPresent()) {
+        move(small.items(), small.carrier(), other.get().carrier());
+        excess--;
+      }
+    }
+  }
+
+  private boolean canJoin(Share small, Share other) {
+    Carrier from = small.carrier();
+    Carrier to = other.carrier();
+    return from.cell() == to.cell()
+        && from.lease() != to.lease()
+        && to.mayReceive()
+        && !paired.contains(from.lease())
+        && !paired.contains(to.lease())
+        && small.weight() + other.weight() <= average
+        && small.items().stream().allMatch(Item::movable);
+  }
+
+  private static Share shareOf(long tenant, Carrier carrier) {
+    List<Item> items =
+        carrier.items().get().stream().filter(item -> item.tenant() == tenant).toList();
+    return new Share(carrier, items, weigh(items));
+  }
+
+  private void move(List<Item> items, Carrier from, Carrier to) {
+    paired.add(from.lease());
+    paired.add(to.lease());
+    for (Item item : items) {
+      moves.add(new Move(item.regionId(), to.lease()));
+      spread.add(item.tenant(), to.lease());
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
-/** Picks a few regions to move from the disk nodes with the most to those with the fewest. */
+/** Picks a few regions to move from a cell's disk nodes with the most to those with the fewest. */
 final class DiskBalance {
   private static final int MOST_SOURCES = 8;
   private static final int MOST_MOVES_FROM_A_DISK = 8;
@@ -25,21 +26,23 @@ final class DiskBalance {
 
   record Move(Region region, String from, String to) {}
 
+  private final FailureDomains domains;
   private final ClusterState state;
   private final List<Node> disks;
   private final Map<String, Integer> load = new HashMap<>();
   private final Comparator<Node> byLoad = Comparator.comparingInt(this::load);
   private final Map<Long, Move> moves = new LinkedHashMap<>();
 
-  private DiskBalance(ClusterState state, List<Node> disks) {
-    this.state = state;
+  private DiskBalance(FailureDomains domains, List<Node> disks) {
+    this.domains = domains;
+    state = domains.state();
     this.disks = new ArrayList<>(disks);
     disks.forEach(disk -> load.put(disk.name(), state.regions().countPlacedOn(disk.name())));
     this.disks.sort(byLoad);
   }
 
-  static List<Move> moves(ClusterState state, List<Node> disks, RandomGenerator random) {
-    DiskBalance balance = new DiskBalance(state, disks);
+  static List<Move> moves(FailureDomains domains, List<Node> disks, RandomGenerator random) {
+    DiskBalance balance = new DiskBalance(domains, disks);
     for (Node source : balance.disks.reversed().stream().limit(MOST_SOURCES).toList()) {
       if (balance.isWorthMoving(source, balance.disks.getFirst())) {
         balance.relieve(source, random);
@@ -66,7 +69,7 @@ final class DiskBalance {
   private Optional<Node> emptiestFor(Region region, Node source) {
     List<NodeIdentity> others = Replicas.without(state.placement(region).disks(), source.name());
     return disks.stream()
-        .filter(disk -> !Replicas.coversHost(others, disk.identity().host()))
+        .filter(disk -> domains.isApartFromAll(disk.identity(), others))
         .findFirst();
   }
 

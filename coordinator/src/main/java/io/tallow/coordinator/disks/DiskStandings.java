@@ -9,8 +9,10 @@ import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How the disk nodes stand at one moment, as far as copies are concerned. */
@@ -32,23 +34,26 @@ final class DiskStandings {
 
   private final Map<String, Standing> standings = new HashMap<>();
   private final List<Node> usable = new ArrayList<>();
-  private boolean settled = true;
+  private final Set<Integer> unsettledCells = new HashSet<>();
 
   DiskStandings(Context context) {
     Liveness liveness = context.liveness();
     for (Node disk : context.state().nodes(Role.DISK)) {
       Standing standing = judge(disk, liveness);
       standings.put(disk.name(), standing);
+      boolean settled = standing != Standing.AWAY;
       if (standing == Standing.USABLE) {
         usable.add(disk);
         DiskHealth health = health(liveness, disk.name());
-        settled &=
+        settled =
             health != null
                 && health.caughtUp()
                 && !health.slow()
                 && liveness.isTrusted(disk.name());
       }
-      settled &= standing != Standing.AWAY;
+      if (!settled) {
+        unsettledCells.add(disk.cell());
+      }
     }
   }
 
@@ -85,8 +90,10 @@ final class DiskStandings {
     return usable;
   }
 
-  /** Whether no node is away, slow or catching up, so that there is time for balancing. */
-  boolean isSettled() {
-    return settled;
+  /**
+   * Whether no node of a cell is away, slow or catching up, so that there is time for balancing.
+   */
+  boolean isSettled(int cell) {
+    return !unsettledCells.contains(cell);
   }
 }

@@ -33,23 +33,23 @@ public sealed interface DrainDisk extends Task {
     return Submission.system(TYPE, node, List.of(), new AwaitReplacement(node));
   }
 
-  /** Refuses to drain working disks if too few hosts would be left for the copies. */
+  /** Refuses to drain working disks if too few hosts or racks would be left for the copies. */
   static void requireOtherHosts(Context context, List<Node> leaving) {
     if (leaving.stream()
         .noneMatch(node -> node.role() == Role.DISK && context.liveness().isUp(node.name()))) {
       return;
     }
-    long hosts =
+    List<NodeIdentity> staying =
         context.liveness().usable(Role.DISK).stream()
             .filter(disk -> !leaving.contains(disk))
-            .map(disk -> disk.identity().host())
-            .distinct()
-            .count();
-    if (hosts < context.config().copies()) {
+            .map(Node::identity)
+            .toList();
+    int left = context.domains().oneOfEach(staying).size();
+    if (left < context.config().copies()) {
       throw new TallowException(
           ErrorCode.INVALID_VALUE,
-          "%d copies need disk nodes on as many hosts, and only %d would be left; add one first"
-              .formatted(context.config().copies(), hosts));
+          "%d copies need disk nodes on as many %s, and only %d would be left; add one first"
+              .formatted(context.config().copies(), context.domains().plural(), left));
     }
   }
 
@@ -99,7 +99,7 @@ public sealed interface DrainDisk extends Task {
           segment.replicas().stream()
               .filter(replica -> disks.of(replica.name()) == DiskStandings.Standing.USABLE)
               .toList();
-      if (others.size() < context.config().fewestCopies()) {
+      if (context.domains().oneOfEach(others).size() < context.config().fewestCopies()) {
         return context.waitForNodes("other disk nodes to take the log of lease " + segment.lease());
       }
       ClusterState state = context.state();

@@ -15,14 +15,17 @@ import java.util.TreeSet;
 public final class Duties {
   private Duties() {}
 
-  public static DiskDuties of(ClusterState state, CoordinatorRequest.FetchDuties request) {
+  public static DiskDuties of(
+      ClusterState state, SegmentDisks segments, CoordinatorRequest.FetchDuties request) {
     Set<Long> ids = new TreeSet<>(request.leases());
     state.leases().onDisk(request.disk()).forEach(lease -> ids.add(lease.id()));
     List<DiskDuties.LogDuty> logs = new ArrayList<>();
     for (long id : ids) {
       Lease lease = state.leases().find(id);
       if (lease != null) {
-        logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments()));
+        boolean misplaced = segments.isMisplaced(lease, request.disk());
+        logs.add(
+            new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
       }
     }
     Node disk = state.findNode(request.disk());

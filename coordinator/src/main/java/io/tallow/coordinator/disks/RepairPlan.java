@@ -2,12 +2,14 @@ package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.disks.DiskStandings.Standing;
 import io.tallow.coordinator.placement.DiskChooser;
+import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
+import io.tallow.disk.client.Replicas;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
@@ -17,11 +19,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The next batch of changes that bring regions and sealed segments back to full strength, or else
- * even out the disks. It only names disks; they fetch what they then lack.
+ * put copies in the right racks and cells, or else even out the disks. It only names disks; they
+ * fetch what they then lack.
  *
  * <p>No plan can lose data, because a disk that is left out hands over what it has before it
  * deletes it. Plans are cautious only so that every object stays readable meanwhile.
@@ -30,10 +38,14 @@ final class RepairPlan {
   private static final int MOST_REGIONS = 1024;
   private static final int MOST_REGIONS_FOR_A_DISK = 128;
 
+  /** The repair of a lost disk waits for the batch before it, so others are kept short. */
+  private static final int MOST_RELOCATIONS_TO_A_DISK = 8;
+
   /** A region's new disk, and a former one that can still serve as a source. */
   record Transfer(long regionId, String target, @Nullable String former) {}
 
   private final ClusterState state;
+  private final FailureDomains domains;
   private final int copies;
   private final int fewestCopies;
   private final DiskStandings disks;
@@ -44,10 +56,11 @@ final class RepairPlan {
 
   RepairPlan(Context context) {
     state = context.state();
+    domains = context.domains();
     copies = context.config().copies();
     fewestCopies = context.config().fewestCopies();
     disks = new DiskStandings(context);
-    chooser = DiskChooser.forRegions(state, disks.usable(), copies, context.random());
+    chooser = context.disks(disk -> disks.of(disk.name()) == Standing.USABLE);
     state.leases().all().forEach(this::strengthenLog);
     if (anyRegionIsShort()) {
       for (Region region : state.regions().all()) {
@@ -56,9 +69,15 @@ final class RepairPlan {
         }
       }
     }
+    if (changes.isEmpty()) {
+      relocate(context.strays().crowded(), this::thinOut);
+    }
     // With one copy, a region's objects would be unreadable while they move.
-    if (changes.isEmpty() && context.config().autoBalance() && copies > 1 && disks.isSettled()) {
-      DiskBalance.moves(state, disks.usable(), context.random()).forEach(this::move);
+    if (changes.isEmpty() && context.config().autoBalance() && copies > 1) {
+      relocate(context.strays().distant(), this::bringNear);
+      if (changes.isEmpty()) {
+        balance(context.random());
+      }
     }
   }
 
@@ -93,12 +112,14 @@ final class RepairPlan {
   private void strengthenLog(Lease lease) {
     for (Segment segment : SealedSegments.retained(state, lease)) {
       List<NodeIdentity> staying =
-          segment.replicas().stream().filter(replica -> disks.stays(replica.name())).toList();
+          domains.oneOfEach(
+              segment.replicas().stream().filter(replica -> disks.stays(replica.name())).toList());
       if (staying.size() >= copies
           || segment.replicas().stream().noneMatch(replica -> disks.answers(replica.name()))) {
         continue;
       }
-      Set<NodeIdentity> replicas = new LinkedHashSet<>(chooser.choose(staying));
+      Set<NodeIdentity> replicas =
+          new LinkedHashSet<>(chooser.choose(state.cellOf(lease.node().name()), staying));
       replicas.addAll(segment.replicas());
       if (replicas.size() > segment.replicas().size()) {
         changes.add(new Change.SegmentReplicasSet(lease.id(), segment.id(), List.copyOf(replicas)));
@@ -115,11 +136,15 @@ final class RepairPlan {
     String former = weakest(present);
     List<String> kept = present.stream().filter(name -> !name.equals(former)).toList();
     List<String> chosen =
-        chooser.choose(kept.stream().map(name -> state.node(name).identity()).toList()).stream()
+        chooser
+            .choose(
+                state.cellOf(region),
+                kept.stream().map(name -> state.node(name).identity()).toList())
+            .stream()
             .map(NodeIdentity::name)
             .toList();
     List<String> added = chosen.subList(kept.size(), chosen.size());
-    if (!added.isEmpty() && hasRoom(added)) {
+    if (!added.isEmpty() && hasRoom(added, MOST_REGIONS_FOR_A_DISK)) {
       place(region, chosen, former);
     } else if (added.isEmpty()
         && former != null
@@ -145,9 +170,60 @@ final class RepairPlan {
     return disks.of(disk) == Standing.LOST && state.node(disk).draining();
   }
 
-  private boolean hasRoom(List<String> targets) {
-    return targets.stream()
-        .allMatch(disk -> arrivals.getOrDefault(disk, 0) < MOST_REGIONS_FOR_A_DISK);
+  private boolean hasRoom(List<String> targets, int most) {
+    return targets.stream().allMatch(disk -> arrivals.getOrDefault(disk, 0) < most);
+  }
+
+  /** A sound disk leaves only while all of the region's answer. */
+  private void relocate(List<Long> regionIds, Consumer<Region> cure) {
+    for (int i = 0; i < regionIds.size() && transfers.size() < MOST_REGIONS; i++) {
+      Region region = state.regions().get(regionIds.get(i));
+      if (region.contents().disks().stream().allMatch(disks::answers)) {
+        cure.accept(region);
+      }
+    }
+  }
+
+  private void thinOut(Region region) {
+    List<NodeIdentity> present = state.placement(region).disks();
+    List<NodeIdentity> apart = domains.oneOfEach(present);
+    String former =
+        present.stream().filter(disk -> !apart.contains(disk)).findFirst().orElseThrow().name();
+    replace(region, former, kept -> chooser.choose(state.cellOf(region), kept));
+  }
+
+  /** With few racks, a cell may be able to take only one of the copies outside it. */
+  private void bringNear(Region region) {
+    int cell = state.cellOf(region);
+    for (String disk : region.contents().disks()) {
+      if (state.cellOf(disk) != cell
+          && disks.isSettled(cell)
+          && replace(region, disk, kept -> chooser.chooseWithin(cell, kept))) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether there was a disk to take the place. */
+  private boolean replace(Region region, String former, UnaryOperator<List<NodeIdentity>> extend) {
+    List<NodeIdentity> kept = Replicas.without(state.placement(region).disks(), former);
+    List<NodeIdentity> chosen = extend.apply(kept);
+    if (chosen.size() == kept.size()) {
+      return false;
+    }
+    String target = chosen.get(kept.size()).name();
+    if (hasRoom(List.of(target), MOST_RELOCATIONS_TO_A_DISK)) {
+      move(new DiskBalance.Move(region, former, target));
+    }
+    return true;
+  }
+
+  private void balance(RandomGenerator random) {
+    Map<Integer, List<Node>> byCell =
+        disks.usable().stream()
+            .filter(disk -> disks.isSettled(disk.cell()))
+            .collect(Collectors.groupingBy(Node::cell, TreeMap::new, Collectors.toList()));
+    byCell.values().forEach(cell -> DiskBalance.moves(domains, cell, random).forEach(this::move));
   }
 
   private void move(DiskBalance.Move move) {

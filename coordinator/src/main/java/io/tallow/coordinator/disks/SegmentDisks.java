@@ -1,64 +1,124 @@
 package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.disk.client.Replicas;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest.ChooseDisks;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
-/** Offers a writer the disk nodes for its next segment. */
+/** Offers a writer the disk nodes for its next segment, and evens out the logs on each. */
 public final class SegmentDisks {
-  private SegmentDisks() {}
+  /** An offer counts as a log until its writer has had time to open it. */
+  private static final Duration OFFER_TIME = Duration.ofSeconds(1);
+
+  private final Term term;
+  private final Context context;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Map<String, Integer> offers = new HashMap<>();
+
+  public SegmentDisks(Term term, Context context) {
+    this.term = term;
+    this.context = context;
+    state = context.state();
+    liveness = context.liveness();
+  }
 
   /**
    * A disk in doubt is offered only to make up the copies, and one whose syncs take over a second
    * only to make up a quorum.
    */
-  public static Disks choose(Context context, ChooseDisks request) {
+  public Disks choose(ChooseDisks request) {
     CoordinatorConfig config = context.config();
-    List<Node> candidates =
-        context.liveness().usable(Role.DISK).stream()
-            .filter(disk -> !request.avoid().contains(disk.name()))
-            .toList();
-    List<Node> quick = candidates.stream().filter(disk -> !isSlow(context, disk)).toList();
-    List<Node> trusted =
-        quick.stream().filter(disk -> context.liveness().isTrusted(disk.name())).toList();
-    List<NodeIdentity> disks = extend(context, request.keep(), trusted);
+    Lease writer = state.leases().find(request.lease());
+    int cell = writer == null ? 0 : state.cellOf(writer.node().name());
+    Predicate<Node> usable =
+        disk -> liveness.isUsable(disk) && !request.avoid().contains(disk.name());
+    List<NodeIdentity> keep = context.domains().oneOfEach(request.keep());
+    List<NodeIdentity> disks = among(usable.and(this::isGood)).choose(cell, keep);
     if (disks.size() < config.copies()) {
-      disks = extend(context, disks, quick);
+      disks = among(usable.and(this::isQuick)).choose(cell, disks);
     }
     if (disks.size() < config.fewestCopies()) {
-      disks = extend(context, disks, candidates);
+      disks = among(usable).choose(cell, disks);
     }
-    if (disks.size() < config.fewestCopies()
-        && request.keep().isEmpty()
-        && request.avoid().isEmpty()) {
+    if (disks.size() < config.fewestCopies() && keep.isEmpty() && request.avoid().isEmpty()) {
       // Full disks take no writes, but a log must be open on some before queries can be served.
-      disks = extend(context, disks, context.liveness().disksFullOrNot());
+      disks = among(Set.copyOf(liveness.disksFullOrNot())::contains).choose(cell, disks);
     }
     if (disks.size() < config.fewestCopies()) {
       throw new TallowException(
-          ErrorCode.UNAVAILABLE, "disk nodes on " + config.fewestCopies() + " hosts must be up");
+          ErrorCode.UNAVAILABLE,
+          "disk nodes on %d %s must be up"
+              .formatted(config.fewestCopies(), context.domains().plural()));
     }
+    disks.subList(keep.size(), disks.size()).forEach(disk -> noteOffer(disk.name()));
     return new Disks(disks, config.copies());
   }
 
-  private static List<NodeIdentity> extend(
-      Context context, List<NodeIdentity> keep, List<Node> candidates) {
-    return DiskChooser.forLogs(
-            context.state(), candidates, context.config().copies(), context.random())
-        .choose(keep);
+  /**
+   * Whether a replica of an open segment could be lost together with another, or lies outside its
+   * writer's cell while a good disk inside could take its place.
+   */
+  boolean isMisplaced(Lease writer, String disk) {
+    if (!isOpenOn(writer, disk)) {
+      return false;
+    }
+    List<NodeIdentity> apart = context.domains().oneOfEach(writer.segments().getLast().replicas());
+    if (!Replicas.includes(apart, disk)) {
+      return true;
+    }
+    int cell = state.cellOf(writer.node().name());
+    List<NodeIdentity> others = Replicas.without(apart, disk);
+    return state.cellOf(disk) != cell
+        && among(node -> liveness.isUsable(node) && isGood(node)).chooseWithin(cell, others).size()
+            > others.size();
   }
 
-  private static boolean isSlow(Context context, Node disk) {
-    DiskHealth health = DiskStandings.health(context.liveness(), disk.name());
-    return health != null && health.slow();
+  private DiskChooser among(Predicate<Node> able) {
+    return new DiskChooser(context.domains(), able, this::logsOn, context.random());
+  }
+
+  private int logsOn(String disk) {
+    long open = state.leases().onDisk(disk).stream().filter(log -> isOpenOn(log, disk)).count();
+    return (int) open + offers.getOrDefault(disk, 0);
+  }
+
+  private static boolean isOpenOn(Lease lease, String disk) {
+    Segment last = lease.lastSegment();
+    return lease.isLive() && last != null && Replicas.includes(last.replicas(), disk);
+  }
+
+  private void noteOffer(String disk) {
+    offers.merge(disk, 1, Integer::sum);
+    term.schedule(
+        OFFER_TIME,
+        () -> offers.computeIfPresent(disk, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  private boolean isGood(Node disk) {
+    return isQuick(disk) && liveness.isTrusted(disk.name());
+  }
+
+  private boolean isQuick(Node disk) {
+    DiskHealth health = DiskStandings.health(liveness, disk.name());
+    return health == null || !health.slow();
   }
 }

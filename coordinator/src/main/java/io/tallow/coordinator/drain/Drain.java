@@ -84,7 +84,7 @@ public sealed interface Drain extends Task {
       }
       List<Submission<Task>> moves = new ArrayList<>();
       for (Region region : leaving) {
-        Lease next = state.leases().get(owners.choose(region.group()));
+        Lease next = state.leases().get(owners.choose(region));
         moves.add(MoveRegion.of(region.id(), next.node().name()));
       }
       return context.after(moves, this);

@@ -92,7 +92,7 @@ public final class Drill {
   private CompletableFuture<?> startStorage(int host) {
     return ask(new CoordinatorRequest.AcquireLease(identity(Role.STORAGE, host), 0))
         .thenCompose(lease ->
-            ask(new CoordinatorRequest.ChooseDisks(List.of(), List.of()))
+            ask(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease.id()))
                 .thenApply(chosen -> new Segment(1, lease.id(), 0, Segment.OPEN, chosen.disks())))
         .thenCompose(segment -> ask(new CoordinatorRequest.RollSegment(segment)));
   }

@@ -72,10 +72,15 @@ final class FullDisks {
   private boolean areFull() {
     Liveness liveness = workspace.liveness();
     int needed = workspace.config().fewestCopies();
-    return hosts(liveness.usable(Role.DISK)) < needed && hosts(liveness.disksFullOrNot()) >= needed;
+    return domains(liveness.usable(Role.DISK)) < needed
+        && domains(liveness.disksFullOrNot()) >= needed;
   }
 
-  private static long hosts(List<Node> disks) {
-    return disks.stream().map(disk -> disk.identity().host()).distinct().count();
+  private int domains(List<Node> disks) {
+    return workspace
+        .context()
+        .domains()
+        .oneOfEach(disks.stream().map(Node::identity).toList())
+        .size();
   }
 }

@@ -47,7 +47,10 @@ final class HeirNamer {
       return;
     }
     var chooser =
-        new HeirChooser(state, lease -> cures.admits(lease.id()), workspace.term().random());
+        new HeirChooser(
+            workspace.context().domains(),
+            lease -> cures.admits(lease.id()),
+            workspace.term().random());
     if (chooser.hasChoice()) {
       Stream<Region> heirless =
           unfit.stream().flatMap(heir -> state.regions().leftTo(heir).stream());
@@ -62,7 +65,10 @@ final class HeirNamer {
         && !workspace.liveness().shouldStandAside(lease.node().name());
   }
 
-  /** Regions whose heir shares their host, and the excess of each heir that has too many. */
+  /**
+   * Regions whose heir is in the wrong host, rack or cell, and the excess of each heir that has too
+   * many.
+   */
   private Stream<Region> misplaced(HeirChooser chooser) {
     return state.regions().heirs().stream()
         .filter(this::stays)
@@ -70,8 +76,7 @@ final class HeirNamer {
           List<Region> left = state.regions().leftTo(heir);
           Lease lease = state.leases().get(heir);
           return Stream.concat(
-              left.stream()
-                  .filter(each -> !chooser.areApart(state.leases().get(each.lease()), lease)),
+              left.stream().filter(each -> !chooser.fits(state.leases().get(each.lease()), lease)),
               left.stream().skip(mostRegions()));
         })
         .distinct();

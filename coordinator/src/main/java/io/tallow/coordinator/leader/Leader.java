@@ -7,7 +7,7 @@ import io.tallow.coordinator.balance.Relief;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
-import io.tallow.coordinator.disks.RestoreCopies;
+import io.tallow.coordinator.disks.SegmentDisks;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
 import io.tallow.coordinator.replica.Committed;
@@ -33,6 +33,7 @@ public final class Leader {
   private final CatalogFeed feed;
   private final FatalRewrites fatalRewrites;
   private final StorageRequests storage;
+  private final SegmentDisks segmentDisks;
   private final SchemaRequests schemas;
   private final StatementTries tries;
   private final Reporter reporter;
@@ -65,6 +66,7 @@ public final class Leader {
     feed = new CatalogFeed(workspace);
     fatalRewrites = new FatalRewrites(workspace);
     storage = new StorageRequests(workspace, fatalRewrites);
+    segmentDisks = new SegmentDisks(term, workspace.context());
     schemas = new SchemaRequests(workspace);
     tries = new StatementTries(workspace);
     reporter = new Reporter(workspace, consensus);
@@ -94,11 +96,7 @@ public final class Leader {
     new HeirNamer(workspace, cures).start();
     new DroppedTableKeeper(workspace).start();
     new FullDisks(workspace).start();
-    term.every(
-        RestoreCopies.CHECK_PERIOD,
-        () ->
-            RestoreCopies.startIfNeeded(
-                workspace.context(), workspace.ledger(), workspace.executor()));
+    new PlacementKeeper(workspace).start();
     workspace.executor().start();
     tries.start();
     if (workspace.config().autoBalance()) {
@@ -165,7 +163,8 @@ public final class Leader {
     return switch (request) {
       case CoordinatorRequest.Register r -> membership.register(r.node());
       case CoordinatorRequest.AcquireLease r -> membership.acquireLease(r);
-      case CoordinatorRequest.ChooseDisks r -> storage.chooseDisks(r);
+      case CoordinatorRequest.ChooseDisks r ->
+          CompletableFuture.completedFuture(segmentDisks.choose(r));
       case CoordinatorRequest.RollSegment r -> storage.roll(r.next());
       case CoordinatorRequest.CommitManifest r -> storage.commitManifest(r);
       case CoordinatorRequest.BeginRewrite r -> storage.beginRewrite(r);
@@ -175,7 +174,7 @@ public final class Leader {
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
-          workspace.answer(() -> Duties.of(workspace.committed().cluster(), r));
+          workspace.answer(() -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case AdminRequest<?> r -> admin.handle(r);
     };

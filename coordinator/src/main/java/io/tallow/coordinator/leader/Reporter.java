@@ -6,6 +6,7 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Verdict;
+import io.tallow.coordinator.placement.RackRisks;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Dropped;
@@ -54,7 +55,8 @@ final class Reporter {
         state.nodes().stream()
             .sorted(Comparator.comparing(Node::name))
             .map(this::describe)
-            .toList());
+            .toList(),
+        RackRisks.of(workspace.context().domains(), workspace.context().strays()));
   }
 
   Reports.Regions regions(@Nullable String database) {

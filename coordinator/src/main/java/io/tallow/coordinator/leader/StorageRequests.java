@@ -1,6 +1,5 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.disks.SegmentDisks;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
@@ -29,10 +28,6 @@ final class StorageRequests {
     this.fatal = fatal;
     this.workspace = workspace;
     state = workspace.state();
-  }
-
-  CompletableFuture<CoordinatorRequest.Disks> chooseDisks(CoordinatorRequest.ChooseDisks request) {
-    return CompletableFuture.completedFuture(SegmentDisks.choose(workspace.context(), request));
   }
 
   /** A revoked lease can open no further segment, so fencing its last one is enough (S11). */

@@ -1,74 +1,101 @@
 package io.tallow.coordinator.placement;
 
-import io.tallow.coordinator.state.ClusterState;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Segment;
+import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Picks disk nodes on distinct hosts, the least used first. One instance serves one decision. */
+/**
+ * Picks disk nodes that would not fail together, the least used first, and from one {@link Cells
+ * cell} as far as it can. One instance serves one decision.
+ */
 public final class DiskChooser {
   private record Candidate(NodeIdentity disk, int use, int tieBreak) {}
 
-  private final PriorityQueue<Candidate> candidates =
-      new PriorityQueue<>(
-          Comparator.comparingInt(Candidate::use).thenComparingInt(Candidate::tieBreak));
+  private final FailureDomains domains;
+  private final Predicate<Node> able;
+  private final ToIntFunction<String> use;
   private final RandomGenerator random;
-  private final int copies;
+  private final Map<Integer, Pool> cells = new HashMap<>();
+  private @Nullable Pool anywhere;
 
-  private DiskChooser(int copies, RandomGenerator random) {
-    this.copies = copies;
+  /** {@code use} gives what a disk node has already, of whatever is being placed. */
+  public DiskChooser(
+      FailureDomains domains,
+      Predicate<Node> able,
+      ToIntFunction<String> use,
+      RandomGenerator random) {
+    this.domains = domains;
+    this.able = able;
+    this.use = use;
     this.random = random;
   }
 
-  /** Evens out the regions on each disk node. */
-  public static DiskChooser forRegions(
-      ClusterState state, List<Node> disks, int copies, RandomGenerator random) {
-    DiskChooser chooser = new DiskChooser(copies, random);
-    disks.forEach(disk -> chooser.add(disk.identity(), state.regions().countPlacedOn(disk.name())));
-    return chooser;
+  /** Returns {@code keep} and as many more as are wanted, or as there are other domains. */
+  public List<NodeIdentity> choose(int cell, List<NodeIdentity> keep) {
+    List<NodeIdentity> near = chooseWithin(cell, keep);
+    return near.size() >= domains.copies() ? near : anywhere().extend(near);
   }
 
-  /** Evens out the open log segments on each disk node. */
-  public static DiskChooser forLogs(
-      ClusterState state, List<Node> disks, int copies, RandomGenerator random) {
-    Map<String, Integer> open = new HashMap<>();
-    for (Lease lease : state.leases().all()) {
-      Segment last = lease.lastSegment();
-      if (lease.isLive() && last != null) {
-        last.replicas().forEach(replica -> open.merge(replica.name(), 1, Integer::sum));
-      }
+  /** The same, from the cell alone. */
+  public List<NodeIdentity> chooseWithin(int cell, List<NodeIdentity> keep) {
+    return cells
+        .computeIfAbsent(cell, _ -> new Pool(domains.state().sites().inCell(cell, Role.DISK)))
+        .extend(keep);
+  }
+
+  private Pool anywhere() {
+    if (anywhere == null) {
+      anywhere = new Pool(domains.state().nodes(Role.DISK));
     }
-    DiskChooser chooser = new DiskChooser(copies, random);
-    disks.forEach(disk -> chooser.add(disk.identity(), open.getOrDefault(disk.name(), 0)));
-    return chooser;
+    return anywhere;
   }
 
-  /** Returns {@code keep} and as many more as are wanted, or as there are other hosts. */
-  public List<NodeIdentity> choose(List<NodeIdentity> keep) {
-    List<NodeIdentity> chosen = new ArrayList<>(keep);
-    List<Candidate> seen = new ArrayList<>();
-    while (chosen.size() < copies && !candidates.isEmpty()) {
-      Candidate next = candidates.remove();
-      if (chosen.stream().anyMatch(disk -> disk.host().equals(next.disk().host()))) {
-        seen.add(next);
-      } else {
-        chosen.add(next.disk());
-        seen.add(new Candidate(next.disk(), next.use() + 1, random.nextInt()));
-      }
+  private final class Pool {
+    private final PriorityQueue<Candidate> candidates =
+        new PriorityQueue<>(
+            Comparator.comparingInt(Candidate::use).thenComparingInt(Candidate::tieBreak));
+
+    /** While one of three racks is down, these spare each choice a search in vain. */
+    private final List<NodeIdentity> oneOfEachDomain;
+
+    Pool(List<Node> nodes) {
+      List<NodeIdentity> disks = nodes.stream().filter(able).map(Node::identity).toList();
+      disks.forEach(disk ->
+          candidates.add(new Candidate(disk, use.applyAsInt(disk.name()), random.nextInt())));
+      oneOfEachDomain = domains.oneOfEach(disks);
     }
-    candidates.addAll(seen);
-    return List.copyOf(chosen);
-  }
 
-  private void add(NodeIdentity disk, int use) {
-    candidates.add(new Candidate(disk, use, random.nextInt()));
+    List<NodeIdentity> extend(List<NodeIdentity> keep) {
+      List<NodeIdentity> chosen = new ArrayList<>(keep);
+      List<Candidate> seen = new ArrayList<>();
+      while (chosen.size() < domains.copies()
+          && hasAnotherDomain(chosen)
+          && !candidates.isEmpty()) {
+        Candidate next = candidates.remove();
+        if (domains.isApartFromAll(next.disk(), chosen)) {
+          chosen.add(next.disk());
+          seen.add(new Candidate(next.disk(), next.use() + 1, random.nextInt()));
+        } else {
+          seen.add(next);
+        }
+      }
+      candidates.addAll(seen);
+      return List.copyOf(chosen);
+    }
+
+    private boolean hasAnotherDomain(List<NodeIdentity> chosen) {
+      return oneOfEachDomain.size() == domains.copies()
+          || oneOfEachDomain.stream().anyMatch(disk -> domains.isApartFromAll(disk, chosen));
+    }
   }
 }

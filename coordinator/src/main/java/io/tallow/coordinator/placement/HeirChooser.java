@@ -2,8 +2,10 @@ package io.tallow.coordinator.placement;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
+import io.tallow.wire.Role;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +32,20 @@ public final class HeirChooser {
   /** A host's regions arrive at the same moment, so they weigh more than those a node has. */
   private static final int WEIGHT_OF_A_NEIGHBOURS_REGION = 6;
 
+  /** Where an heir is, as its owner sees it. The best comes first. */
+  private enum Distance {
+    APART_IN_ITS_CELL,
+    APART,
+    IN_ITS_RACK,
+    UNFIT
+  }
+
+  private final FailureDomains domains;
+  private final ClusterState state;
   private final Regions regions;
+  private final TenantSpread spread;
+  private final Map<Integer, List<Lease>> candidatesByCell;
+  private final Map<Long, Distance> bestByOwner = new HashMap<>();
   private final List<Lease> candidates;
   private final Map<Long, Lease> candidatesById = new HashMap<>();
   private final Map<String, List<Lease>> leasesByHost;
@@ -38,11 +53,15 @@ public final class HeirChooser {
   private final Map<String, Map<Long, Integer>> sharesByHost = new HashMap<>();
 
   /** The caller applies each choice to the state before it asks for the next. */
-  public HeirChooser(ClusterState state, Predicate<Lease> able, RandomGenerator random) {
-    this.regions = state.regions();
+  public HeirChooser(FailureDomains domains, Predicate<Lease> able, RandomGenerator random) {
+    this.domains = domains;
+    state = domains.state();
+    regions = state.regions();
+    spread = new TenantSpread(regions);
     this.random = random;
     candidates = state.leases().all().stream().filter(able).toList();
     candidates.forEach(lease -> candidatesById.put(lease.id(), lease));
+    candidatesByCell = candidates.stream().collect(Collectors.groupingBy(this::cellOf));
     leasesByHost =
         state.leases().all().stream()
             .filter(Lease::isLive)
@@ -53,11 +72,10 @@ public final class HeirChooser {
     return candidates.size() > 1 || (candidates.size() == 1 && regions.countOwners() > 1);
   }
 
-  /** Whether the two would not fail together. With only one host, any other node will do. */
-  public boolean areApart(Lease owner, Lease heir) {
-    return leasesByHost.size() > 1
-        ? !heir.node().host().equals(owner.node().host())
-        : heir.id() != owner.id();
+  /** Whether the two would not fail together and share a cell, as far as any heir could. */
+  public boolean fits(Lease owner, Lease heir) {
+    Distance distance = distance(owner, heir);
+    return distance != Distance.UNFIT && distance.compareTo(bestFor(owner)) <= 0;
   }
 
   /** Prepares to choose for one owner. It keeps those of its heirs that {@code stays} accepts. */
@@ -70,14 +88,14 @@ public final class HeirChooser {
     private final Lease owner;
     private final Set<Long> members = new LinkedHashSet<>();
     private final Map<Region.Group, Long> byGroup = new HashMap<>();
+    private final Map<Long, Long> strangerByTenant = new HashMap<>();
     private final Map<Long, Integer> hostShares;
 
     private Circle(Lease owner, LongPredicate stays) {
       this.owner = owner;
       for (Region region : regions.ownedBy(owner.id())) {
-        if (stays.test(region.heir())) {
-          members.add(region.heir());
-          byGroup.put(region.group(), region.heir());
+        if (stays.test(region.heir()) && fits(owner, state.leases().get(region.heir()))) {
+          admit(region.group(), region.heir());
         }
       }
       hostShares = sharesByHost.computeIfAbsent(owner.node().host(), HeirChooser.this::sharesOf);
@@ -87,24 +105,42 @@ public final class HeirChooser {
     public @Nullable Long choose(Region.Group group) {
       Long heir = byGroup.get(group);
       if (heir == null || !suits(heir)) {
-        Stream<Long> strangers = members.size() < MOST_HEIRS_OF_AN_OWNER ? draw() : Stream.empty();
+        Stream<Long> strangers =
+            members.size() < MOST_HEIRS_OF_AN_OWNER ? draw(owner) : Stream.empty();
         heir =
             Stream.concat(members.stream(), strangers)
                 .filter(this::suits)
-                .min(Comparator.comparingInt(this::burden))
+                .min(
+                    Comparator.comparing((Long each) -> spreadsTooFar(group, each))
+                        .thenComparingInt(this::burden))
                 .orElse(null);
       }
       if (heir != null) {
-        members.add(heir);
-        byGroup.put(group, heir);
+        admit(group, heir);
         hostShares.merge(heir, 1, Integer::sum);
       }
       return heir;
     }
 
+    private void admit(Region.Group group, long heir) {
+      members.add(heir);
+      byGroup.put(group, heir);
+      if (spread.wouldCrowd(group.databaseId(), heir, MOST_HEIRS_OF_AN_OWNER)) {
+        strangerByTenant.putIfAbsent(group.databaseId(), heir);
+      }
+    }
+
+    /**
+     * A failover may give a tenant that is near its limit one new node, for the one that it lost.
+     */
+    private boolean spreadsTooFar(Region.Group group, long heir) {
+      return spread.wouldCrowd(group.databaseId(), heir, MOST_HEIRS_OF_AN_OWNER)
+          && strangerByTenant.getOrDefault(group.databaseId(), heir) != heir;
+    }
+
     private boolean suits(long lease) {
       Lease candidate = candidatesById.get(lease);
-      return candidate != null && areApart(owner, candidate);
+      return candidate != null && fits(owner, candidate);
     }
 
     private int burden(long lease) {
@@ -114,12 +150,56 @@ public final class HeirChooser {
     }
   }
 
-  private Stream<Long> draw() {
+  /** With only one host, any other node will do. */
+  private Distance distance(Lease owner, Lease heir) {
+    if (domains.areApart(owner.node(), heir.node())) {
+      return cellOf(owner) == cellOf(heir) ? Distance.APART_IN_ITS_CELL : Distance.APART;
+    }
+    boolean other =
+        leasesByHost.size() > 1
+            ? !heir.node().host().equals(owner.node().host())
+            : heir.id() != owner.id();
+    return other ? Distance.IN_ITS_RACK : Distance.UNFIT;
+  }
+
+  /** It counts nodes that are not able just now, or a passing doubt would leave a poor heir. */
+  private Distance bestFor(Lease owner) {
+    return bestByOwner.computeIfAbsent(
+        owner.id(),
+        _ -> {
+          if (hasAt(
+              Distance.APART_IN_ITS_CELL,
+              owner,
+              state.sites().inCell(cellOf(owner), Role.STORAGE))) {
+            return Distance.APART_IN_ITS_CELL;
+          }
+          return hasAt(Distance.APART, owner, state.nodes(Role.STORAGE))
+              ? Distance.APART
+              : Distance.IN_ITS_RACK;
+        });
+  }
+
+  private boolean hasAt(Distance distance, Lease owner, List<Node> nodes) {
+    return nodes.stream()
+        .filter(node -> !node.draining())
+        .map(node -> state.leases().findLive(node.lease()))
+        .anyMatch(heir -> heir != null && distance(owner, heir) == distance);
+  }
+
+  private Stream<Long> draw(Lease owner) {
+    List<Lease> pool =
+        bestFor(owner) == Distance.APART_IN_ITS_CELL
+            ? candidatesByCell.getOrDefault(cellOf(owner), List.of())
+            : candidates;
     Stream<Lease> drawn =
-        candidates.size() <= DRAWS
-            ? candidates.stream()
-            : Stream.generate(() -> candidates.get(random.nextInt(candidates.size()))).limit(DRAWS);
+        pool.size() <= DRAWS
+            ? pool.stream()
+            : Stream.generate(() -> pool.get(random.nextInt(pool.size()))).limit(DRAWS);
     return drawn.map(Lease::id);
+  }
+
+  private int cellOf(Lease lease) {
+    return state.cellOf(lease.node().name());
   }
 
   private Map<Long, Integer> sharesOf(String host) {

@@ -42,7 +42,7 @@ public final class Heirs {
         others.add(region);
       }
     }
-    others.forEach(region -> heirs.put(region.id(), chooser.choose(region.group())));
+    others.forEach(region -> heirs.put(region.id(), chooser.choose(region)));
     return heirs;
   }
 

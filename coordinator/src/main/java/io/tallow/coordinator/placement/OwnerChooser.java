@@ -4,6 +4,7 @@ import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Role;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -11,8 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,7 @@ public final class OwnerChooser {
   private final Map<Long, Integer> unwantedClaims = new HashMap<>();
   private final TenantSpread spread;
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
+  private final Map<Integer, Set<Candidate>> cells = new HashMap<>();
   private final double ceiling;
 
   /** No lease that has not been seen owns fewer regions than this. */
@@ -89,15 +94,29 @@ public final class OwnerChooser {
     return null;
   }
 
+  /** For a region that has no disks yet. */
   public long choose(Region.Group group) {
-    Candidate chosen = companion(group);
-    if (chosen == null && spread.isAtLimit(group.databaseId())) {
-      chosen = emptiestOfTenant(group.databaseId());
+    Candidate familiar = familiar(group, _ -> true);
+    return give(familiar == null ? emptiest() : familiar, group);
+  }
+
+  /** A region with disks stays in their cell unless that is full, so that no copy need follow. */
+  public long choose(Region region) {
+    if (state.sites().countCells() == 1) {
+      return choose(region.group());
     }
+    Set<Candidate> near = cells.computeIfAbsent(state.cellOf(region), this::seeCell);
+    Candidate chosen = familiar(region.group(), near::contains);
     if (chosen == null) {
-      chosen = emptiest();
+      chosen =
+          near.stream()
+              .filter(candidate -> candidate.room > 0 && candidate.regions < ceiling)
+              .min(
+                  Comparator.comparing((Candidate each) -> !mayTakeMore(each))
+                      .thenComparing(BY_EMPTINESS))
+              .orElse(null);
     }
-    return give(chosen, group);
+    return chosen == null ? choose(region.group()) : give(chosen, region.group());
   }
 
   /** Counts one of the regions as the lease's, if that has room. It need not be a wanted one. */
@@ -127,24 +146,32 @@ public final class OwnerChooser {
     return chosen.lease;
   }
 
-  private @Nullable Candidate companion(Region.Group group) {
+  private @Nullable Candidate familiar(Region.Group group, Predicate<Candidate> wanted) {
+    Predicate<Candidate> fit = wanted.and(this::hasRoom);
+    Candidate companion = companion(group, fit);
+    return companion == null && spread.isAtLimit(group.databaseId())
+        ? emptiestOfTenant(group.databaseId(), fit)
+        : companion;
+  }
+
+  private @Nullable Candidate companion(Region.Group group, Predicate<Candidate> fit) {
     Candidate last = lastChoice.get(group);
-    if (last != null && hasRoom(last)) {
+    if (last != null && fit.test(last)) {
       return last;
     }
     for (long owner : state.regions().ownersOf(group)) {
       Candidate candidate = see(owner);
-      if (candidate != null && hasRoom(candidate)) {
+      if (candidate != null && fit.test(candidate)) {
         return candidate;
       }
     }
     return null;
   }
 
-  private @Nullable Candidate emptiestOfTenant(long databaseId) {
+  private @Nullable Candidate emptiestOfTenant(long databaseId, Predicate<Candidate> fit) {
     return spread.leases(databaseId).stream()
         .map(this::see)
-        .filter(candidate -> candidate != null && hasRoom(candidate))
+        .filter(candidate -> candidate != null && fit.test(candidate))
         .min(BY_EMPTINESS)
         .orElse(null);
   }
@@ -165,6 +192,12 @@ public final class OwnerChooser {
       seen.values().stream().filter(this::mayTakeMore).forEach(emptiestFirst::add);
     }
     return emptiestFirst.first();
+  }
+
+  private Set<Candidate> seeCell(int cell) {
+    return state.sites().inCell(cell, Role.STORAGE).stream()
+        .flatMap(node -> Stream.ofNullable(see(node.lease())))
+        .collect(Collectors.toSet());
   }
 
   private boolean seeRoomFor(int count) {

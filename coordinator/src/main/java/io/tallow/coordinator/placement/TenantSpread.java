@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * takes more only when those that it has are full.
  */
 public final class TenantSpread {
-  static final int USUAL_MOST_NODES = 64;
+  public static final int USUAL_MOST_NODES = 64;
 
   private final Regions regions;
   private final Map<Long, Set<Long>> leasesByDatabase = new HashMap<>();
@@ -21,20 +21,26 @@ public final class TenantSpread {
     this.regions = regions;
   }
 
-  /** Whether the lease could take a region of the tenant without spreading it too far. */
-  public boolean allows(long databaseId, long lease) {
-    return !isAtLimit(databaseId) || leases(databaseId).contains(lease);
+  /** Whether the lease is new to the tenant, which has no room for so many more. */
+  public boolean wouldCrowd(long databaseId, long lease, int more) {
+    Set<Long> present = leases(databaseId);
+    return present.size() + more > USUAL_MOST_NODES && !present.contains(lease);
+  }
+
+  /** How many nodes the tenant has beyond the usual most. */
+  public int excess(long databaseId) {
+    return Math.max(0, leases(databaseId).size() - USUAL_MOST_NODES);
   }
 
   boolean isAtLimit(long databaseId) {
     return leases(databaseId).size() >= USUAL_MOST_NODES;
   }
 
-  void add(long databaseId, long lease) {
+  public void add(long databaseId, long lease) {
     leases(databaseId).add(lease);
   }
 
-  Set<Long> leases(long databaseId) {
+  public Set<Long> leases(long databaseId) {
     return leasesByDatabase.computeIfAbsent(
         databaseId, _ -> new TreeSet<>(regions.ownersOfDatabase(databaseId)));
   }

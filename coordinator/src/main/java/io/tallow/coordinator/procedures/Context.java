@@ -2,18 +2,24 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.DiskChooser;
+import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.placement.Heirs;
 import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.placement.Strays;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +37,8 @@ public final class Context {
   private final Environment environment;
   private final Heirs heirs;
   private final FolderCalls folders = new FolderCalls(this);
+  private final FailureDomains domains;
+  private final Strays strays;
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -39,6 +47,8 @@ public final class Context {
     this.config = config;
     this.environment = environment;
     this.heirs = new Heirs(state, liveness);
+    this.domains = new FailureDomains(state, config.copies());
+    this.strays = new Strays(domains);
   }
 
   /** The leader's working state: all that is committed, and all that is on its way to be. */
@@ -86,6 +96,30 @@ public final class Context {
 
   public @Nullable OwnerChooser owners(Predicate<Lease> wanted, int count) {
     return OwnerChooser.among(state, liveness, wanted, count);
+  }
+
+  public FailureDomains domains() {
+    return domains;
+  }
+
+  public Strays strays() {
+    return strays;
+  }
+
+  /** Prepares to give regions disk nodes, and evens out their number on each. */
+  public DiskChooser disks(Predicate<Node> able) {
+    return new DiskChooser(domains, able, state.regions()::countPlacedOn, random());
+  }
+
+  /** A usable disk node that would not fail together with any replica, if there is one. */
+  List<NodeIdentity> spareFor(Segment segment) {
+    List<NodeIdentity> apart =
+        liveness.bestDisks().stream()
+            .map(Node::identity)
+            .filter(disk -> domains.isApartFromAll(disk, segment.replicas()))
+            .toList();
+    // Logs that are sealed together must not all be copied to one disk.
+    return apart.isEmpty() ? apart : List.of(apart.get(random().nextInt(apart.size())));
   }
 
   Environment environment() {

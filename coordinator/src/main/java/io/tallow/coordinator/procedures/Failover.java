@@ -3,7 +3,6 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
-import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.LogSealer;
 import io.tallow.procedure.Outcome;
@@ -38,8 +37,7 @@ public sealed interface Failover extends Task {
         return sealed(context, null);
       }
       long retainedFrom = context.state().retainedFrom(lease);
-      List<NodeIdentity> spares =
-          context.liveness().bestDisks().stream().map(Node::identity).toList();
+      List<NodeIdentity> spares = context.spareFor(open);
       return context.call(
           "fence on " + open.replicas().stream().map(NodeIdentity::name).toList(),
           io -> new LogSealer(io.loop(), io.network()).seal(open, retainedFrom, spares),

@@ -1,9 +1,10 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
-import io.tallow.coordinator.placement.NearbyDisks;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.KeyRange;
@@ -12,6 +13,8 @@ import io.tallow.procedure.Outcome;
 import io.tallow.wire.NodeIdentity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -55,30 +58,39 @@ final class NewRegions {
       long firstId,
       ToLongFunction<Region.Group> owners,
       Function<List<Change>, Outcome<Task, Change>> then) {
-    NearbyDisks disks =
-        new NearbyDisks(
-            context.state(), context.liveness(), context.config().copies(), context.random());
+    ClusterState state = context.state();
+    Liveness liveness = context.liveness();
+    DiskChooser trusted =
+        context.disks(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name()));
+    DiskChooser usable = context.disks(liveness::isUsable);
+    DiskChooser fullOrNot = context.disks(Set.copyOf(liveness.disksFullOrNot())::contains);
     List<Change> changes = new ArrayList<>();
     for (KeyRange range : ranges) {
-      long owner = owners.applyAsLong(new Region.Group(table.databaseId(), range.first()));
-      List<NodeIdentity> chosen = disks.choose(owner);
+      var group = new Region.Group(table.databaseId(), range.first());
+      long owner = owners.applyAsLong(group);
+      int cell =
+          owner == Tenure.NO_OWNER
+              ? cellWithoutOwner(state, group)
+              : state.cellOf(state.leases().get(owner).node().name());
+      List<NodeIdentity> chosen = usable.choose(cell, trusted.choose(cell, List.of()));
       if (chosen.size() < context.config().fewestCopies()) {
         // A new region takes no space. Waiting for some would hold up the drops that free it.
-        chosen =
-            DiskChooser.forRegions(
-                    context.state(),
-                    context.liveness().disksFullOrNot(),
-                    context.config().copies(),
-                    context.random())
-                .choose(chosen);
+        chosen = fullOrNot.choose(cell, chosen);
       }
       List<String> names = chosen.stream().map(NodeIdentity::name).toList();
       if (names.size() < context.config().fewestCopies()) {
-        return context.waitForNodes("disk nodes on " + context.config().fewestCopies() + " hosts");
+        return context.waitForNodes(
+            "disk nodes on " + context.config().fewestCopies() + " " + context.domains().plural());
       }
       changes.add(
           new Change.RegionPrepared(firstId + changes.size(), table.id(), range, owner, names));
     }
     return then.apply(changes);
+  }
+
+  /** It is the same for all regions of a group, so that they can later share an owner. */
+  private static int cellWithoutOwner(ClusterState state, Region.Group group) {
+    return new SplittableRandom(group.databaseId() ^ group.firstKey())
+        .nextInt(state.sites().countCells());
   }
 }

@@ -87,19 +87,19 @@ final class RegionSteps {
 
   /** Gives a released region back to its owner if that can serve, or else to any other. */
   static Outcome<Task, Change> reopen(Context context, Region region, Task next) {
-    Long lease = ownerOrAnother(context, region.lease(), region.group());
+    Long lease = ownerOrAnother(context, region);
     return lease == null
         ? context.waitForNodes("a storage node")
         : context.next(next, new Change.RegionAssigned(region.id(), lease));
   }
 
-  /** The preferred lease if it can serve, or else any that can, or else null. */
-  static @Nullable Long ownerOrAnother(Context context, long preferred, Region.Group group) {
-    if (context.liveness().canServe(context.state().leases().get(preferred))) {
-      return preferred;
+  /** The region's lease if it can serve, or else any that can, or else null. */
+  static @Nullable Long ownerOrAnother(Context context, Region region) {
+    if (context.liveness().canServe(context.state().leases().get(region.lease()))) {
+      return region.lease();
     }
     OwnerChooser owners = context.owners(1);
-    return owners == null ? null : owners.choose(group);
+    return owners == null ? null : owners.choose(region);
   }
 
   /**

@@ -339,7 +339,7 @@ public sealed interface Restore extends Task {
       for (Region stale : regions) {
         Region region = context.regions().get(stale.id());
         BackupIndex.Part part = parts.get(Math.toIntExact(region.id() - tableId - 1));
-        long worker = workers.choose(region.group());
+        long worker = workers.choose(region);
         Placement placement = context.state().placement(region);
         imports.add(io -> {
           CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
@@ -369,7 +369,7 @@ public sealed interface Restore extends Task {
         if (region.contents().equals(one.region().contents())) {
           // The objects keep their names, and new ones must sort after them.
           long epoch = one.manifest() == null ? 1 : one.manifest().epoch() + 1;
-          long owner = owners.choose(region.group());
+          long owner = owners.choose(region);
           changes.add(new Change.RegionFilled(region.id(), one.manifest(), owner, epoch));
         }
       }

@@ -127,7 +127,7 @@ public sealed interface SplitRegion extends Task {
           || children.stream().anyMatch(child -> !child.contents().equals(untouched))) {
         throw interrupted(parent.id(), "its objects were moved meanwhile"); // S14
       }
-      Long home = RegionSteps.ownerOrAnother(context, parent.lease(), parent.group());
+      Long home = RegionSteps.ownerOrAnother(context, parent);
       if (home == null) {
         throw interrupted(parent.id(), "no storage node is usable");
       }
@@ -138,7 +138,7 @@ public sealed interface SplitRegion extends Task {
         long owner =
             elsewhere == null || child.group().equals(parent.group())
                 ? home
-                : elsewhere.choose(child.group());
+                : elsewhere.choose(child);
         changes.add(
             new Change.RegionFilled(child.id(), handed.manifest(), owner, parent.epoch() + 1));
         changes.add(new Change.RegionShown(child.id()));

@@ -180,7 +180,7 @@ sealed interface UndropTable extends Task {
     }
     for (Region region : regions) {
       changes.add(new Change.RegionTransferred(region.id(), tableId));
-      long owner = owners.choose(region.group());
+      long owner = owners.choose(region);
       // One that could not be flushed yet comes back with its log.
       changes.add(
           region.lease() == Tenure.NO_OWNER

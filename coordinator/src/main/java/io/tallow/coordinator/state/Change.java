@@ -38,6 +38,9 @@ public sealed interface Change {
 
   record NodeDraining(String node, boolean draining) implements Change {}
 
+  @Since(Node.CELLS_SINCE)
+  record CellAssigned(String node, int cell) implements Change {}
+
   record NodeRemoved(String node) implements Change {}
 
   record LeaseGranted(long id, String node, long attempt, int mostRegions) implements Change {}

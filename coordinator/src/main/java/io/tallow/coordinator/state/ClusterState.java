@@ -58,6 +58,7 @@ public final class ClusterState {
   private final Leases leases = new Leases();
   private final Regions regions = new Regions(catalogCharges);
   private final StatementKeys statementKeys;
+  private final Sites sites = new Sites();
   private long index;
   private long nextId;
   private int version;
@@ -156,6 +157,15 @@ public final class ClusterState {
     return regions;
   }
 
+  public Sites sites() {
+    return sites;
+  }
+
+  /** It rises whenever a node changes, or a region's owner or disks do. */
+  public long placementChanges() {
+    return sites.changes() + regions.relocations();
+  }
+
   /** The latest first. */
   public List<Reports.Failover> failovers() {
     return List.copyOf(failovers.sequencedValues().reversed());
@@ -175,6 +185,23 @@ public final class ClusterState {
 
   public Node node(String name) {
     return Objects.requireNonNull(nodes.get(name), "no such node");
+  }
+
+  /** A node that was removed counts as one of the first cell. */
+  public int cellOf(String node) {
+    Node found = nodes.get(node);
+    return found == null ? 0 : found.cell();
+  }
+
+  /** The cell where a region's copies belong: its live owner's, or else where most of them are. */
+  public int cellOf(Region region) {
+    Lease owner = leases.findLive(region.lease());
+    if (owner != null) {
+      return cellOf(owner.node().name());
+    }
+    List<String> disks = region.contents().disks();
+    int first = cellOf(disks.getFirst());
+    return disks.size() > 1 && cellOf(disks.get(1)) == first ? first : cellOf(disks.getLast());
   }
 
   /** Hidden ones included. */
@@ -267,7 +294,7 @@ public final class ClusterState {
 
   void put(Node node) {
     smallestHeaps.clear();
-    nodes.put(node.name(), node);
+    sites.refile(nodes.put(node.name(), node), node);
     nodesByRole.computeIfAbsent(node.role(), _ -> new LinkedHashMap<>()).put(node.name(), node);
   }
 
@@ -290,7 +317,7 @@ public final class ClusterState {
   void removeNode(String name) {
     smallestHeaps.clear();
     builds.remove(name);
-    nodes.remove(name);
+    sites.refile(nodes.remove(name), null);
     nodesByRole.values().forEach(ofRole -> ofRole.remove(name));
   }
 

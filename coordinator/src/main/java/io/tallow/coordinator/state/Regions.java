@@ -32,6 +32,7 @@ public final class Regions {
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
 
+  private long relocations;
   private final Charges<Long> charges;
 
   Regions(Charges<Long> charges) {
@@ -131,6 +132,10 @@ public final class Regions {
     return resolve(unconfirmed);
   }
 
+  long relocations() {
+    return relocations;
+  }
+
   void setLive(long lease, boolean live) {
     Owner owner = new Owner(countOwnedBy(lease), lease);
     if (live) {
@@ -168,8 +173,10 @@ public final class Regions {
     byDisk.refile(id, old, now, region -> region.contents().disks());
     byReplayedLease.refile(id, old, now, Regions::replayedLeases);
     if (old != null && now != null && old.lease() == now.lease()) {
+      relocations += now.contents().placementVersion() - old.contents().placementVersion();
       return;
     }
+    relocations++;
     if (old != null) {
       recount(old.lease(), () -> byOwner.remove(old.lease(), id));
     }

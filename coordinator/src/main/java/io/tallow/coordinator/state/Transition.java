@@ -35,12 +35,8 @@ final class Transition {
       case Change.VersionRaised c -> state.raiseVersion(c.version());
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();
-      case Change.NodeDraining c -> {
-        Node node = state.node(c.node());
-        put(
-            new Node(
-                node.identity(), c.draining(), node.lease(), node.attempt(), node.mostRegions()));
-      }
+      case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));
+      case Change.CellAssigned c -> put(state.node(c.node()).inCell(c.cell()));
       case Change.NodeRemoved c -> state.removeNode(c.node());
       case Change.LeaseGranted c -> grant(c);
       case Change.LeaseRevoked c -> {
@@ -144,10 +140,10 @@ final class Transition {
   private void join(NodeIdentity identity) {
     Node old = state.findNode(identity.name());
     if (old == null) {
-      put(new Node(identity, false, 0, 0, 0));
+      put(new Node(identity, false, 0, 0, 0, 0));
       return;
     }
-    put(new Node(identity, old.draining(), old.lease(), old.attempt(), old.mostRegions()));
+    put(old.with(identity));
     if (identity.role() == Role.DISK && !identity.address().equals(old.identity().address())) {
       regions.placedOn(identity.name()).forEach(this::reorder);
       for (Lease lease : leases.onDisk(identity.name())) {
@@ -164,9 +160,7 @@ final class Transition {
   private void grant(Change.LeaseGranted grant) {
     Node node = state.node(grant.node());
     state.useId(grant.id());
-    put(
-        new Node(
-            node.identity(), node.draining(), grant.id(), grant.attempt(), grant.mostRegions()));
+    put(node.with(grant));
     put(new Lease(grant.id(), node.identity(), Lease.Phase.LIVE, 0, List.of()));
   }
 

@@ -32,7 +32,7 @@ final class DiskSearch {
   /** Fails when the coordinator is away, or has too few disks left to offer. */
   CompletableFuture<Disks> find(List<NodeIdentity> keep, List<String> avoid) {
     return coordinator
-        .call(new ChooseDisks(keep, avoid), COORDINATOR_LIMIT)
+        .call(new ChooseDisks(keep, avoid, lease), COORDINATOR_LIMIT)
         .thenCompose(offer -> tryOut(offer, keep, avoid));
   }
 

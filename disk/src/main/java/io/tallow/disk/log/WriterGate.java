@@ -31,6 +31,7 @@ public final class WriterGate {
   private final long bootId;
   private final Set<Long> fenced = new HashSet<>();
   private final Map<Long, Progress> writers = new HashMap<>();
+  private Set<Long> misplaced = Set.of();
   private boolean draining;
   private boolean standingAside;
 
@@ -90,6 +91,11 @@ public final class WriterGate {
     draining = on;
   }
 
+  /** These logs belong in another rack or cell, so their writers should look for another node. */
+  public void setMisplaced(Set<Long> leases) {
+    misplaced = leases;
+  }
+
   /** The leader finds this node slow or cut off, so its writers should look for another. */
   public void setStandingAside(boolean on) {
     standingAside = on;
@@ -106,7 +112,8 @@ public final class WriterGate {
     if (fenced.contains(lease)) {
       return Verdict.FENCED;
     }
-    Verdict acceptance = draining || standingAside ? Verdict.ACCEPTED_LEAVING : Verdict.ACCEPTED;
+    boolean leaving = draining || standingAside || misplaced.contains(lease);
+    Verdict acceptance = leaving ? Verdict.ACCEPTED_LEAVING : Verdict.ACCEPTED;
     return expectedBootId == bootId ? acceptance : Verdict.RESTARTED;
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +135,11 @@ public final class Upkeep {
     }
     gone.forEach(gate::forget);
     gate.setDraining(duties.draining());
+    gate.setMisplaced(
+        duties.logs().stream()
+            .filter(LogDuty::misplaced)
+            .map(LogDuty::lease)
+            .collect(Collectors.toSet()));
     if (duties.draining() || folders.damagedObjects() > missingObjects) {
       tendObjects();
     }

@@ -47,7 +47,7 @@ final class StandInStorage extends StandIn {
     insist(new CoordinatorRequest.AcquireLease(identity, 0))
         .thenCompose(granted -> {
           lease = granted.id();
-          return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of()));
+          return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease));
         })
         .thenCompose(chosen ->
             insist(

@@ -1,0 +1,44 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.disks.RestoreCopies;
+import io.tallow.coordinator.placement.Cells;
+import io.tallow.coordinator.placement.RackRisks;
+import io.tallow.coordinator.procedures.Context;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps nodes in even cells and copies where they belong, and says what racks cannot protect. */
+final class PlacementKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementKeeper.class);
+
+  /** Long enough for the hosts of a new cluster to have joined. */
+  private static final Duration WARNING_PERIOD = Duration.ofSeconds(30);
+
+  private final Workspace workspace;
+  private final Context context;
+  private List<String> logged = List.of();
+
+  PlacementKeeper(Workspace workspace) {
+    this.workspace = workspace;
+    context = workspace.context();
+  }
+
+  void start() {
+    workspace.term().every(RestoreCopies.CHECK_PERIOD, this::round);
+    workspace.term().every(WARNING_PERIOD, this::warn);
+  }
+
+  /** Cells come first, so that no copy goes to a new disk node that is about to change cell. */
+  private void round() {
+    Cells.changes(context.domains()).forEach(workspace::change);
+    RestoreCopies.startIfNeeded(context, workspace.ledger(), workspace.executor());
+  }
+
+  private void warn() {
+    List<String> risks = RackRisks.of(context.domains(), context.strays());
+    risks.stream().filter(risk -> !logged.contains(risk)).forEach(LOG::warn);
+    logged = risks;
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallow.coordinator.state;
+
+import io.tallow.wire.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where the nodes are: in which cells, and in how many racks. */
+public final class Sites {
+  private final NavigableMap<Integer, Map<String, Node>> byCell = new TreeMap<>();
+  private final Map<String, Integer> disksByRack = new HashMap<>();
+  private long changes;
+
+  public int countCells() {
+    return byCell.isEmpty() ? 1 : byCell.lastKey() + 1;
+  }
+
+  public List<Node> inCell(int cell, Role role) {
+    return byCell.getOrDefault(cell, Map.of()).values().stream()
+        .filter(node -> node.role() == role)
+        .toList();
+  }
+
+  /** Those with a disk node. */
+  public int countRacks() {
+    return disksByRack.size();
+  }
+
+  long changes() {
+    return changes;
+  }
+
+  void refile(@Nullable Node old, @Nullable Node now) {
+    changes++;
+    if (old != null) {
+      count(old, -1);
+      byCell.computeIfPresent(
+          old.cell(),
+          (_, nodes) -> nodes.remove(old.name()) != null && nodes.isEmpty() ? null : nodes);
+    }
+    if (now != null) {
+      count(now, 1);
+      byCell.computeIfAbsent(now.cell(), _ -> new TreeMap<>()).put(now.name(), now);
+    }
+  }
+
+  private void count(Node node, int step) {
+    String rack = node.identity().rack();
+    if (rack != null && node.role() == Role.DISK) {
+      disksByRack.merge(rack, step, (count, _) -> count + step == 0 ? null : count + step);
+    }
+  }
+}

@@ -29,7 +29,13 @@ enum Invariant {
   /** No node throws, logs an error or answers with an internal one. */
   NO_INTERNAL_ERRORS,
   /** Once faults stop, every procedure finishes, every lock is freed and every region serves. */
-  EVERYTHING_FINISHES;
+  EVERYTHING_FINISHES,
+  /** A client whose request is sound sees only waits, and 503s with {@code Retry-After}. */
+  ONLY_WAITS_AND_REFUSALS,
+  /** After a fault at peak load, service becomes prompt and stays so, under the same load. */
+  CALMS_DOWN,
+  /** At peak load, only a node that a fault has struck loses its lease. */
+  NO_NEEDLESS_FAILOVER;
 
   /** Keeps a run's first violation, since one thrown inside a future would be swallowed. */
   static final class Violations {

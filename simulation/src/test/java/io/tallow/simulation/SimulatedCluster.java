@@ -9,6 +9,9 @@ import io.tallow.disk.client.QuorumLog;
 import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.disk.node.DiskNode;
 import io.tallow.engine.ColumnarEngine;
+import io.tallow.engine.Engine;
+import io.tallow.gateway.Gateway;
+import io.tallow.gateway.GatewayConfig;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
@@ -21,20 +24,26 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.RegionStatus;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerNetwork;
+import io.tallow.wire.peers.Pulse;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -51,12 +60,14 @@ final class SimulatedCluster {
 
   private record Node(String name, Role role, String host) {}
 
-  private final World world;
+  final World world;
   private final IdealConsensus consensus;
   private final Map<Machine, Node> nodes = new LinkedHashMap<>();
   private final Map<Machine, Router> routers = new LinkedHashMap<>();
   private final Map<Machine, CoordinatorClient> clients = new LinkedHashMap<>();
   private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
+  private final Map<Machine, HttpPort> ports = new LinkedHashMap<>();
+  private final Map<String, Cores> cores = new LinkedHashMap<>();
   private final List<Address> coordinators;
   private final CoordinatorNode witness;
   private Duration flushAge;
@@ -89,6 +100,16 @@ final class SimulatedCluster {
       String name = role.name().toLowerCase(Locale.ROOT) + "-" + i;
       nodes.put(world.machine(name), new Node(name, role, "host-" + i));
     }
+  }
+
+  /**
+   * Gives each of these hosts its cores, a disk node, a storage node and a gateway. Work there
+   * takes time, and nodes run as a server's do: with a pulse, the usual flushes and HTTP.
+   */
+  void deployOn(Map<String, Cores> hosts) {
+    cores.putAll(hosts);
+    List.of(Role.DISK, Role.STORAGE, Role.GATEWAY).forEach(role -> add(role, hosts.size()));
+    nodes.forEach((machine, node) -> machine.runOn(hosts.get(node.host())));
   }
 
   /** For storage nodes that start from now on. */
@@ -180,6 +201,10 @@ final class SimulatedCluster {
     return routers.get(gateway);
   }
 
+  HttpPort port(Machine gateway) {
+    return ports.get(gateway);
+  }
+
   /** Returns the one host that is ever drained, so that three always remain. */
   String drainableHost() {
     return "host-" + HOSTS;
@@ -218,8 +243,8 @@ final class SimulatedCluster {
     Node node = nodes.get(machine);
     LoggerFactory.getLogger(SimulatedCluster.class).info("boot {}", node.name());
     Environment bare = machine.boot();
-    Environment environment =
-        new Environment(bare.loop(), new PeerNetwork(bare.loop(), bare.network()), bare.volume());
+    PeerNetwork peers = new PeerNetwork(bare.loop(), bare.network());
+    Environment environment = new Environment(bare.loop(), peers, bare.volume());
     VersionRange build = builds.getOrDefault(machine, VersionRange.OF_THIS_BUILD);
     if (!build.equals(VersionRange.OF_THIS_BUILD)) {
       environment =
@@ -241,6 +266,11 @@ final class SimulatedCluster {
             node.name(), node.role(), node.host(), machine.address(), world.random().nextLong());
     CoordinatorClient client = new CoordinatorClient(loop, network, coordinators);
     clients.put(machine, client);
+    Cores own = cores.get(node.host());
+    if (own != null) {
+      Environment second = machine.addLoop();
+      new Pulse(loop, peers, second.loop(), second.network(), identity).start();
+    }
     switch (node.role()) {
       case COORDINATOR ->
           new CoordinatorNode(
@@ -252,21 +282,47 @@ final class SimulatedCluster {
           new DiskNode(environment, identity, client, DiskSettings.SMALL)
               .start()
               .exceptionally(failure -> exitAndRestart(machine, failure));
-      case STORAGE ->
-          new StorageNode(
-                  new Environment(loop, network, environment.volume()),
-                  new StorageConfig(identity, 64 << 20, flushAge, 1 << 10, 2, mostRegions),
-                  client,
-                  new QuorumLog(loop, network, client),
-                  new ReplicatedObjects(loop, network),
-                  new ColumnarEngine(loop.workers(), 2, 1 << 20, loop::nanoTime),
-                  new SharedWorkers(loop, 2))
-              .start();
+      case STORAGE -> {
+        var workers = new SharedWorkers(loop, own == null ? 2 : own.count());
+        new StorageNode(
+                new Environment(loop, network, environment.volume()),
+                new StorageConfig(
+                    identity, 64 << 20, flushAge, own == null ? 1 << 10 : 32 << 20, 2, mostRegions),
+                client,
+                new QuorumLog(loop, network, client),
+                new ReplicatedObjects(loop, network),
+                own == null
+                    ? new ColumnarEngine(loop.workers(), 2, 1 << 20, loop::nanoTime)
+                    : costlyEngine(loop, workers.of(Job.upkeep(loop)), own),
+                workers)
+            .start();
+      }
       case GATEWAY -> {
-        Router router = new Router(loop, network, identity, coordinators);
-        routers.put(machine, router);
-        router.start();
+        if (own == null) {
+          routers.put(machine, new Router(loop, network, identity, coordinators));
+          routers.get(machine).start();
+        } else {
+          startGateway(machine, loop, network, identity, own);
+        }
       }
     }
+  }
+
+  private Engine costlyEngine(Loop loop, Executor upkeep, Cores own) {
+    Engine engine = new ColumnarEngine(upkeep, own.count(), 64 << 20, loop::nanoTime);
+    return CostlyEngine.around(engine, world, loop, upkeep);
+  }
+
+  private void startGateway(
+      Machine machine, Loop loop, Network network, NodeIdentity identity, Cores own) {
+    var unused = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var config =
+        new GatewayConfig(unused, unused, null, null, 1 << 30, own.count(), Duration.ofDays(1));
+    var gateway =
+        new Gateway(
+            loop, new CostlyGatewayNetwork(world, loop, network), identity, coordinators, config);
+    routers.put(machine, gateway.router());
+    ports.put(machine, new HttpPort(world, machine, loop, gateway.http()));
+    gateway.join();
   }
 }

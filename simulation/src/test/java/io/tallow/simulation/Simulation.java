@@ -2,22 +2,13 @@ package io.tallow.simulation;
 
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
-import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
-import io.tallow.wire.Request;
-import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -37,7 +28,6 @@ final class Simulation {
   private final RowClient client;
   final Operator operator;
   private final Faults faults;
-  private final Map<List<Long>, Long> confirmedIndexes = new HashMap<>();
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;
@@ -58,7 +48,7 @@ final class Simulation {
       catalog.apply(cluster.committedSince(catalog.index()));
       faults.afterCommit();
     });
-    world.links().observeWith(this::observe);
+    world.links().observeWith(new ReplyChecks(violations));
     world.afterEachEvent(violations::throwFirst);
   }
 
@@ -124,36 +114,6 @@ final class Simulation {
 
   Summary summary() {
     return new Summary(world.eventCount(), acknowledgedWrites, checkedAnswers, catalog.index());
-  }
-
-  private void observe(Address node, Request<?> request, Object reply, Throwable failure) {
-    logger.debug("{} answers {} with {}", node, request, failure == null ? reply : failure);
-    if (request instanceof StorageRequest.ApplyRegions command
-        && reply instanceof StorageRequest.Applied applied) {
-      for (StorageRequest.RegionStatus status : applied.regions()) {
-        long newest =
-            confirmedIndexes.merge(
-                List.of(command.lease(), status.regionId()), status.index(), Math::max);
-        violations.check(
-            Invariant.NEWEST_COMMAND_WINS,
-            status.index() == newest,
-            () -> node + " went back to " + status);
-      }
-    }
-    if (failure != null && !(TallowException.unwrap(failure) instanceof IOException)) {
-      TallowException error = TallowException.of(failure);
-      violations.check(
-          Invariant.NO_INTERNAL_ERRORS,
-          error.code() != ErrorCode.INTERNAL,
-          () ->
-              node
-                  + " answered "
-                  + request
-                  + " with "
-                  + error.getMessage()
-                  + " "
-                  + Arrays.toString(TallowException.unwrap(failure).getStackTrace()));
-    }
   }
 
   private void countWrite(boolean acknowledged) {

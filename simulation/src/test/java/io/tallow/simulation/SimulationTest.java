@@ -60,7 +60,7 @@ final class SimulationTest {
     return failuresOf(seeds, seed -> new Simulation(seed).run());
   }
 
-  static List<String> failuresOf(LongStream seeds, LongFunction<Simulation.Summary> run) {
+  static List<String> failuresOf(LongStream seeds, LongFunction<?> run) {
     return seeds
         .parallel()
         .mapToObj(seed -> failureOf(seed, run))
@@ -68,9 +68,9 @@ final class SimulationTest {
         .toList();
   }
 
-  private static Optional<String> failureOf(long seed, LongFunction<Simulation.Summary> run) {
+  private static Optional<String> failureOf(long seed, LongFunction<?> run) {
     try {
-      Simulation.Summary summary = run.apply(seed);
+      Object summary = run.apply(seed);
       LoggerFactory.getLogger(SimulationTest.class).info("{}", summary);
       return Optional.empty();
     } catch (AssertionError violation) {

@@ -55,15 +55,16 @@ final class Stage {
   final IdealConsensus consensus;
   final SimulatedCluster cluster;
   final RowClient client;
+  final Invariant.Violations violations;
 
   /** The node that owned the first region of {@code fleet} at the start, and another one. */
   final String firstOwner;
 
   final String bystander;
-  private final Invariant.Violations violations;
   private final CommittedCatalog catalog;
   private final List<BooleanSupplier> triggers = new ArrayList<>();
   private boolean loaded = true;
+  private int longestGapMillis = 80;
   private int requests;
 
   Stage(long seed) {
@@ -119,7 +120,7 @@ final class Stage {
     return stage;
   }
 
-  static SchemaChange createTable(String name, int regions) {
+  static SchemaChange.CreateTable createTable(String name, int regions) {
     List<ColumnDefinition> columns =
         List.of(
             new ColumnDefinition("time", ColumnType.TIMESTAMP, ColumnRole.TIME),
@@ -293,6 +294,10 @@ final class Stage {
         .isTrue();
   }
 
+  void slowLoad(Duration longestGap) {
+    longestGapMillis = (int) longestGap.toMillis();
+  }
+
   void stopLoad() {
     loaded = false;
     world.runFor(Duration.ofSeconds(5));
@@ -404,7 +409,7 @@ final class Stage {
     if (loaded) {
       onTables(client::write);
       onTables((router, table) -> client.read(router, table, world.random().nextBoolean()));
-      world.schedule(Duration.ofMillis(world.random().nextInt(1, 80)), this::load);
+      world.schedule(Duration.ofMillis(world.random().nextInt(1, longestGapMillis)), this::load);
     }
   }
 

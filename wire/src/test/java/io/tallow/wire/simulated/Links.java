@@ -117,6 +117,10 @@ public final class Links {
 
   /** Runs {@code arrival} when, and as often as, a message on this link arrives. */
   public void send(Address from, Address to, Runnable arrival) {
+    world.afterTask(() -> transmit(from, to, arrival));
+  }
+
+  private void transmit(Address from, Address to, Runnable arrival) {
     RandomGenerator random = world.random();
     if (isCut(from, to) || random.nextDouble() < dropRate) {
       return;

@@ -13,6 +13,10 @@ public final class Machine {
   private SimulatedProcess process;
   private boolean powered = true;
   private Loop.Timer throttling;
+  Cores cores;
+  long calls;
+  long timers;
+  long handOvers;
   long clockOffsetNanos;
   long maxDiskNanos = 2_000_000;
 
@@ -36,6 +40,36 @@ public final class Machine {
     powered = true;
     process = new SimulatedProcess(this);
     return new Environment(process, process, volume);
+  }
+
+  /** From the next boot on, tasks take time on these cores, and more while their code is cold. */
+  public void runOn(Cores hosts) {
+    cores = hosts;
+  }
+
+  /** Makes all of the process's code warm, as if it had run for long. */
+  public void warmUp() {
+    process.code.setWarm(true);
+  }
+
+  /** Makes it all cold again, as if the process had had no load so far. */
+  public void coolDown() {
+    process.code.setWarm(false);
+  }
+
+  /** Gives the process one more loop, which can make calls but answers none. */
+  public Environment addLoop() {
+    SimulatedProcess added = process.addLoop();
+    return new Environment(added, added, volume);
+  }
+
+  /** Runs when the process ends, unless that is for loss of power. */
+  public void whenConnectionsBreak(Runnable action) {
+    process.connectionBreaks.add(action);
+  }
+
+  public Counts counts() {
+    return new Counts(calls, timers, handOvers);
   }
 
   /** Ends the process. Its connections break, and its unsynced writes survive. */
@@ -110,7 +144,7 @@ public final class Machine {
     return process != null && !process.isPaused();
   }
 
-  boolean isPowered() {
+  public boolean isPowered() {
     return powered;
   }
 

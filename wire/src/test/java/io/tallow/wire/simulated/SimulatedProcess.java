@@ -5,6 +5,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -19,10 +20,24 @@ import java.util.random.RandomGenerator;
 
 /** One life of a machine's process. Its tasks wait while it is paused and vanish when it ends. */
 final class SimulatedProcess implements Loop, Network {
+  /** Encoding or decoding a request or a reply, and its share of the system calls. */
+  private static final long MESSAGE_NANOS = 45_000;
+
+  private static final long BLOCKING_NANOS = 100_000;
+  private static final int BLOCKING_THREADS = 64;
+
+  final Code code = new Code();
+  final Set<Runnable> connectionBreaks = new LinkedHashSet<>();
   private final Machine machine;
   private final World world;
   private final List<Runnable> held = new ArrayList<>();
-  private final Set<Runnable> connectionBreaks = new LinkedHashSet<>();
+  private final List<SimulatedProcess> otherLoops = new ArrayList<>();
+
+  /** These are null on a machine without cores, where tasks take no time. */
+  private final Threads loop;
+
+  private final Threads workers;
+  private final Threads blocking;
   private Handler handler;
   private boolean paused;
   private boolean ended;
@@ -30,13 +45,28 @@ final class SimulatedProcess implements Loop, Network {
   SimulatedProcess(Machine machine) {
     this.machine = machine;
     this.world = machine.world;
+    Cores cores = machine.cores;
+    loop = cores == null ? null : new Threads(this, world, cores, 1);
+    workers = cores == null ? null : new Threads(this, world, cores, 2 * cores.count());
+    blocking = cores == null ? null : new Threads(this, world, cores, BLOCKING_THREADS);
+  }
+
+  SimulatedProcess addLoop() {
+    otherLoops.add(new SimulatedProcess(machine));
+    return otherLoops.getLast();
   }
 
   void run(Runnable task) {
+    run(loop, task);
+  }
+
+  private void run(Threads threads, Runnable task) {
     if (ended) {
       return;
     }
-    if (paused) {
+    if (threads != null) {
+      threads.add(task);
+    } else if (paused) {
       held.add(task);
     } else {
       task.run();
@@ -47,18 +77,28 @@ final class SimulatedProcess implements Loop, Network {
     return paused;
   }
 
+  boolean canRun() {
+    return !paused && !ended;
+  }
+
   void pause() {
     paused = true;
+    otherLoops.forEach(SimulatedProcess::pause);
   }
 
   void resume() {
     paused = false;
     held.forEach(this::execute);
     held.clear();
+    if (loop != null) {
+      List.of(loop, workers, blocking).forEach(Threads::wake);
+    }
+    otherLoops.forEach(SimulatedProcess::resume);
   }
 
   void end(boolean breakConnections) {
     ended = true;
+    otherLoops.forEach(other -> other.end(breakConnections));
     if (breakConnections) {
       List.copyOf(connectionBreaks).forEach(Runnable::run);
     }
@@ -66,11 +106,20 @@ final class SimulatedProcess implements Loop, Network {
 
   @Override
   public void execute(Runnable task) {
-    world.at(world.nanoTime(), () -> run(task));
+    if (loop == null) {
+      world.at(world.nanoTime(), () -> run(task));
+    } else {
+      world.afterTask(() -> run(task));
+    }
   }
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
+    machine.timers++;
+    return after(delay, task);
+  }
+
+  private Timer after(Duration delay, Runnable task) {
     // The task may be held by a pause when it is cancelled.
     boolean[] cancelled = {false};
     Runnable unlessCancelled =
@@ -79,7 +128,7 @@ final class SimulatedProcess implements Loop, Network {
             task.run();
           }
         };
-    Timer event = world.schedule(delay, () -> run(unlessCancelled));
+    Timer event = world.at(nanoTime() + delay.toNanos(), () -> run(unlessCancelled));
     return () -> {
       cancelled[0] = true;
       event.cancel();
@@ -88,7 +137,7 @@ final class SimulatedProcess implements Loop, Network {
 
   @Override
   public long nanoTime() {
-    return world.nanoTime();
+    return world.taskTime();
   }
 
   @Override
@@ -102,19 +151,34 @@ final class SimulatedProcess implements Loop, Network {
   }
 
   @Override
+  public CoreTimes coreTimes() {
+    if (loop == null) {
+      return CoreTimes.UNKNOWN;
+    }
+    long used = loop.ranNanos + workers.ranNanos + blocking.ranNanos;
+    return new CoreTimes(loop.ranNanos, loop.waitedNanos, used / machine.cores.count());
+  }
+
+  @Override
   public Executor workers() {
-    return task -> within(500_000, task);
+    return task -> {
+      machine.handOvers++;
+      within(workers == null ? 500_000 : 0, workers, task);
+    };
   }
 
   @Override
   public <T> CompletableFuture<T> offload(Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
+    machine.handOvers++;
     within(
         machine.maxDiskNanos / 2,
+        blocking,
         () -> {
+          world.spend(work.getClass(), BLOCKING_NANOS);
           try {
             T value = work.call();
-            within(machine.maxDiskNanos / 2, () -> result.complete(value));
+            within(machine.maxDiskNanos / 2, loop, () -> result.complete(value));
           } catch (Exception failure) {
             execute(() -> result.completeExceptionally(failure));
           }
@@ -122,8 +186,9 @@ final class SimulatedProcess implements Loop, Network {
     return result;
   }
 
-  private void within(long nanos, Runnable task) {
-    world.at(world.nanoTime() + world.random().nextLong(nanos + 1), () -> run(task));
+  private void within(long nanos, Threads threads, Runnable task) {
+    world.afterTask(() ->
+        world.at(world.nanoTime() + world.random().nextLong(nanos + 1), () -> run(threads, task)));
   }
 
   @Override
@@ -134,8 +199,10 @@ final class SimulatedProcess implements Loop, Network {
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     Call<R> call = new Call<>(to, request);
+    machine.calls++;
+    call.payForMessage();
     Timer expiry =
-        schedule(
+        after(
             timeout,
             () -> call.reply.completeExceptionally(call.failure(CallFailure.Kind.TIMED_OUT)));
     call.reply.whenComplete((_, _) -> expiry.cancel());
@@ -167,6 +234,10 @@ final class SimulatedProcess implements Loop, Network {
       return new CallFailure(kind, to);
     }
 
+    void payForMessage() {
+      world.spend(request.getClass(), MESSAGE_NANOS);
+    }
+
     void arrive() {
       Machine target = world.machineAt(to);
       if (refused || target == null || !target.isPowered()) {
@@ -189,6 +260,7 @@ final class SimulatedProcess implements Loop, Network {
     }
 
     void handle(SimulatedProcess server, Runnable broken) {
+      payForMessage();
       CompletableFuture<?> answer;
       try {
         answer = server.handler.handle(request);
@@ -206,6 +278,7 @@ final class SimulatedProcess implements Loop, Network {
       answer.whenComplete((value, failure) -> {
         server.connectionBreaks.remove(broken);
         if (!server.ended && !work.isCancelled()) {
+          payForMessage();
           world.links().observe(to, request, value, failure);
           respond(value, failure == null ? null : TallowException.of(failure));
         }
@@ -215,9 +288,11 @@ final class SimulatedProcess implements Loop, Network {
     @SuppressWarnings("unchecked")
     void respond(Object value, RuntimeException failure) {
       Runnable complete =
-          failure == null
-              ? () -> reply.complete((R) value)
-              : () -> reply.completeExceptionally(failure);
+          () -> {
+            payForMessage();
+            var _ =
+                failure == null ? reply.complete((R) value) : reply.completeExceptionally(failure);
+          };
       world.links().send(to, machine.address(), () -> run(complete));
     }
   }

@@ -17,6 +17,8 @@ public final class World {
   private static final long WALL_START =
       Instant.parse("2027-01-01T00:00:00Z").getEpochSecond() * 1_000_000_000L;
 
+  private static final long SOON_NANOS = Duration.ofMillis(20).toNanos();
+
   static final class Event implements Comparable<Event>, Loop.Timer {
     final long time;
     final long order;
@@ -39,11 +41,15 @@ public final class World {
     }
   }
 
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  /** Two queues, so that the many short steps need not sift through thousands of time-outs. */
+  private final PriorityQueue<Event> soon = new PriorityQueue<>();
+
+  private final PriorityQueue<Event> later = new PriorityQueue<>();
   private final Map<Address, Machine> machines = new LinkedHashMap<>();
   private final SplittableRandom random;
   private final Links links = new Links(this);
   private Runnable afterEachEvent = () -> {};
+  private Turn turn;
   private long now;
   private long scheduled;
 
@@ -91,8 +97,39 @@ public final class World {
 
   Event at(long time, Runnable task) {
     Event event = new Event(Math.max(time, now), scheduled++, task);
-    events.add(event);
+    (time - now < SOON_NANOS ? soon : later).add(event);
     return event;
+  }
+
+  /**
+   * Charges the task that is running, if its machine has {@link Cores}.
+   *
+   * @param kind equal for work that runs the same code, and so warms it
+   */
+  public void spend(Object kind, long warmNanos) {
+    if (turn != null) {
+      turn.spend(kind, warmNanos);
+    }
+  }
+
+  void during(Turn current, Runnable task) {
+    turn = current;
+    task.run();
+    turn = null;
+  }
+
+  /** The time as the running task sees it, which includes what it has spent. */
+  long taskTime() {
+    return turn == null ? now : now + turn.nanos();
+  }
+
+  /** Holds an effect back until the running task has been paid for. */
+  void afterTask(Runnable effect) {
+    if (turn == null) {
+      effect.run();
+    } else {
+      turn.atEnd(effect);
+    }
   }
 
   public void runFor(Duration duration) {
@@ -103,21 +140,26 @@ public final class World {
   public boolean runUntil(BooleanSupplier condition, Duration limit) {
     long end = now + limit.toNanos();
     while (!condition.getAsBoolean()) {
-      Event event = events.peek();
-      while (event != null && event.task == null) {
-        events.remove();
-        event = events.peek();
-      }
+      Event near = first(soon);
+      Event far = first(later);
+      Event event = near == null || (far != null && far.compareTo(near) < 0) ? far : near;
       if (event == null || event.time > end) {
         now = end;
         return false;
       }
-      events.remove();
+      (event == near ? soon : later).remove();
       now = event.time;
       event.task.run();
       afterEachEvent.run();
     }
     return true;
+  }
+
+  private static Event first(PriorityQueue<Event> events) {
+    while (!events.isEmpty() && events.peek().task == null) {
+      events.remove();
+    }
+    return events.peek();
   }
 
   /** Runs until the future completes, for at most a simulated minute, and joins it. */

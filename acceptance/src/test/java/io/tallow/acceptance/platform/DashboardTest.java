@@ -34,11 +34,27 @@ class DashboardTest {
           .resolveSibling("deploy/grafana.json");
 
   @Test
-  void everyQueryIsAcceptedAndFindsItsMetrics(@TempDir Path folder) throws IOException {
+  void theAlertsTellClustersApart() throws IOException, InterruptedException {
+    assumeInstalled("promtool");
+    Process promtool =
+        new ProcessBuilder("promtool", "test", "rules", "src/test/resources/alerts-test.yml")
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(promtool.waitFor()).as(output).isZero();
+  }
+
+  private static void assumeInstalled(String program) {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-            .anyMatch(each -> new File(each, "prometheus").canExecute()),
-        "needs prometheus on the PATH");
+            .anyMatch(each -> new File(each, program).canExecute()),
+        "needs " + program + " on the PATH");
+  }
+
+  @Test
+  void everyQueryIsAcceptedAndFindsItsMetrics(@TempDir Path folder) throws IOException {
+    assumeInstalled("prometheus");
     List<String> queries =
         Json.MAPPER.readTree(DASHBOARD).findValuesAsString("expr").stream()
             .map(query -> query.replace("$job", "tallow").replace("$__rate_interval", "1m"))

@@ -140,8 +140,7 @@ class OperationsTest {
     assertThat(cluster.file().node("storage-1").pid()).isNotEqualTo(before);
   }
 
-  @Test
-  void everyAlertUsesAMetricThatANodeServes() throws IOException {
+  private static String allMetrics() throws IOException {
     var served = new StringBuilder();
     var nodes = Json.MAPPER.readTree(cluster.folder().resolve(ClusterFile.NAME)).path("nodes");
     for (var node : nodes) {
@@ -151,6 +150,12 @@ class OperationsTest {
       Pause.until("readiness", Duration.ofMinutes(1), () -> page.get("/ready").succeeded());
       served.append(page.get("/metrics").orThrow().text());
     }
+    return served.toString();
+  }
+
+  @Test
+  void everyAlertUsesAMetricThatANodeServes() throws IOException {
+    String served = allMetrics();
     Path root = Path.of(System.getProperty("tallow.launcher")).getParent().getParent();
     String rules = Files.readString(root.resolve("deploy/alerts.yml"));
 
@@ -158,6 +163,19 @@ class OperationsTest {
     assertThat(root.resolve("docs/operations.md"))
         .content()
         .contains(matches("alert: (\\w+)", "### %s\n", rules));
+  }
+
+  @Test
+  void theLeaderCountsBackupsByOutcome(@TempDir Path folder) throws IOException {
+    client.execute(null, "CREATE DATABASE counted");
+    String backup = "/admin/backup?db=counted&wait=60&folder=" + folder;
+    client.post(backup, new byte[0]).orThrow();
+    // The folder is no longer empty.
+    client.post(backup, new byte[0]);
+
+    assertThat(allMetrics())
+        .containsPattern("tallow_recent_backups\\{outcome=\"succeeded\"} [1-9]")
+        .containsPattern("tallow_recent_backups\\{outcome=\"failed\"} [1-9]");
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.procedure.Result;
 import io.tallow.wire.Metric;
 import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -76,7 +78,22 @@ final class ClusterMetrics {
             "Age of the oldest unfinished procedure",
             (now - oldest) / 1000.0));
     metrics.addAll(failovers(reporter.failovers()));
+    metrics.addAll(backups(workspace.ledger().results()));
     return metrics;
+  }
+
+  private static List<Metric> backups(Collection<Result> results) {
+    Map<Map<String, String>, Integer> counts = new LinkedHashMap<>();
+    Map<String, String> succeeded = Map.of("outcome", "succeeded");
+    Map<String, String> failed = Map.of("outcome", "failed");
+    counts.put(succeeded, 0);
+    counts.put(failed, 0);
+    for (Result result : results) {
+      if (result.type().equals("backup")) {
+        counts.merge(result.failure() == null ? succeeded : failed, 1, Integer::sum);
+      }
+    }
+    return counts("tallow_recent_backups", "Backups whose results are still kept", counts);
   }
 
   /** With nothing to count there is one zero, so that all is well does not look like no data. */

@@ -393,6 +393,82 @@ class ConsoleTest {
   }
 
   @Test
+  void anOutageStaysOpenBesideALineThatGoesOn() throws IOException {
+    root.store(
+        "south",
+        IntStream.range(0, 120)
+            .filter(i -> i % 2 == 0 || (i > 20 && i < 30) || (i > 70 && i < 80))
+            .mapToObj(i ->
+                "pair,farm=%s v=%d %d000000000"
+                    .formatted(i % 2 == 0 ? "a" : "b", i, 1_700_000_000 + 60 * i))
+            .collect(Collectors.joining("\n")));
+    signIn(cluster.createToken("pairs", "south", "read"));
+    openEditor("south");
+    page.run("SELECT time, farm, v FROM pair");
+    page.awaitText("#chart", "b v");
+
+    assertThat(hover(25)).containsExactly("24", "25");
+    for (int minute : List.of(4, 36, 50, 68, 110)) {
+      assertThat(hover(minute)).containsExactly(String.valueOf(minute), "");
+    }
+    assertThat(
+            page.script(
+                """
+                const {plot} = chart;
+                const at = (minute) => plot.valToPos(1700000000 + 60 * minute, 'x', true);
+                return plot.series[2]._paths.gaps.some(([from, to]) => from < at(31) && to > at(69))\
+                """))
+        .as("the line is cut for the whole outage")
+        .isEqualTo(true);
+  }
+
+  @Test
+  void eachTabShowsItsOwnOutcome() throws IOException {
+    openLarge();
+    page.run("SELECT 'one' AS first_tab");
+    page.awaitText("#result", "first_tab");
+    page.press("drafts", "New tab");
+    assertThat(page.text("#sql-view")).doesNotContain("1 row");
+    assertThat(page.find("#result").isDisplayed()).isFalse();
+
+    page.run(SLOW);
+    page.await("the query", () -> root.execute(null, SLOW_ONES).size() == 1);
+    page.find("#drafts .tab").click();
+    assertThat(page.text("#result")).contains("first_tab");
+    assertThat(page.find("#cancel").isDisplayed()).isFalse();
+    Object slow = root.execute(null, SLOW_ONES).rows().getFirst().getFirst();
+    root.execute(null, "SELECT pg_cancel_backend(" + slow + ")");
+    page.await("the query's end", () -> root.execute(null, SLOW_ONES).size() == 0);
+    assertThat(page.text("#outcome")).contains("1 row");
+
+    page.find("#drafts .tab:nth-child(2)").click();
+    page.awaitText("#outcome", "cancel");
+    page.press("drafts", "Close tab");
+    assertThat(page.text("#result")).contains("first_tab");
+  }
+
+  @Test
+  void aSecondClickOnCancelStopsNoOtherQuery() throws IOException {
+    TallowClient first = cluster.client(cluster.createToken("early", "large", "read"));
+    TallowClient second = cluster.client(cluster.createToken("late", "large", "read"));
+    signIn(cluster.rootToken());
+    page.open("Queries");
+    Future<Reply> meant = Parallel.start(() -> first.sql("large", SLOW));
+    page.awaitText("#queries", "early");
+    Future<Reply> next = Parallel.start(() -> second.sql("large", SLOW));
+    page.awaitText("#queries", "late");
+
+    page.actions().click(page.find("#queries td button")).perform();
+    assertThat(Parallel.join(meant).code()).isEqualTo("57014");
+    page.await("a refresh", () -> page.count("#queries td button:enabled") == 1);
+    page.actions().click().pause(Duration.ofSeconds(1)).perform();
+    assertThat(next).isNotDone();
+
+    page.find("#queries td button:enabled").click();
+    assertThat(Parallel.join(next).code()).isEqualTo("57014");
+  }
+
+  @Test
   void everyLineLooksDifferentAndLatestValuesAreNoChart() throws IOException {
     root.store(
         "north",
@@ -478,6 +554,19 @@ class ConsoleTest {
         page.script(
             "return [...document.querySelectorAll(arguments[0])].every(each => each.scrollWidth <= each.clientWidth)",
             selector);
+  }
+
+  /** The values in the legend, with the pointer at a minute of the chart. */
+  private static List<String> hover(int minute) {
+    Object values =
+        page.script(
+            """
+            const {plot} = chart;
+            plot.setCursor({left: plot.valToPos(1700000000 + 60 * arguments[0], 'x'), top: 10});
+            return plot.legend.values.slice(1).map(value => value._).join(',')\
+            """,
+            minute);
+    return List.of(String.valueOf(values).split(",", -1));
   }
 
   private static List<String> axisLabels() {

@@ -8,6 +8,8 @@ import { onSessionEnd } from "./session.js";
 const FONT = "12px system-ui, sans-serif";
 const AXIS = { stroke: "#88837a", font: FONT, grid: { stroke: "#88837a28", width: 1 }, ticks: { show: false }, gap: 4 };
 const AXIS_MARGIN = 12;
+/** uPlot's mode in which a null spreads to the line's own next points. */
+const WIDEN_GAPS = 2;
 const DAY = "{YYYY}-{MM}-{DD}";
 /** In uPlot's layout: the least step, its label, and labels for a new year, month and day. */
 const TIME_LABELS = [
@@ -34,7 +36,7 @@ onSessionEnd(() => drawn.forEach(dropChart));
 
 /** Drawing again, until {@link dropChart}, only renews the points. */
 export function drawChart(container, lines, { height, format = String, fromZero = false }) {
-  const data = uPlot.join(lines.map((line) => [line.times, line.values]));
+  const data = joined(lines);
   if (container.plot !== undefined) {
     // The time axis stays as it is while the user has zoomed in.
     const { min, max } = container.plot.scales.x;
@@ -66,6 +68,14 @@ export function drawChart(container, lines, { height, format = String, fromZero 
   }, data, container);
   drawn.add(container);
   resizing.observe(container);
+}
+
+/** Puts the lines on one time axis. At others' times a line has `undefined`, which is bridged, or null in its gaps. */
+function joined(lines) {
+  const [times, ...columns] = uPlot.join(lines.map((line) => [line.times, line.values]), lines.map(() => [0, WIDEN_GAPS]));
+  // Before its first point and after its last, the cursor would show the nearest one's value.
+  return [times, ...columns.map((values, n) =>
+    times.map((x, i) => (x >= lines[n].times[0] && x <= lines[n].times.at(-1) ? values[i] : null)))];
 }
 
 const ruler = Object.assign(document.createElement("canvas").getContext("2d"), { font: FONT });

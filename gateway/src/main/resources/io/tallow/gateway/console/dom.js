@@ -58,6 +58,9 @@ export const note = (text) => element("p", { className: "faint" }, text);
 export const button = (label, onclick, disabled = false) =>
   element("button", { type: "button", onclick, disabled }, label);
 
+/** For what cannot be taken back. By the second click of a double click, the button may stand for something else. */
+export const once = (action) => (event) => event.detail > 1 || action();
+
 export const card = (title, ...content) =>
   element("div", { className: "card", key: title }, element("h2", {}, title), ...content);
 

@@ -1,16 +1,16 @@
 // The statements that run on any gateway, and a way to stop them.
 
 import { isOwnStatement, reasonOf, records } from "./api.js";
-import { button, byId, column, element, numberColumn, render, span, table, textColumn } from "./dom.js";
+import { button, byId, column, element, numberColumn, once, render, span, table, textColumn } from "./dom.js";
 import { refresh } from "./feeds.js";
 import { bytes, duration } from "./format.js";
 import { listing } from "./listing.js";
-import { sessionSignal } from "./session.js";
+import { onSessionEnd, sessionSignal } from "./session.js";
 
 const CANCEL_MILLIS = 10000;
 
 const COLUMNS = [
-  column("", (query) => button("Cancel", () => cancel(query.id))),
+  column("", (query) => button("Cancel", once(() => cancel(query.id)), query.ended === true)),
   numberColumn("Running for", (query) => duration(query.seconds * 1000)),
   textColumn("Database", (query) => query.database),
   column("Statement", (query) => element("code", {}, query.statement), "text statement"),
@@ -21,19 +21,39 @@ const COLUMNS = [
   textColumn("Waits for", (query) => query.nodes.replaceAll(",", ", ")),
 ];
 
+const showList = listing("queries", {
+  pageSize: 50,
+  draw: (queries) => table(COLUMNS, queries, (query) => query.id),
+  textOf: ({ database, statement, token, gateway }) => [database, statement, token, gateway].join(" "),
+  empty: () => "No statement is running.",
+});
+
+let shown = [];
+
+onSessionEnd(() => {
+  shown = [];
+});
+
 export const queriesFeed = {
   panels: ["queries"],
   period: 1000,
   patience: 3500,
   load: async (signal) => (await records("SELECT * FROM system.queries ORDER BY seconds DESC", signal))
     .filter((query) => !isOwnStatement(query.statement)),
-  show: listing("queries", {
-    pageSize: 50,
-    draw: (queries) => table(COLUMNS, queries, (query) => query.id),
-    textOf: ({ database, statement, token, gateway }) => [database, statement, token, gateway].join(" "),
-    empty: () => "No statement is running.",
-  }),
+  show(queries) {
+    shown = byId("queries").matches(":hover") ? inTheirPlaces(queries) : queries;
+    showList(shown);
+  },
 };
+
+/** No other query's Cancel may move under the pointer, so one that has ended keeps its row while others follow it. */
+function inTheirPlaces(queries) {
+  const latest = new Map(queries.map((query) => [query.id, query]));
+  const known = new Set(shown.map((query) => query.id));
+  const rows = [...shown.map((old) => latest.get(old.id) ?? { ...old, state: "ended", ended: true }),
+    ...queries.filter((query) => !known.has(query.id))];
+  return rows.slice(0, rows.findLastIndex((query) => !query.ended) + 1);
+}
 
 async function cancel(id) {
   const session = sessionSignal();

@@ -22,8 +22,27 @@ answer that lets it start.
 ## What it does not cover
 
 - If both remaining members restart at once, no pact survives. They wait for the third, or for `force-start`.
-- If a holder dies just as the third comes back from a long partition, its partner goes on shunning the third until the holder returns. Disk
-  witnesses could void the pact. That case needs two failed hosts, and is why a pact is made only after 45 s, and only when neither member reaches the third.
+- In a cluster of three hosts, a holder whose whole host dies before the third returns leaves its partner bound. The next section says why.
+
+## When the holder dies and the third returns
+
+The partner went on shunning the third until the holder answered, so two sound coordinators committed nothing.
+
+**Coordinators alone cannot have both** that progress and a restart without the third. Let A vouch, and B restart on an old disk while C is down. In one history
+B had kept its promise. In another, A was only cut off, and B had committed entries with C. A and the restarted B see the same in both, so whatever lets them go on in the first loses entries in the second.
+
+| Option | |
+|---|---|
+| Drop pacts | Any two that keep running would go on, but every restart while a host is in repair would stop failovers again. That is the commoner case. |
+| Let a promise lapse after a time | Safety would depend on clocks |
+| B records on its own disk that it broke its promise | That disk is the one that may be rolled back |
+| Take a refused connection as proof that A's pact died with it | A firewall refuses too, and a dead host is silent |
+| **Record it on disk nodes** | Chosen. Three record it and all but one are asked, so two have both seen and been asked, and one of them has its disk. |
+
+With four witnesses, both cases survive the loss of any host. With three, the same argument applies to whole hosts: only A's and B's are up in one case, and only B's and C's
+in the other, and B's cannot be trusted. We kept the restart, so there voiding needs the disk node of A's host. Pacts made before cluster version 3 have no witnesses, and bind as before.
+
+A record is not copied to a replaced disk. It would take two such replacements and a third lost disk, all while the holder runs cut off, for a void pact to be upheld.
 
 ## The search
 

@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import io.tallow.model.ObjectName;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ public sealed interface DiskRequest<R> extends Request<R> {
   default boolean bulk() {
     return !(this instanceof AppendEntries
         || this instanceof ConfirmOpen
-        || this instanceof FenceLog);
+        || this instanceof FenceLog
+        || this instanceof WitnessPact);
   }
 
   /**
@@ -114,4 +116,10 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   /** Makes the node fetch from the regions' other disks all that it lacks (S14). */
   record RestoreRegions(List<DiskDuties.RegionDuty> regions) implements DiskRequest<Done> {}
+
+  /** Asks whether a pact between coordinators is void, or durably makes it so (S15). */
+  @Since(3)
+  record WitnessPact(long id, boolean voids) implements DiskRequest<PactRecord> {}
+
+  record PactRecord(boolean isVoid) {}
 }

@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,10 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * A member's request that its partner have no dealings with the third (S15).
    *
    * @param vouches whether the partner has promised that, and the holder has all that was decided
+   * @param witnesses the disk nodes at which the partner can void it, should the holder be away
    */
-  record Pact(String leftOut, long id, boolean vouches) {}
+  record Pact(
+      String leftOut, long id, boolean vouches, @Since(3) @Nullable List<Address> witnesses) {}
 
   /** The operator's order to stop waiting for absent members, at the risk of losing entries. */
   record ForceStart() implements RaftRequest<Done> {}

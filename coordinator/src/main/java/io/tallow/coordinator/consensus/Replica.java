@@ -1,5 +1,7 @@
 package io.tallow.coordinator.consensus;
 
+import io.tallow.wire.NodeIdentity;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,4 +28,7 @@ public interface Replica {
 
   /** Replaces the whole state with a snapshot's. */
   void restore(byte[] snapshot);
+
+  /** The disk nodes that can witness a pact between members, in a steady order (S15). */
+  List<NodeIdentity> witnesses();
 }

@@ -10,12 +10,15 @@ import io.tallow.coordinator.replica.CatalogHistory;
 import io.tallow.coordinator.replica.CatalogPages;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Node;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Metric;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.Role;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.node.SyncTimer;
@@ -33,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /** A coordinator. It always applies the log, and runs a {@link Leader} while it leads. */
 public final class CoordinatorNode implements Replica, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+  private static final int WITNESSES_SINCE = 3;
   private static final Duration SPARE_PERIOD = Duration.ofSeconds(3);
 
   private final Environment environment;
@@ -96,6 +100,17 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     List<Metric> metrics = new ArrayList<>(leader == null ? List.of() : leader.metrics());
     metrics.add(Metric.of("tallow_is_leader", "1 on the leader", leader == null ? 0 : 1));
     return metrics;
+  }
+
+  @Override
+  public List<NodeIdentity> witnesses() {
+    var cluster = committed.cluster();
+    return cluster.version() < WITNESSES_SINCE
+        ? List.of()
+        : cluster.nodes(Role.DISK).stream()
+            .filter(disk -> !disk.draining())
+            .map(Node::identity)
+            .toList();
   }
 
   @Override

@@ -1,51 +1,118 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when to leave a long absent member out. Safety does not depend on when (S15). */
+/** Decides when pacts are made and ended. Safety does not depend on when (S15). */
 final class Absences {
   private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
 
   private final RaftConfig config;
   private final Loop loop;
   private final OldDiskGuard guard;
+  private final PactWitnesses witnesses;
+  private final Supplier<CompletableFuture<List<NodeIdentity>>> disks;
   private final Map<String, Long> lastSeen = new HashMap<>();
   private final Map<String, Integer> exchanges = new HashMap<>();
+  private long reviewedAt;
+  private boolean askingWitnesses;
 
-  Absences(RaftConfig config, Loop loop, OldDiskGuard guard) {
+  Absences(
+      RaftConfig config,
+      Loop loop,
+      OldDiskGuard guard,
+      PactWitnesses witnesses,
+      Supplier<CompletableFuture<List<NodeIdentity>>> disks) {
     this.config = config;
     this.loop = loop;
     this.guard = guard;
+    this.witnesses = witnesses;
+    this.disks = disks;
     for (Peer peer : config.others()) {
       lastSeen.put(peer.name(), loop.nanoTime());
     }
   }
 
   /** A member is absent only if neither of the others reaches it. */
-  void answered(String peer, Standing standing, boolean admitted) {
-    Pact pact = guard.pact();
+  void answered(String peer, Standing standing, boolean admitted, Set<String> present) {
     for (var member : lastSeen.entrySet()) {
       String name = member.getKey();
+      Pact own = guard.pact();
+      Pact barring = guard.barredBy(name, peer);
       if (name.equals(peer) || standing.reaches().contains(name)) {
         member.setValue(loop.nanoTime());
-        if (pact != null && pact.leftOut().equals(name)) {
+        // One that has restarted needs to be vouched for, unless it can ask both.
+        boolean needsPact = !standing.admitted() && name.equals(peer) && present.size() == 1;
+        if (leavesOut(own, name) && !needsPact) {
           LOG.info("{} is back", name);
           guard.leaveNobodyOut();
         }
-      } else if (pact == null && admitted && isLongAbsent(name, standing)) {
-        LOG.warn("{} is absent; the other two may now restart, one at a time, without it", name);
-        guard.leaveOut(name, loop.random().nextLong() | 1);
+      } else if (!present.contains(name) && barring != null) {
+        inTurn(() -> voidPact(name, barring));
+      } else if (own == null && admitted && isLongAbsent(name, standing)) {
+        inTurn(() -> leaveOut(name));
+      } else if (own != null && standing.admitted() && isLongAgo(reviewedAt)) {
+        inTurn(() -> review(own));
       }
     }
+  }
+
+  private void inTurn(Supplier<CompletableFuture<Void>> asking) {
+    if (!askingWitnesses) {
+      askingWitnesses = true;
+      asking.get().whenComplete((_, _) -> askingWitnesses = false);
+    }
+  }
+
+  private CompletableFuture<Void> leaveOut(String absent) {
+    return chooseWitnesses()
+        .thenAccept(chosen -> {
+          LOG.warn(
+              "{} is absent; the other two may now restart, one at a time, without it", absent);
+          guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
+          reviewedAt = loop.nanoTime();
+        });
+  }
+
+  private CompletableFuture<Void> voidPact(String holder, Pact pact) {
+    return witnesses
+        .makeVoid(pact)
+        .thenAccept(isVoid -> {
+          if (isVoid) {
+            LOG.warn("{} is back and {} is absent; going on without it", pact.leftOut(), holder);
+            guard.voided(holder, pact);
+          }
+        });
+  }
+
+  /** A pact that was voided, or whose witnesses have gone, makes way for a new one. */
+  private CompletableFuture<Void> review(Pact own) {
+    reviewedAt = loop.nanoTime();
+    return chooseWitnesses()
+        .thenAcceptBoth(
+            witnesses.uphold(own),
+            (chosen, upheld) -> {
+              if (!upheld || !chosen.equals(PactWitnesses.of(own))) {
+                guard.leaveNobodyOut();
+              }
+            });
+  }
+
+  private CompletableFuture<List<Address>> chooseWitnesses() {
+    return loop.adopt(disks.get()).thenCompose(witnesses::choose);
   }
 
   /**
@@ -64,7 +131,14 @@ final class Absences {
 
   /** A member that has just restarted takes its partner's word for how long it has been. */
   private boolean isLongAbsent(String name, Standing partner) {
-    long absence = loop.nanoTime() - lastSeen.getOrDefault(name, 0L);
-    return absence > config.leaveOutAfter().toNanos() || partner.pact() != null;
+    return isLongAgo(lastSeen.getOrDefault(name, 0L)) || leavesOut(partner.pact(), name);
+  }
+
+  private boolean isLongAgo(long time) {
+    return loop.nanoTime() - time > config.leaveOutAfter().toNanos();
+  }
+
+  private static boolean leavesOut(@Nullable Pact pact, String member) {
+    return pact != null && pact.leftOut().equals(member);
   }
 }

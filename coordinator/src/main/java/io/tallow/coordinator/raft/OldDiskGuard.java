@@ -1,10 +1,12 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It needs the word of both peers, or of one that vouches for the other. A member vouches for a
  * third that is absent once its partner has promised to have no dealings with that third, and it
- * has caught up with the partner. From then on nothing can be decided without it.
+ * has caught up with the partner. From then on nothing can be decided without it, unless the
+ * partner has first voided the pact. So its word counts only if {@link PactWitnesses} uphold it.
  */
 final class OldDiskGuard {
   static final Comparator<TermIndex> LOG_ORDER = Comparator.naturalOrder();
@@ -59,12 +62,20 @@ final class OldDiskGuard {
     return new Memory(Map.copyOf(reportedTerms), floor, own, Map.copyOf(honoured));
   }
 
-  /** Takes a peer's answers, in the order given, to questions asked since this start. */
-  void reported(String peer, Standing theirs, Standing self) {
+  boolean knowsFloor() {
+    return floor != UNKNOWN;
+  }
+
+  /**
+   * Takes a peer's answers, in the order given, to questions asked since this start.
+   *
+   * @param upheld whether its pact vouches, and has been upheld since this start
+   */
+  void reported(String peer, Standing theirs, Standing self, boolean upheld) {
     honoured.compute(peer, (_, _) -> theirs.pact());
     if (floor == UNKNOWN) {
       reportedTerms.putIfAbsent(peer, theirs.term());
-      if (reportedTerms.size() == peers || vouches(theirs.pact()) || forced) {
+      if (reportedTerms.size() == peers || upheld || forced) {
         floor =
             reportedTerms.values().stream().reduce(Math.max(self.term(), theirs.term()), Math::max);
         reportedTerms = Map.of();
@@ -75,13 +86,13 @@ final class OldDiskGuard {
         && theirs.promise() == own.id()
         && self.term() >= theirs.term()
         && LOG_ORDER.compare(lastEntry(self), lastEntry(theirs)) >= 0) {
-      own = new Pact(own.leftOut(), own.id(), true);
+      own = new Pact(own.leftOut(), own.id(), true, own.witnesses());
     }
   }
 
   /** Asks the other peer to leave this one out. Only an admitted member may, with a fresh id. */
-  void leaveOut(String absent, long id) {
-    own = new Pact(absent, id, false);
+  void leaveOut(String absent, long id, @Nullable List<Address> witnesses) {
+    own = new Pact(absent, id, false, witnesses);
   }
 
   void leaveNobodyOut() {
@@ -100,6 +111,17 @@ final class OldDiskGuard {
   /** Whether no vote, entry or acknowledgement may pass between this member and a peer. */
   boolean shuns(String peer) {
     return honoured.values().stream().anyMatch(pact -> pact.leftOut().equals(peer));
+  }
+
+  /** The holder's pact, if it keeps this member from dealing with that peer. */
+  @Nullable Pact barredBy(String holder, String peer) {
+    Pact pact = honoured.get(holder);
+    return pact != null && pact.leftOut().equals(peer) ? pact : null;
+  }
+
+  /** Frees this member of its promise, once the witnesses have recorded that the pact is void. */
+  void voided(String holder, Pact pact) {
+    honoured.computeIfPresent(holder, (_, held) -> held.id() == pact.id() ? null : held);
   }
 
   /** While this is on, absent members are taken to hold nothing that the present ones lack. */
@@ -125,15 +147,12 @@ final class OldDiskGuard {
    * lack a committed entry, so every member has to show its log, or be vouched for.
    *
    * @param answers those of the peers, to questions asked after the vote was requested
+   * @param vouchedFor whether this member's pact or one of theirs has been upheld since then
    */
-  boolean isBestOfAll(TermIndex candidateLastEntry, Collection<Standing> answers) {
-    boolean vouchedFor = vouches(own) || answers.stream().anyMatch(peer -> vouches(peer.pact()));
+  boolean isBestOfAll(
+      TermIndex candidateLastEntry, Collection<Standing> answers, boolean vouchedFor) {
     return (answers.size() == peers || vouchedFor || forced)
         && answers.stream()
             .allMatch(peer -> LOG_ORDER.compare(lastEntry(peer), candidateLastEntry) <= 0);
-  }
-
-  private static boolean vouches(@Nullable Pact pact) {
-    return pact != null && pact.vouches();
   }
 }

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.raft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,7 @@ final class PeerWatch {
   private final LocalMember self;
   private final Sender sender;
   private final PeerAddresses addresses;
+  private final PactWitnesses witnesses;
   private final Absences absences;
 
   /** The peers that answered the last time that they were asked. Read on any thread. */
@@ -57,7 +61,8 @@ final class PeerWatch {
     this.self = self;
     sender = new Sender(config.name(), config.address(), self.feed().bootId());
     addresses = new PeerAddresses(config);
-    absences = new Absences(config, loop, guard);
+    witnesses = new PactWitnesses(network);
+    absences = new Absences(config, loop, guard, witnesses, self.feed()::witnesses);
   }
 
   void start() {
@@ -109,8 +114,23 @@ final class PeerWatch {
     return members;
   }
 
-  /** Asks every peer afresh, and returns the answers that came in time. */
-  CompletableFuture<List<Standing>> askAll() {
+  /** Asks afresh whether any member could have more in its log than the candidate. */
+  CompletableFuture<Boolean> isBestOfAll(TermIndex candidate) {
+    return askAll()
+        .thenCompose(answers -> {
+          if (guard.isBestOfAll(candidate, answers, false)) {
+            return completedFuture(true);
+          }
+          CompletableFuture<Boolean> vouched = witnesses.uphold(guard.pact());
+          for (Standing peer : answers) {
+            vouched = vouched.thenCombine(witnesses.uphold(peer.pact()), Boolean::logicalOr);
+          }
+          return vouched.thenApply(any -> guard.isBestOfAll(candidate, answers, any));
+        });
+  }
+
+  /** Returns the answers that came in time. */
+  private CompletableFuture<List<Standing>> askAll() {
     List<Standing> answers = new ArrayList<>();
     // A forced start has to be decided within one election time-out, despite a silent member.
     return CompletableFuture.allOf(
@@ -127,18 +147,24 @@ final class PeerWatch {
 
   private void poll(Peer peer) {
     ask(peer, PATIENCE)
-        .whenComplete((standing, failure) -> {
+        .thenCompose(standing ->
+            witnesses
+                .uphold(guard.knowsFloor() ? null : standing.pact())
+                .thenAccept(upheld -> answered(peer.name(), standing, upheld)))
+        .whenComplete((_, failure) -> {
           loop.schedule(PERIOD, () -> poll(peer));
-          if (failure == null) {
-            present.put(peer.name(), standing);
-            guard.reported(peer.name(), standing, ownStanding());
-            absences.answered(peer.name(), standing, self.isAdmitted());
-            admitNewcomers();
-            considerSucceeding(standing);
-          } else {
+          if (failure != null) {
             present.remove(peer.name());
           }
         });
+  }
+
+  private void answered(String peer, Standing standing, boolean upheld) {
+    present.put(peer, standing);
+    guard.reported(peer, standing, ownStanding(), upheld);
+    absences.answered(peer, standing, self.isAdmitted(), present.keySet());
+    admitNewcomers();
+    considerSucceeding(standing);
   }
 
   /** An entry that holds a member's boot id was certainly proposed after that member started. */

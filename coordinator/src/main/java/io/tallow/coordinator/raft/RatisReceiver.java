@@ -112,7 +112,7 @@ final class RatisReceiver implements Network.Handler {
         request.hasCandidateLastEntry()
             ? TermIndex.valueOf(request.getCandidateLastEntry())
             : TermIndex.INITIAL_VALUE;
-    return peers.askAll().thenCompose(all -> passIf(guard.isBestOfAll(candidate, all), vote));
+    return peers.isBestOfAll(candidate).thenCompose(isBest -> passIf(isBest, vote));
   }
 
   private CompletableFuture<Delivered> passIf(boolean allowed, Callable<MessageLite> intoRatis) {

@@ -1,11 +1,13 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Replica;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +65,10 @@ final class ReplicaFeed extends BaseStateMachine {
     this.leadership = leadership;
     this.onFailure = onFailure;
     this.admitted = config.isAlone();
+  }
+
+  CompletableFuture<List<NodeIdentity>> witnesses() {
+    return CompletableFuture.supplyAsync(replica::witnesses, loop);
   }
 
   long bootId() {

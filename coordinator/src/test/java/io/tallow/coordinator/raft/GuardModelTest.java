@@ -6,12 +6,13 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Searches every state of {@link GuardModel}. The properties widen its bounds. */
 class GuardModelTest {
   @Test
-  void noCommittedEntryIsLostAndNoTermHasTwoLeaders() {
+  void nothingCommittedIsLostNoTermHasTwoLeadersAndAnyTwoThatRunCanCommit() {
     int terms = Integer.getInteger("model.terms", 2);
     var start =
         GuardModel.start(
@@ -31,6 +32,12 @@ class GuardModelTest {
               });
     }
     System.out.println(seen.size() + " states");
+    assertThat(
+            seen.stream()
+                .filter(state -> !IntStream.range(0, 3).allMatch(state::commitsWithout))
+                .findAny())
+        .as("two members that wait for the third")
+        .isEmpty();
     assertThat(seen)
         .as("a restart that one peer vouches for")
         .anyMatch(state ->

@@ -13,8 +13,8 @@ class OldDiskGuardTest {
 
   @Test
   void takesNoPartUntilBothPeersHaveReported() {
-    guard.reported("a", inTerm(4), inTerm(1));
-    guard.reported("a", inTerm(4), inTerm(1));
+    guard.reported("a", inTerm(4), inTerm(1), false);
+    guard.reported("a", inTerm(4), inTerm(1), false);
 
     assertThat(guard.mayFollow(9)).isFalse();
     assertThat(guard.mayVoteIn(9, true)).isFalse();
@@ -22,8 +22,8 @@ class OldDiskGuardTest {
 
   @Test
   void refusesADeposedLeaderAndASecondVote() {
-    guard.reported("deposed", inTerm(4), inTerm(1));
-    guard.reported("leader", inTerm(5), inTerm(1));
+    guard.reported("deposed", inTerm(4), inTerm(1), false);
+    guard.reported("leader", inTerm(5), inTerm(1), false);
 
     assertThat(guard.mayFollow(4)).isFalse();
     assertThat(guard.mayFollow(5)).isTrue();
@@ -35,19 +35,19 @@ class OldDiskGuardTest {
   void votesOnlyForTheBestOfAllThreeLogs() {
     TermIndex candidate = TermIndex.valueOf(3, 10);
 
-    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10)))).isFalse();
-    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(3, 11)))).isFalse();
-    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(4, 9)))).isFalse();
-    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(2, 99)))).isTrue();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10)), false)).isFalse();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(3, 11)), false)).isFalse();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(4, 9)), false)).isFalse();
+    assertThat(guard.isBestOfAll(candidate, List.of(log(3, 10), log(2, 99)), false)).isTrue();
   }
 
   @Test
   void promisesNothingWhileEachPeerWantsTheOtherLeftOut() {
-    var withoutB = new Pact("b", 7, false);
-    guard.reported("a", holding(withoutB), inTerm(1));
+    var withoutB = new Pact("b", 7, false, null);
+    guard.reported("a", holding(withoutB), inTerm(1), false);
     assertThat(guard.promise(true)).isEqualTo(withoutB);
 
-    guard.reported("b", holding(new Pact("a", 8, false)), inTerm(1));
+    guard.reported("b", holding(new Pact("a", 8, false, null)), inTerm(1), false);
 
     assertThat(guard.promise(true)).isNull();
   }

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest;
+import io.tallow.wire.Role;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.FreePorts;
 import io.tallow.wire.netty.NettyLoop;
@@ -19,7 +23,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -29,6 +35,7 @@ import java.util.stream.Stream;
 /** Real Ratis members with real files and sockets, whose state is a list of words. */
 final class RaftGroupFixture implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
+  final List<Witness> witnesses = new CopyOnWriteArrayList<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
@@ -45,6 +52,13 @@ final class RaftGroupFixture implements AutoCloseable {
               peer.name(), peers, folder.resolve(peer.name()), snapshotEntries, leaveOutAfter);
       nodes.add(new Node(config, peer));
       nodes.getLast().start();
+    }
+  }
+
+  /** Starts stand-ins for disk nodes, each on a host of its own. */
+  void addWitnesses(int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      witnesses.add(new Witness("disk" + i));
     }
   }
 
@@ -98,7 +112,45 @@ final class RaftGroupFixture implements AutoCloseable {
   @Override
   public void close() {
     stopAll();
+    witnesses.forEach(Witness::stop);
     assertThat(failures).isEmpty();
+  }
+
+  private static NettyNetwork listen(NettyLoop loop, Address address) throws IOException {
+    var transport = new Transport(Optional.empty());
+    transport.join("test");
+    NettyNetwork network = transport.network(loop, address);
+    network.listen(address.host());
+    return network;
+  }
+
+  static final class Witness {
+    final Set<Long> voided = ConcurrentHashMap.newKeySet();
+    private final NodeIdentity identity;
+    private final NettyLoop loop;
+
+    Witness(String name) throws IOException {
+      identity = new NodeIdentity(name, Role.DISK, name, FreePorts.next(), 1);
+      loop = new NettyLoop(name);
+      NettyNetwork network = listen(loop, identity.address());
+      loop.execute(() ->
+          network.serve(request -> {
+            var asked = (DiskRequest.WitnessPact) request;
+            if (asked.voids()) {
+              voided.add(asked.id());
+            }
+            return CompletableFuture.completedFuture(
+                new DiskRequest.PactRecord(voided.contains(asked.id())));
+          }));
+    }
+
+    void stallUntil(CompletableFuture<Void> wake) {
+      loop.execute(wake::join);
+    }
+
+    void stop() {
+      loop.close();
+    }
   }
 
   final class Node implements Replica {
@@ -118,12 +170,9 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     void start() throws IOException {
-      var transport = new Transport(Optional.empty());
-      transport.join("test");
       loop = new NettyLoop(peer.name());
       peerLoop = new NettyLoop(peer.name() + "-peers");
-      network = transport.network(peerLoop, peer.address());
-      network.listen(peer.address().host());
+      network = listen(peerLoop, peer.address());
       consensus = new RatisConsensus(config, loop, peerLoop, network, failures::add);
       loop.execute(() -> consensus.start(this));
     }
@@ -196,7 +245,10 @@ final class RaftGroupFixture implements AutoCloseable {
               () -> network.call(peer.address(), ask, Duration.ofSeconds(5)), peerLoop)
           .thenCompose(reply -> reply)
           .handle((standing, _) ->
-              standing != null && standing.pact() != null && standing.pact().vouches())
+              standing != null
+                  && standing.pact() != null
+                  && standing.pact().vouches()
+                  && PactWitnesses.of(standing.pact()).size() == witnesses.size())
           .join();
     }
 
@@ -235,6 +287,11 @@ final class RaftGroupFixture implements AutoCloseable {
           CompletableFuture.supplyAsync(consensus::members, loop).join();
       return IntStream.range(0, nodes.size())
           .allMatch(i -> nodes.get(i).consensus == null || members.get(i).caughtUp());
+    }
+
+    @Override
+    public List<NodeIdentity> witnesses() {
+      return witnesses.stream().map(witness -> witness.identity).toList();
     }
 
     @Override

@@ -236,8 +236,10 @@ class RatisConsensusTest {
   @Test
   void twoMembersRestartInTurnWithEmptyDisksWhileTheThirdIsLongAbsent() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS, Duration.ofMillis(500))) {
+      group.addWitnesses(3);
       Node absent = group.followersOf(group.settle()).getFirst();
       absent.stop();
+      group.witnesses.getFirst().stop();
       List<Node> pair = group.followersOf(absent);
       List<String> words = new ArrayList<>();
       for (int round = 0; round < 3; round++) {
@@ -254,6 +256,64 @@ class RatisConsensusTest {
       group.settle().stop();
       words.addAll(group.commit("last", 1));
       await(() -> absent.words.equals(words));
+    }
+  }
+
+  @ParameterizedTest(name = "it has restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMemberThatWasLeftOutGoesOnWithOneOfThePair(boolean restarted) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS, Duration.ofMillis(500))) {
+      group.addWitnesses(4);
+      Node a = group.settle();
+      Node b = group.followersOf(a).getFirst();
+      Node c = group.followersOf(a).getLast();
+      CompletableFuture<Void> wake = restarted ? new CompletableFuture<>() : c.stall();
+      group.witnesses.getLast().stallUntil(wake);
+      if (restarted) {
+        c.stop();
+      }
+      List<String> words = new ArrayList<>(group.commit("before", 5));
+      await(() -> a.vouches() && b.vouches());
+      a.stop();
+      group.witnesses.getFirst().stop();
+
+      wake.complete(null);
+      if (restarted) {
+        c.start();
+      }
+
+      words.addAll(group.commit("after", 5));
+      await(() -> b.words.equals(words) && c.words.equals(words));
+    }
+  }
+
+  /** The holder was only paused, and still takes its pact to be in force. */
+  @Test
+  void aVoidPactVouchesForNobodyThoughThePartnersHostHasLostItsDisks() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS, Duration.ofSeconds(3))) {
+      group.addWitnesses(3);
+      Node b = group.settle();
+      Node a = group.followersOf(b).getFirst();
+      Node c = group.followersOf(b).getLast();
+      c.stop();
+      await(() -> a.vouches() && b.vouches());
+      CompletableFuture<Void> wake = a.stall();
+      await(() -> !b.leading);
+      c.start();
+      List<String> words = group.commit("word", 20);
+      c.stop();
+      b.stop();
+      b.wipe();
+      group.witnesses.getFirst().voided.clear();
+
+      wake.complete(null);
+      b.start();
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(a.vouches()).isTrue();
+      assertThat(group.leaderNow()).isEmpty();
+
+      c.start();
+      assertThat(group.settle().words).isEqualTo(words);
     }
   }
 

@@ -193,6 +193,8 @@ public final class DiskNode {
                 .thenCompose(_ -> objects.link(link.parentId(), link.childId(), link.names()));
         case CompareFolders compare ->
             CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
+        case DiskRequest.WitnessPact witness ->
+            environment.loop().offload(() -> VoidPacts.witness(environment.volume(), witness));
         case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }

@@ -29,7 +29,7 @@ export function openDraft(text) {
 
 function turnTo(index) {
   drafts.current = index;
-  states[index] ??= {};
+  states[index] = states[index] ?? {};
   byId("statement").value = drafts.texts[index];
   showTabs();
   turned();

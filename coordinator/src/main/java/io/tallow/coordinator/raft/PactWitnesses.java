@@ -1,0 +1,109 @@
+package io.tallow.coordinator.raft;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest.PactRecord;
+import io.tallow.wire.DiskRequest.WitnessPact;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.RaftRequest.Pact;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk nodes that record the end of a pact whose holder could not be told (S15). Three record
+ * it, and all but one must know of no end for the pact to count. Any two such sets share two
+ * witnesses, of which only one can have lost its disk.
+ */
+final class PactWitnesses {
+  static final int TO_VOID = 3;
+
+  /** With one more, a pact can be both used and voided while any one of them is away. */
+  static final int MOST = TO_VOID + 1;
+
+  private static final int MOST_ASKED = 2 * MOST;
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private final Network network;
+
+  PactWitnesses(Network network) {
+    this.network = network;
+  }
+
+  static int toUphold(int witnesses) {
+    return Math.max(0, witnesses - 1);
+  }
+
+  /** Picks disks that fail apart, those that answer first. Gives none if there are too few. */
+  CompletableFuture<List<Address>> choose(List<NodeIdentity> disks) {
+    Set<String> domains = new HashSet<>();
+    List<Address> apart =
+        disks.stream()
+            .filter(disk -> domains.add(requireNonNullElse(disk.rack(), disk.host())))
+            .limit(MOST_ASKED)
+            .map(NodeIdentity::address)
+            .toList();
+    if (apart.size() < TO_VOID) {
+      return completedFuture(List.of());
+    }
+    List<Address> answering = new ArrayList<>();
+    return CompletableFuture.allOf(
+            apart.stream()
+                .map(disk -> ask(disk, 0, false).thenRun(() -> answering.add(disk)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) ->
+            Stream.concat(apart.stream().filter(answering::contains), apart.stream())
+                .distinct()
+                .limit(answering.size() >= toUphold(MOST) ? MOST : TO_VOID)
+                .toList());
+  }
+
+  /** Whether there is a pact that vouches, and that nobody had voided before this call. */
+  CompletableFuture<Boolean> uphold(@Nullable Pact pact) {
+    return pact == null || !pact.vouches()
+        ? completedFuture(false)
+        : agree(pact, false, toUphold(of(pact).size()));
+  }
+
+  /** Whether the pact can never be upheld again. One without witnesses cannot be voided. */
+  CompletableFuture<Boolean> makeVoid(Pact pact) {
+    return agree(pact, true, TO_VOID);
+  }
+
+  static List<Address> of(Pact pact) {
+    return requireNonNullElse(pact.witnesses(), List.of());
+  }
+
+  /** Ends as soon as enough agree, so that a silent witness delays no election. */
+  private CompletableFuture<Boolean> agree(Pact pact, boolean isVoid, int needed) {
+    var agreed = new CompletableFuture<Boolean>();
+    List<Address> agreeing = new ArrayList<>();
+    CompletableFuture.allOf(
+            of(pact).stream()
+                .map(witness ->
+                    ask(witness, pact.id(), isVoid)
+                        .thenAccept(record -> {
+                          if (record.isVoid() == isVoid) {
+                            agreeing.add(witness);
+                          }
+                          if (agreeing.size() >= needed) {
+                            agreed.complete(true);
+                          }
+                        }))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> agreed.complete(agreeing.size() >= needed));
+    return agreed;
+  }
+
+  private CompletableFuture<PactRecord> ask(Address witness, long id, boolean voids) {
+    return network.call(witness, new WitnessPact(id, voids), PATIENCE);
+  }
+}

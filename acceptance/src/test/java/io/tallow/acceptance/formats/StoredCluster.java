@@ -1,8 +1,10 @@
 package io.tallow.acceptance.formats;
 
+import static io.tallow.acceptance.formats.StoredProcedures.administer;
+
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.cluster.LocalCluster;
-import io.tallow.client.Reply;
+import io.tallow.client.Folders;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
  * A small cluster's folders, kept as a zip file, and what was written to it. It has a Raft snapshot
  * and entries after it, compacted, flushed and linked objects, and log entries that no object has.
  *
- * <p>Run this class, with the zip file's path, only to add the fixture of a new format version.
+ * <p>Run this class, with the zip file's path, only to add the fixture of a new release.
  */
 final class StoredCluster {
   static final ClusterShape SHAPE = new ClusterShape(3, 3, 2, 1, 3);
@@ -54,19 +56,30 @@ final class StoredCluster {
 
   static void main(String[] arguments) throws IOException {
     try (LocalCluster cluster = LocalCluster.start(SHAPE)) {
+      Path backups = cluster.folder().resolve("backups");
+      StoredArchive.fill(cluster, backups);
       fill(cluster.client());
-      cluster.kill(cluster.file().nodes().stream().map(node -> node.name()).toArray(String[]::new));
-      Path archive = Path.of(arguments[0]);
-      Files.deleteIfExists(archive);
-      try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
-        copy(cluster.folder().resolve("nodes"), zip.getPath("/nodes"));
-      }
+      pack(cluster, backups, Path.of(arguments[0]));
     }
   }
 
-  static void unpack(Path archive, Path folder) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+  /** Kills the cluster, and keeps its folders and its backups. */
+  static void pack(LocalCluster cluster, Path backups, Path archive) throws IOException {
+    cluster.blackOut();
+    Files.deleteIfExists(archive);
+    try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
+      copy(cluster.folder().resolve("nodes"), zip.getPath("/nodes"));
+      copy(backups, zip.getPath("/backups"));
+    }
+  }
+
+  static void unpack(String archive, Path folder, Path backups) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", archive))) {
       copy(zip.getPath("/nodes"), folder.resolve("nodes"));
+      Folders.delete(backups);
+      if (Files.exists(zip.getPath("/backups"))) {
+        copy(zip.getPath("/backups"), backups);
+      }
     }
   }
 
@@ -86,7 +99,10 @@ final class StoredCluster {
     for (int i = 0; i < ENTRIES_UNTIL_A_SNAPSHOT; i++) {
       client.execute(null, "SELECT count(*) FROM system.nodes");
     }
-    long region = client.execute(null, "SELECT min(region_id) FROM system.regions").integer(0, 0);
+    long region =
+        client
+            .execute(null, "SELECT min(region_id) FROM system.regions WHERE database = 'north'")
+            .integer(0, 0);
     administer(client, "regions/split?region=" + region);
     write(client, 200, 300);
     administer(client, "flush?db=" + DATABASE);
@@ -123,14 +139,7 @@ final class StoredCluster {
     return TimeUnit.SECONDS.toNanos(FIRST_SECOND + second);
   }
 
-  private static void administer(TallowClient client, String call) throws IOException {
-    Reply reply = client.post("/admin/" + call, new byte[0]);
-    if (reply.status() != 200) {
-      throw new IOException(call + " failed: " + reply);
-    }
-  }
-
-  static void copy(Path from, Path to) throws IOException {
+  private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> tree = Files.walk(from)) {
       for (Path source : tree.filter(path -> !path.toString().endsWith("lock")).toList()) {
         Files.copy(source, to.resolve(from.relativize(source).toString()));

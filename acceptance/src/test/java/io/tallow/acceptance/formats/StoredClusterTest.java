@@ -3,6 +3,7 @@ package io.tallow.acceptance.formats;
 import static io.tallow.acceptance.formats.StoredCluster.DATABASE;
 import static io.tallow.acceptance.formats.StoredCluster.SECONDS;
 import static io.tallow.acceptance.formats.StoredCluster.TURBINES;
+import static io.tallow.acceptance.formats.StoredProcedures.administer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.LocalCluster;
@@ -11,14 +12,17 @@ import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Today's code must open what earlier code stored. If this fails, a stored format has changed. */
 class StoredClusterTest {
-  @Test
-  void opensAClusterOfFormatOneWhole(@TempDir Path folder) throws IOException {
-    StoredCluster.unpack(Path.of("src/test/resources/cluster-format-1.zip"), folder);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void opensAClusterWhole(int format, @TempDir Path folder) throws IOException {
+    Path backups = folder.resolve("backups");
+    StoredCluster.unpack("cluster-format-" + format + ".zip", folder, backups);
     try (LocalCluster cluster = LocalCluster.start(StoredCluster.SHAPE, folder, 0)) {
       TallowClient client = cluster.client();
       assertHoldsEveryRow(client);
@@ -34,7 +38,58 @@ class StoredClusterTest {
       client.store(DATABASE, "meters,site=b total=1u");
       assertThat(client.post("/admin/compact?db=" + DATABASE, new byte[0]).status()).isEqualTo(200);
       assertHoldsEveryRow(client);
+      if (format > 1) {
+        assertHoldsTheArchive(client);
+        assertRestoresTheArchive(client, backups);
+      }
     }
+  }
+
+  private static void assertHoldsTheArchive(TallowClient client) throws IOException {
+    assertHistory(client, StoredArchive.DATABASE, StoredArchive.ROWS);
+    assertThat(
+            client
+                .execute(StoredArchive.DATABASE, "SELECT k, count(*) FROM pulse GROUP BY k")
+                .rows())
+        .hasToString("[[a, 3]]");
+    client.execute(StoredArchive.DATABASE, "UNDROP TABLE dropped");
+    client.execute(StoredArchive.DATABASE, "UNDROP TABLE truncated");
+    assertThat(
+            client
+                .execute(
+                    StoredArchive.DATABASE, "SELECT dropped.n, truncated.n FROM dropped, truncated")
+                .rows())
+        .hasToString("[[1, 2]]");
+    assertThat(client.get("/admin/tokens").text()).contains("readers", "archive", "read");
+  }
+
+  private static void assertRestoresTheArchive(TallowClient client, Path backups)
+      throws IOException {
+    String incremental = "&folder=" + backups.resolve("archive");
+    administer(client, "restore?db=first&number=1" + incremental);
+    assertHistory(client, "first", StoredArchive.FIRST_ROWS);
+    administer(client, "backup?db=archive&incremental=true&keep=2" + incremental);
+    administer(client, "restore?db=second&number=2" + incremental);
+    assertHistory(client, "second", StoredArchive.BACKED_UP_ROWS);
+    administer(client, "restore?db=third&number=3" + incremental);
+    assertHistory(client, "third", StoredArchive.ROWS);
+
+    client.execute(null, "DROP DATABASE archive");
+    assertThat(client.get("/admin/tokens").text()).doesNotContain("readers");
+    administer(client, "restore?all=true&folder=" + backups.resolve("all"));
+    assertHistory(client, StoredArchive.DATABASE, StoredArchive.BACKED_UP_ROWS);
+    assertThat(client.get("/admin/tokens").text()).contains("readers");
+  }
+
+  /** Reads every row through the view, and the last through the digest. */
+  private static void assertHistory(TallowClient client, String database, int rows)
+      throws IOException {
+    String query =
+        "SELECT count(DISTINCT n), min(rated), (SELECT last(n, time) FROM history),"
+            + " (SELECT count(*) FROM history WHERE n <> extract(epoch FROM time)) FROM rated";
+    assertThat(client.execute(database, query).rows())
+        .as(database)
+        .hasToString("[[%d, 2050, %d, 0]]".formatted(rows, rows - 1));
   }
 
   private static void assertHoldsEveryRow(TallowClient client) throws IOException {

@@ -2,13 +2,12 @@ package io.tallow.acceptance.formats;
 
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Folders;
 import io.tallow.client.Pause;
 import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +39,14 @@ final class StoredProcedures {
           "truncate_table", "TRUNCATE truncated",
           "drop_table", "DROP TABLE dropped");
 
+  /** 0.1.0 had none of these. They are for the database {@code later}. */
+  static final Map<String, String> LATER_CHANGES =
+      Map.of(
+          "undrop_table", "UNDROP TABLE undropped",
+          "purge_table", "PURGE TABLE purged",
+          "create_view", "CREATE VIEW made AS SELECT * FROM fleet",
+          "drop_view", "DROP VIEW dropped");
+
   static final List<String> OTHER_KINDS =
       List.of(
           "ensure_table",
@@ -54,6 +61,7 @@ final class StoredProcedures {
   private StoredProcedures() {}
 
   static void main(String[] arguments) throws IOException {
+    Folders.delete(Path.of(BACKUPS));
     Files.createDirectories(Path.of(BACKUPS));
     try (LocalCluster cluster = LocalCluster.start(SHAPE)) {
       TallowClient client = cluster.client();
@@ -62,6 +70,7 @@ final class StoredProcedures {
       beginOperations(cluster);
       Set<String> missing = new TreeSet<>(OTHER_KINDS);
       missing.addAll(CHANGES.keySet());
+      missing.addAll(LATER_CHANGES.keySet());
       Rows unfinished =
           client.execute(
               null,
@@ -70,17 +79,22 @@ final class StoredProcedures {
       if (!missing.isEmpty()) {
         throw new IOException("these are not under way: " + missing);
       }
-      cluster.kill(cluster.file().nodes().stream().map(node -> node.name()).toArray(String[]::new));
-      Files.deleteIfExists(Path.of(arguments[0]));
-      try (FileSystem zip =
-          FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
-        StoredCluster.copy(cluster.folder().resolve("nodes"), zip.getPath("/nodes"));
-        StoredCluster.copy(Path.of(BACKUPS), zip.getPath("/backups"));
-      }
+      StoredCluster.pack(cluster, Path.of(BACKUPS), Path.of(arguments[0]));
     }
   }
 
   private static void fill(TallowClient client) throws IOException {
+    client.execute(null, "CREATE DATABASE whole");
+    client.store("whole", rowsOf("fleet"));
+    administer(client, "backup?all=true&folder=" + BACKUPS + "/all");
+    client.execute(null, "DROP DATABASE whole");
+
+    client.execute(null, "CREATE DATABASE later WITH (undrop_window = '36500 days')");
+    client.store("later", rowsOf("fleet") + rowsOf("undropped") + rowsOf("purged"));
+    client.execute("later", "CREATE VIEW dropped AS SELECT * FROM fleet");
+    client.execute("later", "DROP TABLE undropped");
+    client.execute("later", "DROP TABLE purged");
+
     for (String database : List.of("north", "south", "altered", "dropped")) {
       client.execute(null, "CREATE DATABASE " + database);
       client.store(database, rowsOf("fleet"));
@@ -90,6 +104,7 @@ final class StoredProcedures {
     }
     administer(client, "tokens/create?name=collectors&db=north&right=write");
     administer(client, "backup?db=south&folder=" + BACKUPS + "/finished");
+    administer(client, "backup?db=south&folder=" + BACKUPS + "/growing");
   }
 
   private static void beginChanges(TallowClient client) throws IOException {
@@ -98,6 +113,10 @@ final class StoredProcedures {
     administer(client, "steps/hold?step=plan&db=altered");
     for (String statement : CHANGES.values()) {
       client.sql("north", statement);
+    }
+    administer(client, "steps/hold?step=plan&db=later");
+    for (String statement : LATER_CHANGES.values()) {
+      client.sql("later", statement);
     }
     client.write("north", "widened,farm=f0 pitch=1 1");
   }
@@ -119,6 +138,8 @@ final class StoredProcedures {
             "nodes/drain?node=storage-3",
             "nodes/remove?node=disk-4",
             "backup?db=south&folder=" + BACKUPS + "/unfinished",
+            "backup?db=south&incremental=true&keep=1&folder=" + BACKUPS + "/growing",
+            "restore?all=true&folder=" + BACKUPS + "/all",
             "restore?db=restored&folder=" + BACKUPS + "/finished")) {
       administer(client, call + "&wait=0");
     }

@@ -6,35 +6,29 @@ import static io.tallow.acceptance.formats.StoredProcedures.administer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.LocalCluster;
-import io.tallow.client.Folders;
 import io.tallow.client.Pause;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Today's code must finish what 0.1.0 began, and read its tokens and backups. */
+/** Today's code must finish what each release began, and read its tokens and backups. */
 class StoredProceduresTest {
-  private static final Path ARCHIVE = Path.of("src/test/resources/procedures-format-1.zip");
-
-  @Test
-  void finishesEveryKindOfProcedure(@TempDir Path folder) throws IOException {
-    StoredCluster.unpack(ARCHIVE, folder);
-    Folders.delete(Path.of(BACKUPS));
-    try (FileSystem zip = FileSystems.newFileSystem(ARCHIVE)) {
-      StoredCluster.copy(zip.getPath("/backups"), Path.of(BACKUPS));
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void finishesEveryKindOfProcedure(int format, @TempDir Path folder) throws IOException {
+    StoredCluster.unpack("procedures-format-" + format + ".zip", folder, Path.of(BACKUPS));
     try (LocalCluster cluster = LocalCluster.start(StoredProcedures.SHAPE, folder, 0)) {
       TallowClient client = cluster.client();
       cluster.kill("disk-4");
       administer(client, "steps/release?step=commit");
       administer(client, "steps/release?step=plan&db=made");
       administer(client, "steps/release?step=plan&db=altered");
+      administer(client, "steps/release?step=plan&db=later");
       Pause.until(
           "all procedures to finish",
           Duration.ofMinutes(2),
@@ -57,7 +51,23 @@ class StoredProceduresTest {
       assertThat(client.sql("dropped", "SELECT * FROM fleet").status()).isEqualTo(404);
       client.store("made", "fleet,farm=a power=1");
       assertThat(client.get("/admin/tokens").text()).contains("collectors", "north", "write");
+      if (format > 1) {
+        assertLaterKindsFinished(client);
+      }
     }
+  }
+
+  private static void assertLaterKindsFinished(TallowClient client) throws IOException {
+    assertThat(kinds(client, "state = 'succeeded'"))
+        .containsAll(StoredProcedures.LATER_CHANGES.keySet());
+    assertWhole(client, "later", "power", "undropped");
+    assertWhole(client, "later", "power", "made");
+    assertThat(client.sql("later", "SELECT * FROM dropped").status()).isEqualTo(404);
+    assertThat(count(client, "later", "system.dropped_tables WHERE database = 'later'")).isZero();
+
+    assertWhole(client, "whole", "power", "fleet");
+    administer(client, "restore?db=grown&number=2&folder=" + BACKUPS + "/growing");
+    assertWhole(client, "grown", "power", "fleet");
   }
 
   private static List<String> kinds(TallowClient client, String condition) throws IOException {

@@ -106,18 +106,23 @@ final class BackupsUnderChangeTest {
   void aBackupEndsThoughTablesNeverStopChanging() {
     Scene scene = new Scene(-3);
     scene.begin("east");
+    boolean tiredOfNewTables = false;
     for (int round = 0; scene.isRunning(); round++) {
       assertThat(round).isLessThan(500);
       scene.sql("CREATE TABLE new" + (round + 1) + " " + COLUMNS + " WITH (regions = 1)");
       scene.sql("DROP TABLE IF EXISTS new" + round + " PURGE");
       scene.sql("ALTER TABLE t0 ADD COLUMN spare BIGINT");
       scene.sql("ALTER TABLE t0 DROP COLUMN spare");
-      if (round == 100) {
+      if (!tiredOfNewTables
+          && scene.stage.running("backup").step() instanceof Backup.Copy copy
+          && copy.job().catchUps() >= 64) {
+        tiredOfNewTables = true;
         scene.detour(DETOURS.get(3), "t1", () -> {});
         scene.detour(DETOURS.get(1), "t2", () -> {});
       }
       scene.step(1);
     }
+    assertThat(tiredOfNewTables).isTrue();
     scene.assertRestoresWhole();
   }
 

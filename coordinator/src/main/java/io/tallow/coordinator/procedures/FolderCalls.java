@@ -2,35 +2,26 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** How backups and restores wait for a folder that is slow or away. It lasts for one term. */
 final class FolderCalls {
-  static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
 
   /** Bounds what a deposed leader goes on asking. After that the step runs again. */
   private static final int MOST_ASKS = 120;
 
-  /** A step is repeated sooner than this, so a longer gap lies between two procedures. */
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
-
-  private record Outage(long firstTry, long lastFailure) {}
-
   private final Context context;
-  private final Map<String, Outage> outages = new HashMap<>();
+  private final FolderPatience patience;
 
   FolderCalls(Context context) {
     this.context = context;
+    patience = new FolderPatience(() -> context.environment().loop().nanoTime());
   }
 
   /** Works on the folder, however long it is away. */
@@ -41,31 +32,8 @@ final class FolderCalls {
     return context.call("folder " + folder, io -> work.apply(new BackupIndex(io, folder)), then);
   }
 
-  /**
-   * Makes the work's failure final once the folder has been away for {@link #PATIENCE}. That suits
-   * a first step, whose address may be wrong, and tidying, which nobody can cancel.
-   */
   <R> CompletableFuture<R> forAWhile(String folder, CompletableFuture<R> work) {
-    long began = context.environment().loop().nanoTime();
-    return work.handle((result, failure) -> {
-      Outage outage = outages.remove(folder);
-      if (failure == null) {
-        return result;
-      }
-      TallowException error = TallowException.of(failure);
-      if (!error.code().isTemporary()) {
-        throw error;
-      }
-      long now = context.environment().loop().nanoTime();
-
-      boolean isNew = outage == null || began - outage.lastFailure() > LONGEST_PAUSE.toNanos();
-      long firstTry = outage == null || isNew ? began : outage.firstTry();
-      if (now - firstTry > PATIENCE.toNanos()) {
-        throw new TallowException(ErrorCode.INVALID_VALUE, error.getMessage());
-      }
-      outages.put(folder, new Outage(firstTry, now));
-      throw error;
-    });
+    return patience.limit(folder, work);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Route;
+import io.tallow.wire.node.CatalogReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -59,6 +60,12 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   @Option(names = "--regions", description = "Regions in all.")
   int regions = 75_000;
 
+  @Option(names = "--table-regions", description = "Regions of each table.")
+  int tableRegions = 64;
+
+  @Option(names = "--fields", description = "Fields of each table.")
+  int fields = 1000;
+
   @Option(names = "--changes", description = "Schema changes a minute.")
   int changesAMinute = 3750;
 
@@ -77,7 +84,8 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (hosts < 10
         || hosts > 10_000
-        || IntStream.of(storagePerHost, regions, changesAMinute, seconds).anyMatch(n -> n < 1)) {
+        || IntStream.of(storagePerHost, regions, tableRegions, fields, changesAMinute, seconds)
+            .anyMatch(n -> n < 1)) {
       throw new ParameterException(
           spec.commandLine(), "--hosts must be from 10 to 10,000, and the other counts above 0");
     }
@@ -87,7 +95,9 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
         var coordinators = new Coordinators(firstPort);
         var fleet =
             new StandInFleet(coordinators, firstPort + Coordinators.PORTS, hosts, storagePerHost);
-        var traffic = new SchemaTraffic(coordinators, regions)) {
+        var traffic =
+            new SchemaTraffic(
+                coordinators, regions, new SchemaTraffic.Shape(tableRegions, fields))) {
       coordinators.start(folder == null ? scratch.path() : Files.createDirectory(folder));
       say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
       fleet.start();
@@ -98,7 +108,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       say("starting %,d gateways", gatewayCount());
       fleet.startGateways(gatewayCount());
       traffic.start(changesAMinute);
-      measureSteadyState(coordinators, traffic);
+      measureSteadyState(coordinators, fleet, traffic);
       measureFailures(fleet);
       measureTakeover(coordinators, fleet, traffic);
       traffic.finish();
@@ -112,20 +122,28 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     return hosts / 5;
   }
 
-  private void measureSteadyState(Coordinators coordinators, SchemaTraffic traffic)
-      throws IOException {
+  private void measureSteadyState(
+      Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic) throws IOException {
     say("changing schemas %,d times a minute", changesAMinute);
     long leader = coordinators.leader().pid();
     Pause.sleep(Duration.ofSeconds(seconds).dividedBy(2));
     traffic.takeLatencies();
+    fleet.takeWaits();
+    double loopCpu = ProcessUsage.cpuSeconds(leader, "coordinator");
     double cpu = ProcessUsage.cpuSeconds(leader);
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
     figures.add("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
+    figures.add(
+        "leader's loop, % busy",
+        100 * (ProcessUsage.cpuSeconds(leader, "coordinator") - loopCpu) / secondsSince(start));
     figures.add("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
     Histogram latencies = traffic.takeLatencies();
     figures.add("schema change p50, ms", latencies.getValueAtPercentile(50) / 1000.0);
     figures.add("schema change p99, ms", latencies.getValueAtPercentile(99) / 1000.0);
+    figures.add(
+        "request that a change affects p99, ms",
+        fleet.takeWaits().getValueAtPercentile(99) / 1000.0);
   }
 
   /** Disk nodes on many hosts cannot fail together without stopping some logs for good (S12). */
@@ -172,7 +190,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   private static void verify(Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic)
       throws IOException {
     var everything = new CoordinatorRequest.FetchCatalog(0, true, 0);
-    CatalogDelta catalog = coordinators.ask(everything).join();
+    CatalogDelta catalog = CatalogReader.read(everything, coordinators::ask).join();
     Map<Long, Long> versions = new HashMap<>();
     Set<String> missing = new TreeSet<>(traffic.acknowledgedColumns());
     for (TableSchema table : catalog.tables()) {
@@ -190,7 +208,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       }
       Set<Long> ids = doubtful.stream().map(Route::regionId).collect(Collectors.toSet());
       doubtful =
-          coordinators.ask(everything).join().routes().stream()
+          CatalogReader.read(everything, coordinators::ask).join().routes().stream()
               .filter(route -> ids.contains(route.regionId()))
               .filter(route -> {
                 StandInFleet.Held held = fleet.heldAsRouted(route);

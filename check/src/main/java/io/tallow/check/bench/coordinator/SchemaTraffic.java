@@ -30,13 +30,18 @@ import org.HdrHistogram.Recorder;
 
 /** Makes the tables, and then changes them in an open loop, noting what was acknowledged. */
 final class SchemaTraffic implements AutoCloseable {
-  private static final int REGIONS_A_TABLE = 8;
-  private static final int TABLES_A_DATABASE = 20;
-  private static final int FIELDS = 30;
-  private static final int CREATES_AT_ONCE = 64;
+  /** The size of a table. */
+  record Shape(int regions, int fields) {}
+
+  /** Of the tables that come and go. */
+  private static final Shape BRIEF = new Shape(8, 30);
+
+  private static final int TABLES_A_DATABASE = 12;
+  private static final int CREATES_AT_ONCE = 8;
 
   private final Coordinators coordinators;
   private final int tables;
+  private final Shape shape;
   private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
   private final Recorder latencyMicros = new Recorder(3);
   private final AtomicInteger keys = new AtomicInteger();
@@ -46,9 +51,10 @@ final class SchemaTraffic implements AutoCloseable {
   private final SplittableRandom random = new SplittableRandom(1);
   private long sent;
 
-  SchemaTraffic(Coordinators coordinators, int regions) {
+  SchemaTraffic(Coordinators coordinators, int regions, Shape shape) {
     this.coordinators = coordinators;
-    tables = Math.ceilDiv(regions, REGIONS_A_TABLE);
+    this.shape = shape;
+    tables = Math.ceilDiv(regions, shape.regions());
   }
 
   void createTables() {
@@ -60,7 +66,8 @@ final class SchemaTraffic implements AutoCloseable {
     Semaphore room = new Semaphore(CREATES_AT_ONCE);
     for (int table = 0; table < tables; table++) {
       room.acquireUninterruptibly();
-      send(create(databaseOf(table), "table" + table)).whenComplete((_, _) -> room.release());
+      send(create(databaseOf(table), "table" + table, shape))
+          .whenComplete((_, _) -> room.release());
     }
     room.acquireUninterruptibly(CREATES_AT_ONCE);
   }
@@ -79,9 +86,13 @@ final class SchemaTraffic implements AutoCloseable {
   /** Adds a column to a table, and completes once that is acknowledged. */
   CompletableFuture<?> addColumn(int table) {
     String column = "added" + keys.incrementAndGet();
-    List<AlterAction> actions = List.of(new AlterAction.AddColumn(field(column), false));
-    return send(new SchemaChange.AlterTable(databaseOf(table), "table" + table, actions, false))
+    return alter(table, new AlterAction.AddColumn(field(column), false))
         .thenRun(() -> acknowledgedColumns.add(column));
+  }
+
+  private CompletableFuture<?> alter(int table, AlterAction action) {
+    return send(
+        new SchemaChange.AlterTable(databaseOf(table), "table" + table, List.of(action), false));
   }
 
   /** Stops, and waits for the changes that are still under way. */
@@ -109,9 +120,14 @@ final class SchemaTraffic implements AutoCloseable {
     long round = sent / 10;
     CompletableFuture<?> answer =
         switch ((int) (sent % 10)) {
-          case 1 -> send(create(databaseOf(0), "brief" + round));
+          case 1 -> send(create(databaseOf(0), "brief" + round, BRIEF));
           case 2 -> send(new SchemaChange.DropTable(databaseOf(0), "brief" + (round - 20), true));
-          case 3 -> send(new SchemaChange.TruncateTable(databaseOf(table), "table" + table));
+          case 3 -> alter(table, new AlterAction.SetTtl(TimeUnit.DAYS.toNanos(1 + round)));
+          case 4, 5, 6 ->
+              alter(
+                  table,
+                  new AlterAction.DropColumn(
+                      "signal" + random.nextInt(shape.fields()), true, false));
           default -> addColumn(table);
         };
     answer.thenRun(
@@ -130,13 +146,13 @@ final class SchemaTraffic implements AutoCloseable {
         });
   }
 
-  private static SchemaChange create(String database, String table) {
+  private static SchemaChange create(String database, String table, Shape shape) {
     List<ColumnDefinition> columns = new ArrayList<>();
     columns.add(new ColumnDefinition("time", ColumnType.TIMESTAMP, ColumnRole.TIME));
     columns.add(new ColumnDefinition("farm", ColumnType.TEXT, ColumnRole.TAG));
-    IntStream.range(0, FIELDS).forEach(i -> columns.add(field("signal" + i)));
+    IntStream.range(0, shape.fields()).forEach(i -> columns.add(field("signal" + i)));
     return new SchemaChange.CreateTable(
-        database, table, columns, "farm", REGIONS_A_TABLE, 0, false);
+        database, table, columns, "farm", shape.regions(), 0, false);
   }
 
   private static ColumnDefinition field(String name) {

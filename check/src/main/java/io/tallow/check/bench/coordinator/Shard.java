@@ -46,6 +46,10 @@ public final class Shard implements Callable<Integer> {
       out.println("opened " + node + " " + region + " " + epoch + " " + version);
     }
 
+    void waited(long nanos) {
+      out.println("waited " + nanos / 1000);
+    }
+
     void closed(String node, long region) {
       out.println("closed " + node + " " + region);
     }

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
@@ -49,6 +51,8 @@ final class StandInFleet implements AutoCloseable {
   private final List<StandInGateway> gateways = new ArrayList<>();
   private final Set<String> working = ConcurrentHashMap.newKeySet();
   private final Map<String, Map<Long, Held>> heldByNode = new ConcurrentHashMap<>();
+
+  private final Recorder waitMicros = new Recorder(3);
 
   /** The routes, as the first gateway knows them. */
   private final Map<Long, Route> routes = new ConcurrentHashMap<>();
@@ -121,6 +125,11 @@ final class StandInFleet implements AutoCloseable {
   /** The index up to which {@link #isServed} knows the routes. */
   long routesIndex() {
     return gateways.getFirst().index();
+  }
+
+  /** How long requests have waited for the leader's word on a version, since the last call. */
+  Histogram takeWaits() {
+    return waitMicros.getIntervalHistogram();
   }
 
   int workingStorageNodes() {
@@ -205,6 +214,7 @@ final class StandInFleet implements AutoCloseable {
               .put(
                   Long.valueOf(words[2]),
                   new Held(Long.parseLong(words[3]), Long.parseLong(words[4])));
+      case "waited" -> waitMicros.recordValue(Long.parseLong(words[1]));
       case "closed" -> heldBy(words[1]).remove(Long.valueOf(words[2]));
       default -> System.err.println(line);
     }

@@ -21,10 +21,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Holds a lease, opens regions at once, and commits flushes and trims at a real node's pace. */
+/**
+ * Holds a lease, opens regions at once, and commits flushes and trims at a real node's pace. While
+ * a region is marked, it asks the leader for the requests that the change affects (S6).
+ */
 final class StandInStorage extends StandIn {
   private static final Duration FLUSH_AGE = Duration.ofMinutes(3);
   private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
+
+  /** For each region, on average, between two requests that a change affects. */
+  private static final Duration REQUEST_GAP = Duration.ofMillis(100);
 
   /** What a stand-in remembers of a region. */
   private record Held(
@@ -32,6 +38,7 @@ final class StandInStorage extends StandIn {
 
   private final Map<Long, Held> regions = new HashMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
+  private final Map<Long, CoordinatorRequest.TableVersion> marked = new HashMap<>();
   private final Shard.Events events;
   private long lease;
   private long entries;
@@ -83,6 +90,7 @@ final class StandInStorage extends StandIn {
     for (StorageRequest.Closure closure : orders.closures()) {
       if (isNews(closure.regionId(), closure.index())) {
         regions.remove(closure.regionId());
+        marked.remove(closure.regionId());
         events.closed(identity.name(), closure.regionId());
         closedAt.put(closure.regionId(), closure.index());
       }
@@ -95,6 +103,7 @@ final class StandInStorage extends StandIn {
             spec.regionId(),
             new Held(
                 spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
+        noteMark(spec);
         events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
         StorageRequest.RegionState state =
             spec.goal() == RegionSpec.Goal.SERVE
@@ -106,6 +115,29 @@ final class StandInStorage extends StandIn {
       }
     }
     return new StorageRequest.Applied(statuses);
+  }
+
+  private void noteMark(RegionSpec spec) {
+    var table = new CoordinatorRequest.TableVersion(spec.schema().id(), spec.schema().version());
+    if (spec.mark() == RegionSpec.Mark.NONE) {
+      marked.remove(spec.regionId());
+    } else if (!table.equals(marked.put(spec.regionId(), table))) {
+      awaitRequest(spec.regionId(), table);
+    }
+  }
+
+  private void awaitRequest(long regionId, CoordinatorRequest.TableVersion table) {
+    long gap = (long) (loop.random().nextExponential() * (double) REQUEST_GAP.toNanos());
+    loop.schedule(
+        Duration.ofNanos(gap),
+        () -> {
+          if (table.equals(marked.get(regionId))) {
+            long start = loop.nanoTime();
+            ask(new CoordinatorRequest.CheckVersions(List.of(table)))
+                .whenComplete((_, _) -> events.waited(loop.nanoTime() - start));
+            awaitRequest(regionId, table);
+          }
+        });
   }
 
   private boolean isNews(long regionId, long index) {

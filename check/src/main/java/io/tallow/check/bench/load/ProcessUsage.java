@@ -32,6 +32,24 @@ public final class ProcessUsage {
     }
   }
 
+  /** The processor time of its threads whose names start so. Linux only. */
+  public static double cpuSeconds(long pid, String threadName) throws IOException {
+    double nanos = 0;
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      for (Path thread : threads.toList()) {
+        try {
+          if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
+            nanos +=
+                Double.parseDouble(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
+          }
+        } catch (IOException ended) {
+          // Short-lived threads come and go meanwhile.
+        }
+      }
+    }
+    return nanos / 1e9;
+  }
+
   private static long status(Path process, String label) {
     try {
       return Files.readAllLines(process.resolve("status")).stream()

@@ -1,5 +1,6 @@
 package io.tallow.storage;
 
+import io.tallow.model.TableSchema;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.Applied;
@@ -87,7 +88,7 @@ final class Regions {
       close(closure);
       named.add(closure.regionId());
     }
-    for (RegionSpec spec : command.specs()) {
+    for (RegionSpec spec : command.wholeSpecs(this::orderedSchema)) {
       adopt(spec);
       named.add(spec.regionId());
       Region region = held.get(spec.regionId());
@@ -103,6 +104,11 @@ final class Regions {
     List<Region> dropped = List.copyOf(held.values());
     held.clear();
     dropped.forEach(this::close);
+  }
+
+  private @Nullable TableSchema orderedSchema(long regionId) {
+    Region region = held.get(regionId);
+    return region == null ? null : region.spec().schema();
   }
 
   private boolean isOutdated(long regionId, long index) {

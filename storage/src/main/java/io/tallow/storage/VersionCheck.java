@@ -1,12 +1,19 @@
 package io.tallow.storage;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.TableVersion;
+import io.tallow.wire.CoordinatorRequest.Versions;
 import io.tallow.wire.RegionSpec.Mark;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.TableRevision;
 import io.tallow.wire.node.CoordinatorClient;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -105,10 +112,20 @@ final class VersionCheck {
           if (failure != null) {
             answer.completeExceptionally(failure);
           } else {
-            known.keySet().retainAll(versions.unchanged());
-            versions.changed().forEach(schema -> known.put(schema.id(), schema));
-            answer.complete(known);
+            answer.complete(current(known, versions));
           }
         });
+  }
+
+  private static Map<Long, TableSchema> current(Map<Long, TableSchema> known, Versions versions) {
+    Map<Long, TableSchema> current = new HashMap<>();
+    versions.unchanged().forEach(id -> current.put(id, requireNonNull(known.get(id))));
+    versions.changed().forEach(schema -> current.put(schema.id(), schema));
+    for (TableRevision revision :
+        requireNonNullElse(versions.revised(), List.<TableRevision>of())) {
+      long id = revision.outline().id();
+      current.put(id, revision.applyTo(requireNonNull(known.get(id))));
+    }
+    return current;
   }
 }

@@ -120,8 +120,17 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /**
    * The ids of the tables that have not changed, and the others' schemas. Dropped ones are left
    * out.
+   *
+   * @param revised those that are one version further than the asker knew
    */
-  record Versions(List<Long> unchanged, List<TableSchema> changed) {}
+  record Versions(
+      List<Long> unchanged,
+      List<TableSchema> changed,
+      @Since(3) @Nullable List<TableRevision> revised) {
+    public Versions(List<Long> unchanged, List<TableSchema> changed) {
+      this(unchanged, changed, null);
+    }
+  }
 
   /**
    * Asks what changed after {@code sinceIndex}, or for everything if that is 0.

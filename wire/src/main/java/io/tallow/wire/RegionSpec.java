@@ -28,6 +28,11 @@ public record RegionSpec(
     List<LogSpan> replay,
     @Nullable Address heir) {
 
+  public RegionSpec with(TableSchema table) {
+    return new RegionSpec(
+        regionId, epoch, index, goal, range, table, mark, placement, manifest, replay, heir);
+  }
+
   /** What the node should do with the region. */
   public enum Goal {
     SERVE,

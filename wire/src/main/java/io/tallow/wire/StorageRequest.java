@@ -1,9 +1,14 @@
 package io.tallow.wire;
 
+import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.version.Since;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to a storage node. */
@@ -16,9 +21,45 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * reply comes when all have settled, or within a second. Another lease answers UNAVAILABLE.
    *
    * @param log where the lease's own log lies, for heirs to read
+   * @param revisions for these tables, the specs hold only the revision's outline
    */
-  record ApplyRegions(long lease, List<RegionSpec> specs, List<Closure> closures, List<Segment> log)
-      implements StorageRequest<Applied> {}
+  record ApplyRegions(
+      long lease,
+      List<RegionSpec> specs,
+      List<Closure> closures,
+      List<Segment> log,
+      @Since(3) @Nullable List<TableRevision> revisions)
+      implements StorageRequest<Applied> {
+    public ApplyRegions(
+        long lease, List<RegionSpec> specs, List<Closure> closures, List<Segment> log) {
+      this(lease, specs, closures, log, null);
+    }
+
+    /**
+     * The specs with their whole schemas. {@code held} gives a region's last, by its id. A spec is
+     * left out if that is not the one that its revision needs. It then goes unanswered, and comes
+     * again whole.
+     */
+    public List<RegionSpec> wholeSpecs(LongFunction<@Nullable TableSchema> held) {
+      if (revisions == null) {
+        return specs;
+      }
+      Map<Long, TableRevision> byTable = new HashMap<>();
+      revisions.forEach(revision -> byTable.put(revision.outline().id(), revision));
+      Map<Long, TableSchema> revised = new HashMap<>();
+      List<RegionSpec> whole = new ArrayList<>();
+      for (RegionSpec spec : specs) {
+        TableRevision revision = byTable.get(spec.schema().id());
+        TableSchema known = held.apply(spec.regionId());
+        if (revision == null) {
+          whole.add(spec);
+        } else if (known != null && revision.appliesTo(known)) {
+          whole.add(spec.with(revised.computeIfAbsent(known.id(), _ -> revision.applyTo(known))));
+        }
+      }
+      return whole;
+    }
+  }
 
   /**
    * Tells an heir what to keep ready. It forgets a region that it has not heard of for a while.

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A table's version as its difference from an earlier one. Every gateway hears of every change, so
- * a change to one column of a thousand must not send them all.
+ * A table's version as its difference from an earlier one. The log, every owner and every gateway
+ * hear of each change, so a change to one column of a thousand must not send them all.
  *
  * @param outline the new version, with only the columns between those that are kept
  * @param keptFirst how many columns at the start are those of the earlier version
@@ -25,12 +25,23 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
     return new TableRevision(base.version(), outline, first, last);
   }
 
+  /** For a receiver that has this very version. */
+  public static TableRevision none(TableSchema table) {
+    return new TableRevision(
+        table.version(), withColumns(table, List.of()), table.columns().size(), 0);
+  }
+
+  public boolean appliesTo(TableSchema known) {
+    return known.id() == outline.id()
+        && (known.version() == baseVersion || known.version() == outline.version());
+  }
+
   /** Gives the new version. The receiver may have it already, since replies can overlap. */
-  TableSchema applyTo(TableSchema known) {
+  public TableSchema applyTo(TableSchema known) {
     if (known.version() == outline.version()) {
       return known;
     }
-    if (known.version() != baseVersion) {
+    if (!appliesTo(known)) {
       throw new IllegalStateException(
           "table %d is at version %d, not %d".formatted(known.id(), known.version(), baseVersion));
     }

@@ -7,9 +7,11 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.TableRevision;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +35,8 @@ final class Reconciler {
 
   /** Keeps a message small, and lets a node start on the first regions while it reads the rest. */
   private static final int SPECS_PER_CALL = 256;
+
+  private static final int COLUMNS_PER_CALL = 1 << 15;
 
   private final Workspace workspace;
   private final Membership membership;
@@ -79,14 +83,44 @@ final class Reconciler {
     due.forEach((lease, regions) -> {
       int from = 0;
       do {
-        int to = Math.min(regions.size(), from + SPECS_PER_CALL);
-        send(lease, regions.subList(from, to), from == 0, now);
+        int to = endOfCall(regions, from);
+        send(lease, regions.subList(from, to), from == 0, true, now);
         from = to;
       } while (from < regions.size());
     });
   }
 
-  private void send(long leaseId, List<Region> regions, boolean withClosures, long firstTry) {
+  private int endOfCall(List<Region> regions, int from) {
+    int to = from;
+    for (long columns = 0;
+        to < regions.size() && to - from < SPECS_PER_CALL && columns < COLUMNS_PER_CALL;
+        to++) {
+      columns += committed.catalog().table(regions.get(to).tableId()).schema().columns().size();
+    }
+    return to;
+  }
+
+  /** By table. An owner that has confirmed a region has its schema, or the one before. */
+  private Map<Long, TableRevision> revisionsFor(List<Region> regions) {
+    Map<Long, TableRevision> revisions = new TreeMap<>();
+    regions.forEach(region -> revisions.computeIfAbsent(region.tableId(), this::revisionOf));
+    regions.stream()
+        .filter(region -> region.tenure().confirmedAt() == 0)
+        .forEach(region -> revisions.remove(region.tableId()));
+    return revisions;
+  }
+
+  private TableRevision revisionOf(long tableId) {
+    Table table = committed.catalog().table(tableId);
+    TableRevision last = committed.catalog().lastRevision(tableId);
+    // A change is marked only after the one before it has been published.
+    return last == null || table.mark() != RegionSpec.Mark.NONE
+        ? TableRevision.none(table.schema())
+        : last;
+  }
+
+  private void send(
+      long leaseId, List<Region> regions, boolean withClosures, boolean abridge, long firstTry) {
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();
     List<StorageRequest.Closure> closures =
@@ -100,8 +134,21 @@ final class Reconciler {
     if (!closures.isEmpty()) {
       sentAt.put(leaseId, index);
     }
-    List<RegionSpec> specs = regions.stream().map(committed::spec).toList();
-    var orders = new StorageRequest.ApplyRegions(leaseId, specs, closures, lease.segments());
+    Map<Long, TableRevision> revisions =
+        abridge && committed.version() >= 3 ? revisionsFor(regions) : Map.of();
+    List<RegionSpec> specs = new ArrayList<>(regions.size());
+    for (Region region : regions) {
+      TableRevision revision = revisions.get(region.tableId());
+      RegionSpec spec = committed.spec(region);
+      specs.add(revision == null ? spec : spec.with(revision.outline()));
+    }
+    var orders =
+        new StorageRequest.ApplyRegions(
+            leaseId,
+            specs,
+            closures,
+            lease.segments(),
+            revisions.isEmpty() ? null : List.copyOf(revisions.values()));
     term.call(
         lease.node().address(),
         orders,
@@ -170,7 +217,8 @@ final class Reconciler {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
-    send(lease.id(), open, closuresOpen, since);
+    // An owner that answers and does not confirm may lack what a revision builds on.
+    send(lease.id(), open, closuresOpen, !answered, since);
   }
 
   /** A node that is not heard is the watchdog's business, and one that is behind gets time. */

@@ -13,6 +13,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import io.tallow.wire.Segment;
+import io.tallow.wire.TableRevision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,18 +96,26 @@ final class StorageRequests {
     return workspace.answer(() -> {
       List<Long> unchanged = new ArrayList<>();
       List<TableSchema> changed = new ArrayList<>();
+      List<TableRevision> revised = new ArrayList<>();
       for (CoordinatorRequest.TableVersion asked : known) {
         Table table = catalog.findTable(asked.tableId());
         if (table == null || table.dropped() != null) {
           continue;
         }
+        TableRevision last =
+            workspace.committed().cluster().version() >= 3
+                ? catalog.lastRevision(table.id())
+                : null;
         if (table.schema().version() == asked.version()) {
           unchanged.add(asked.tableId());
+        } else if (last != null && last.baseVersion() == asked.version()) {
+          revised.add(last);
         } else {
           changed.add(table.schema());
         }
       }
-      return new CoordinatorRequest.Versions(unchanged, changed);
+      return new CoordinatorRequest.Versions(
+          unchanged, changed, revised.isEmpty() ? null : revised);
     });
   }
 }

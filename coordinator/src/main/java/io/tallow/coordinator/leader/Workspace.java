@@ -11,6 +11,7 @@ import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
+import io.tallow.model.TableSchema;
 import io.tallow.procedure.Event;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Host;
@@ -18,6 +19,7 @@ import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
+import io.tallow.wire.TableRevision;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,7 +160,8 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   @Override
-  public void change(Change change) {
+  public void change(Change wanted) {
+    Change change = abridged(wanted);
     try {
       version.check(change);
       state.apply(change, observer);
@@ -168,6 +171,14 @@ public final class Workspace implements Host<Task, Change> {
       throw bug;
     }
     writer.add(change);
+  }
+
+  private Change abridged(Change change) {
+    if (change instanceof Change.TableAltered(TableSchema next) && state.version() >= 3) {
+      return new Change.TableRevised(
+          TableRevision.between(state.catalog().table(next.id()).schema(), next));
+    }
+    return change;
   }
 
   @Override

@@ -13,19 +13,18 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /** Remembers what changed when, so that a gateway is sent only what it has not seen. */
 public final class CatalogHistory {
   /** A gateway that is further behind than this many changed entries gets the whole catalog. */
   private static final int CAPACITY = 200_000;
 
-  /** A table's version, with the one before it if that was published in this process's time. */
-  private record Publication(long index, TableSchema schema, @Nullable Publication earlier) {}
-
   private final ClusterState state;
-  private final Map<Long, Publication> publications = new HashMap<>();
   private final SequencedMap<Long, Long> lastChangeById = new LinkedHashMap<>();
+
+  /** For tables. A gateway that has seen this has the version before the last. */
+  private final Map<Long, Long> changeBeforeLastById = new HashMap<>();
+
   private long knownSince;
   private long latest;
 
@@ -64,30 +63,21 @@ public final class CatalogHistory {
 
   void changed(long id) {
     latest = state.index();
-    lastChangeById.putLast(id, latest);
-    notePublication(id);
+    Long before = lastChangeById.putLast(id, latest);
+    if (before != null && state.catalog().findTable(id) != null) {
+      changeBeforeLastById.put(id, before);
+    } else {
+      changeBeforeLastById.remove(id);
+    }
     if (lastChangeById.size() > CAPACITY) {
       knownSince = lastChangeById.pollFirstEntry().getValue();
     }
   }
 
-  private void notePublication(long id) {
-    Table table = state.catalog().findTable(id);
-    Publication last = publications.remove(id);
-    if (table != null) {
-      Publication earlier =
-          last == null || last.schema().version() == table.schema().version()
-              ? null
-              : new Publication(last.index(), last.schema(), null);
-      publications.put(id, new Publication(latest, table.schema(), earlier));
-    }
-  }
-
   private void addTable(CatalogDelta delta, TableSchema schema, long since) {
-    Publication last = publications.get(schema.id());
-    Publication earlier = last == null ? null : last.earlier();
-    if (earlier != null && earlier.index() <= since) {
-      delta.revisions().add(TableRevision.between(earlier.schema(), schema));
+    TableRevision revision = state.catalog().lastRevision(schema.id());
+    if (revision != null && changeBeforeLastById.getOrDefault(schema.id(), 0L) <= since) {
+      delta.revisions().add(revision);
     } else {
       delta.tables().add(schema);
     }

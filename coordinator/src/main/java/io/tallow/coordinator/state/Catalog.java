@@ -4,6 +4,7 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Charges;
+import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,6 +31,7 @@ public final class Catalog {
   private final IdIndex<Long> droppedByDatabase = new IdIndex<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
 
+  private final Map<Long, TableRevision> lastRevisions = new HashMap<>();
   private final Charges<Long> charges;
 
   Catalog(Charges<Long> charges) {
@@ -93,6 +95,11 @@ public final class Catalog {
     return Objects.requireNonNull(tables.get(id), "no such table");
   }
 
+  /** What led to a table's present version, if that was in this process's time. */
+  public @Nullable TableRevision lastRevision(long tableId) {
+    return lastRevisions.get(tableId);
+  }
+
   public Collection<Token> tokens() {
     return Collections.unmodifiableCollection(tokens.values());
   }
@@ -113,6 +120,9 @@ public final class Catalog {
     if (old == null || !old.schema().equals(table.schema())) {
       long before = old == null ? 0 : CatalogBytes.of(old.schema());
       charges.add(table.schema().databaseId(), CatalogBytes.of(table.schema()) - before);
+    }
+    if (old != null && old.schema().version() != table.schema().version()) {
+      lastRevisions.put(table.id(), TableRevision.between(old.schema(), table.schema()));
     }
     if (table.dropped() != null) {
       droppedByDatabase.add(table.schema().databaseId(), table.id());
@@ -138,6 +148,7 @@ public final class Catalog {
 
   void remove(Table table) {
     tables.remove(table.id());
+    lastRevisions.remove(table.id());
     charges.add(table.schema().databaseId(), -CatalogBytes.of(table.schema()));
     if (table.dropped() != null) {
       droppedByDatabase.remove(table.schema().databaseId(), table.id());

@@ -12,6 +12,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,10 @@ public sealed interface Change {
 
   /** Commits a table's next version, and removes its mark. */
   record TableAltered(TableSchema schema) implements Change {}
+
+  /** The same, as a difference. */
+  @Since(3)
+  record TableRevised(TableRevision revision) implements Change {}
 
   record TableTruncated(long id) implements Change {}
 

@@ -6,6 +6,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
+import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,10 +74,9 @@ final class Transition {
         announce(c.id());
       }
       case Change.TableMarked c -> alter(catalog.table(c.id()).schema(), c.mark());
-      case Change.TableAltered c -> {
-        alter(c.schema(), RegionSpec.Mark.NONE);
-        announce(c.schema().id());
-      }
+      case Change.TableAltered c -> commit(c.schema());
+      case Change.TableRevised(TableRevision revision) ->
+          commit(revision.applyTo(catalog.table(revision.outline().id()).schema()));
       case Change.TableTruncated c -> {
         Table table = catalog.table(c.id());
         catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1, null));
@@ -215,6 +215,11 @@ final class Transition {
                   .filter(s -> s.equals(last) || s.endEntry() > Math.max(first, s.firstEntry()))
                   .toList()));
     }
+  }
+
+  private void commit(TableSchema next) {
+    alter(next, RegionSpec.Mark.NONE);
+    announce(next.id());
   }
 
   private void alter(TableSchema schema, RegionSpec.Mark mark) {

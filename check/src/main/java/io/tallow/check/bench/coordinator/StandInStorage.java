@@ -2,6 +2,7 @@ package io.tallow.check.bench.coordinator;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
@@ -34,7 +35,7 @@ final class StandInStorage extends StandIn {
 
   /** What a stand-in remembers of a region. */
   private record Held(
-      long epoch, long index, long version, long placement, @Nullable ObjectName manifest) {}
+      long epoch, long index, TableSchema schema, long placement, @Nullable ObjectName manifest) {}
 
   private final Map<Long, Held> regions = new HashMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
@@ -96,13 +97,17 @@ final class StandInStorage extends StandIn {
       }
     }
     List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
-    for (RegionSpec spec : orders.specs()) {
+    for (RegionSpec spec : orders.wholeSpecs(this::schemaOf)) {
       if (isNews(spec.regionId(), spec.index())) {
         long version = spec.schema().version();
         regions.put(
             spec.regionId(),
             new Held(
-                spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
+                spec.epoch(),
+                spec.index(),
+                spec.schema(),
+                spec.placement().version(),
+                spec.manifest()));
         noteMark(spec);
         events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
         StorageRequest.RegionState state =
@@ -115,6 +120,11 @@ final class StandInStorage extends StandIn {
       }
     }
     return new StorageRequest.Applied(statuses);
+  }
+
+  private @Nullable TableSchema schemaOf(long regionId) {
+    Held held = regions.get(regionId);
+    return held == null ? null : held.schema();
   }
 
   private void noteMark(RegionSpec spec) {
@@ -156,7 +166,7 @@ final class StandInStorage extends StandIn {
 
   private void flush(long id, Held held) {
     ObjectName manifest = new ObjectName(held.epoch(), entries);
-    Held flushed = new Held(held.epoch(), held.index(), held.version(), held.placement(), manifest);
+    Held flushed = new Held(held.epoch(), held.index(), held.schema(), held.placement(), manifest);
     ask(new CoordinatorRequest.CommitManifest(
             lease, id, held.epoch(), held.placement(), held.manifest(), manifest, entries))
         .thenAccept(committed -> {

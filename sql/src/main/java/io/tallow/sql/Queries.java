@@ -3,6 +3,7 @@ package io.tallow.sql;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.ColumnUse;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanStatistics;
@@ -24,6 +25,7 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
 import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.run.Execution;
+import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Plans a query, and then runs, explains or describes it. */
 final class Queries {
@@ -40,7 +43,12 @@ final class Queries {
   static final List<ResultColumn> PLAN_COLUMNS =
       List.of(new ResultColumn(PLAN_COLUMN, ValueType.TEXT));
 
-  private record Planned(Context context, Tables tables, Plan plan, List<ResultColumn> columns) {}
+  private record Planned(
+      Context context,
+      Tables tables,
+      Plan plan,
+      List<ResultColumn> columns,
+      @Nullable ColumnUse use) {}
 
   private final SqlLimits limits;
 
@@ -52,8 +60,25 @@ final class Queries {
   interface Binding {
     Relation bind(Context context, Tables tables, ColumnIds ids);
 
+    /** Null if any change to a table may affect the statement. */
+    default @Nullable ColumnUse use() {
+      return null;
+    }
+
     static Binding of(Query query) {
-      return (context, tables, ids) -> QueryBinder.bind(context, tables, ids, query);
+      return new OfQuery(query);
+    }
+  }
+
+  private record OfQuery(Query query) implements Binding {
+    @Override
+    public Relation bind(Context context, Tables tables, ColumnIds ids) {
+      return QueryBinder.bind(context, tables, ids, query);
+    }
+
+    @Override
+    public @Nullable ColumnUse use() {
+      return NamesUsed.in(query);
     }
   }
 
@@ -176,7 +201,11 @@ final class Queries {
 
   private Execution start(Planned planned) {
     return new Execution(
-        planned.context().session(), limits, planned.plan(), planned.tables().named());
+        planned.context().session(),
+        limits,
+        planned.plan(),
+        planned.tables().named(),
+        planned.use());
   }
 
   private <T> CompletableFuture<T> withPlan(
@@ -188,7 +217,9 @@ final class Queries {
           ColumnIds ids = new ColumnIds();
           Relation result = binding.bind(context, tables, ids);
           Plan plan = new Staging(limits, ids).start(result.projection());
-          return () -> use.apply(new Planned(context, tables, plan, result.resultColumns()));
+          ColumnUse columns = tables.areAllStored() ? binding.use() : null;
+          return () ->
+              use.apply(new Planned(context, tables, plan, result.resultColumns(), columns));
         });
   }
 }

@@ -141,7 +141,7 @@ final class Scans {
       for (Region region : targets) {
         all =
             all.thenCombine(
-                versions.forScan(region, version(), request.vouched()),
+                versions.forScan(region, version(), request.use(), request.vouched()),
                 (one, other) -> one == Outcome.DONE ? other : one);
       }
       return all;
@@ -154,7 +154,7 @@ final class Scans {
     CompletableFuture<Scanned> read(
         Region first, List<RegionStore.Snapshot> snapshots, long pinnedAt) {
       // Rows expire by the version that was checked, at the time when they were pinned.
-      if (first.schema().version() > version()) {
+      if (!first.suits(version(), request.use())) {
         return refusal(Outcome.STALE_SCHEMA);
       }
       ScanPlan plan = request.plan().notBefore(first.schema().oldestLiveTime(pinnedAt));

@@ -3,6 +3,8 @@ package io.tallow.storage;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.ColumnUse;
+import io.tallow.model.FieldChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.TableVersion;
@@ -17,7 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether the schema version that a request was planned against is current (S5, S6). */
 final class VersionCheck {
@@ -37,31 +40,36 @@ final class VersionCheck {
     this.coordinator = coordinator;
   }
 
-  CompletableFuture<Outcome> forWrite(Region region, long version) {
+  CompletableFuture<Outcome> forWrite(Region region, long version, @Nullable ColumnUse use) {
     return check(
         region,
         version,
-        region.spec().mark() == Mark.FULL,
-        schema -> version >= schema.additiveSince());
+        region.spec().mark() == Mark.FULL && !FieldChange.spares(region.spec().pending(), use),
+        () -> version >= region.schema().additiveSince() || region.suits(version, use));
   }
 
   /**
    * A region that knows no later version holds no row of one, so it may finish a scan that is
    * vouched for even if its change has just committed. But that change may have raised a TTL.
    */
-  CompletableFuture<Outcome> forScan(Region region, long version, boolean vouched) {
+  CompletableFuture<Outcome> forScan(
+      Region region, long version, @Nullable ColumnUse use, boolean vouched) {
     boolean mustAsk =
         switch (region.spec().mark()) {
           case NONE -> false;
           case ADDITIVE -> !vouched;
           case FULL -> !vouched || region.schema().ttlNanos() != 0;
         };
-    return check(region, version, mustAsk, schema -> version >= schema.version());
+    return check(
+        region,
+        version,
+        mustAsk && !FieldChange.spares(region.spec().pending(), use),
+        () -> region.suits(version, use));
   }
 
   private CompletableFuture<Outcome> check(
-      Region region, long version, boolean marked, Predicate<TableSchema> suits) {
-    if (!suits.test(region.schema())) {
+      Region region, long version, boolean marked, BooleanSupplier suits) {
+    if (!suits.getAsBoolean()) {
       return STALE;
     }
     if (!marked && version <= region.schema().version()) {
@@ -78,7 +86,7 @@ final class VersionCheck {
             return Outcome.STALE_SCHEMA;
           }
           region.learn(current);
-          return suits.test(current) ? Outcome.DONE : Outcome.STALE_SCHEMA;
+          return suits.getAsBoolean() ? Outcome.DONE : Outcome.STALE_SCHEMA;
         });
   }
 

@@ -123,7 +123,7 @@ final class Writes {
   private CompletableFuture<Written> store(
       Job job, Write request, List<StorageRequest.Target> targets) {
     Outcome[] outcomes = new Outcome[targets.size()];
-    return checkVersions(targets, outcomes)
+    return checkVersions(request.batches(), targets, outcomes)
         .thenCompose(_ ->
             isUnwanted(job, request)
                 ? completedFuture(refusal(request, Outcome.NOT_SERVING))
@@ -131,7 +131,7 @@ final class Writes {
   }
 
   private CompletableFuture<?> checkVersions(
-      List<StorageRequest.Target> targets, Outcome[] outcomes) {
+      List<Batch> batches, List<StorageRequest.Target> targets, Outcome[] outcomes) {
     CompletableFuture<?>[] checks = new CompletableFuture<?>[outcomes.length];
     for (int i = 0; i < outcomes.length; i++) {
       int position = i;
@@ -139,7 +139,7 @@ final class Writes {
       CompletableFuture<Outcome> check =
           region == null
               ? CompletableFuture.completedFuture(Outcome.NOT_SERVING)
-              : versions.forWrite(region, targets.get(i).version());
+              : versions.forWrite(region, targets.get(i).version(), batches.get(i).use());
       checks[i] = check.thenAccept(outcome -> outcomes[position] = outcome);
     }
     return CompletableFuture.allOf(checks);

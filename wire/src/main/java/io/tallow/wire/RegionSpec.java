@@ -1,8 +1,10 @@
 package io.tallow.wire;
 
+import io.tallow.model.FieldChange;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replay what earlier owners logged after that manifest, oldest first. It and the manifest
  *     are read only while the region opens.
  * @param heir the node that the owner keeps ready to take the region over
+ * @param pending all that the marked change does, if it only concerns fields
  */
 public record RegionSpec(
     long regionId,
@@ -26,11 +29,29 @@ public record RegionSpec(
     Placement placement,
     @Nullable ObjectName manifest,
     List<LogSpan> replay,
-    @Nullable Address heir) {
+    @Nullable Address heir,
+    @Since(value = 3, hint = true) @Nullable FieldChange pending) {
+
+  public RegionSpec(
+      long regionId,
+      long epoch,
+      long index,
+      Goal goal,
+      KeyRange range,
+      TableSchema schema,
+      Mark mark,
+      Placement placement,
+      @Nullable ObjectName manifest,
+      List<LogSpan> replay,
+      @Nullable Address heir) {
+    this(
+        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null);
+  }
 
   public RegionSpec with(TableSchema table) {
     return new RegionSpec(
-        regionId, epoch, index, goal, range, table, mark, placement, manifest, replay, heir);
+        regionId, epoch, index, goal, range, table, mark, placement, manifest, replay, heir,
+        pending);
   }
 
   /** What the node should do with the region. */

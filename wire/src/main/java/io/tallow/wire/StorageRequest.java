@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -134,7 +135,12 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
   }
 
-  record Batch(Target target, byte[] rows) {}
+  /** {@code use} is that of all the request's lines for this table, in any region. */
+  record Batch(Target target, byte[] rows, @Since(value = 3, hint = true) @Nullable ColumnUse use) {
+    public Batch(Target target, byte[] rows) {
+      this(target, rows, null);
+    }
+  }
 
   /**
    * One outcome for each batch, in order.
@@ -152,9 +158,19 @@ public sealed interface StorageRequest<R> extends Request<R> {
    *
    * @param vouched another region has answered this scan, so its version was current after it began
    *     (S6)
+   * @param use that of the whole statement, or null if any change may affect it
    */
-  record Scan(List<Target> targets, ScanPlan plan, Caller caller, boolean vouched)
+  record Scan(
+      List<Target> targets,
+      ScanPlan plan,
+      Caller caller,
+      boolean vouched,
+      @Since(value = 3, hint = true) @Nullable ColumnUse use)
       implements StorageRequest<Scanned> {
+    public Scan(List<Target> targets, ScanPlan plan, Caller caller, boolean vouched) {
+      this(targets, plan, caller, vouched, null);
+    }
+
     @Override
     public boolean cancellable() {
       return true;

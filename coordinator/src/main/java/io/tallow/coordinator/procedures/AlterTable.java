@@ -5,6 +5,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
+import io.tallow.model.FieldChange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
@@ -118,6 +119,8 @@ sealed interface AlterTable extends Task {
     new Views(context.catalog(), old.databaseId()).check(old, altered, actions);
     boolean additive = altered.additiveSince() == old.additiveSince();
     RegionSpec.Mark mark = additive ? RegionSpec.Mark.ADDITIVE : RegionSpec.Mark.FULL;
-    return context.next(new AwaitMarks(old.id(), actions), new Change.TableMarked(old.id(), mark));
+    return context.next(
+        new AwaitMarks(old.id(), actions),
+        new Change.TableMarked(old.id(), mark, FieldChange.between(old, altered)));
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.Database;
+import io.tallow.model.FieldChange;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.StatementTry;
@@ -76,7 +77,13 @@ public sealed interface Change {
 
   record TableShown(long id) implements Change {}
 
-  record TableMarked(long id, RegionSpec.Mark mark) implements Change {}
+  record TableMarked(
+      long id, RegionSpec.Mark mark, @Since(value = 3, hint = true) @Nullable FieldChange pending)
+      implements Change {
+    public TableMarked(long id, RegionSpec.Mark mark) {
+      this(id, mark, null);
+    }
+  }
 
   /** Commits a table's next version, and removes its mark. */
   record TableAltered(TableSchema schema) implements Change {}

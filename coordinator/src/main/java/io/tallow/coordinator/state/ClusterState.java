@@ -275,7 +275,8 @@ public final class ClusterState {
         placement(region),
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
-        heir == null ? null : heir.node().address());
+        heir == null ? null : heir.node().address(),
+        table.pending());
   }
 
   public Route route(Region region) {

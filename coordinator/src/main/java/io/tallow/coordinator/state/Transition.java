@@ -1,6 +1,7 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.Database;
+import io.tallow.model.FieldChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
@@ -70,10 +71,10 @@ final class Transition {
       }
       case Change.TableShown c -> {
         Table table = catalog.table(c.id());
-        catalog.put(table.with(table.schema(), RegionSpec.Mark.NONE));
+        catalog.put(table.with(table.schema(), RegionSpec.Mark.NONE, null));
         announce(c.id());
       }
-      case Change.TableMarked c -> alter(catalog.table(c.id()).schema(), c.mark());
+      case Change.TableMarked c -> alter(catalog.table(c.id()).schema(), c.mark(), c.pending());
       case Change.TableAltered c -> commit(c.schema());
       case Change.TableRevised(TableRevision revision) ->
           commit(revision.applyTo(catalog.table(revision.outline().id()).schema()));
@@ -218,12 +219,12 @@ final class Transition {
   }
 
   private void commit(TableSchema next) {
-    alter(next, RegionSpec.Mark.NONE);
+    alter(next, RegionSpec.Mark.NONE, null);
     announce(next.id());
   }
 
-  private void alter(TableSchema schema, RegionSpec.Mark mark) {
-    catalog.put(catalog.table(schema.id()).with(schema, mark));
+  private void alter(TableSchema schema, RegionSpec.Mark mark, @Nullable FieldChange pending) {
+    catalog.put(catalog.table(schema.id()).with(schema, mark, pending));
     regions.ofTable(schema.id()).forEach(this::reorder);
   }
 

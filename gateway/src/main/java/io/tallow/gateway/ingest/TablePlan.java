@@ -9,12 +9,14 @@ import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +41,7 @@ public final class TablePlan {
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
   private final Map<String, ColumnDefinition> wanted = new LinkedHashMap<>();
+  private final BitSet foundIds = new BitSet();
   private @Nullable TagCensus census;
   private boolean incomplete;
   private long samples;
@@ -72,6 +75,7 @@ public final class TablePlan {
     }
     Column found = table == null ? null : table.column(column);
     if (found != null) {
+      foundIds.set(ColumnUse.bitOf(found.id()));
       requireFit(column, role, type, found.role(), found.type());
     } else if (table == null && column.equals(TIME_COLUMN)) {
       requireFit(column, role, type, ColumnRole.TIME, ColumnType.TIMESTAMP);
@@ -213,12 +217,15 @@ public final class TablePlan {
 
   /** Closes the batches. */
   void drainTo(List<RegionBatch> batches) {
+    // INSERT and COPY find their columns elsewhere.
+    ColumnUse use = foundIds.isEmpty() ? null : ColumnUse.ofIds(foundIds);
     for (int region = 0; region < writers.length; region++) {
       RowBatchWriter writer = writers[region];
       if (writer != null && table != null) {
         TableSchema schema = table.schema();
         long regionId = table.routes().get(region).regionId();
-        batches.add(new RegionBatch(regionId, schema.id(), schema.version(), writer.toBytes()));
+        batches.add(
+            new RegionBatch(regionId, schema.id(), schema.version(), writer.toBytes(), use));
         samples += writer.sampleCount();
         writers[region] = null;
         hasRows = true;

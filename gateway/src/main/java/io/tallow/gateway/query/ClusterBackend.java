@@ -10,6 +10,7 @@ import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.InsertEncoder;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -125,7 +126,13 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
-    return new StatementScan(shared, statement(), table, plan).start();
+    return scan(table, plan, null);
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(
+      TableSchema table, ScanPlan plan, @Nullable ColumnUse use) {
+    return new StatementScan(shared, statement(), table, plan, use).start();
   }
 
   @Override

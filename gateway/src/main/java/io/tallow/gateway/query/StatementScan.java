@@ -8,8 +8,10 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.FieldChange;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -36,12 +38,19 @@ final class StatementScan {
   private final Backends shared;
   private final Router router;
   private final RunningStatement statement;
-  private final TableSchema table;
   private final ScanPlan plan;
+  private final @Nullable ColumnUse use;
+  private TableSchema table;
   private @Nullable Deadline retrying;
   private long values;
 
-  StatementScan(Backends shared, RunningStatement statement, TableSchema table, ScanPlan plan) {
+  StatementScan(
+      Backends shared,
+      RunningStatement statement,
+      TableSchema table,
+      ScanPlan plan,
+      @Nullable ColumnUse use) {
+    this.use = use;
     this.shared = shared;
     this.router = shared.router;
     this.statement = statement;
@@ -51,6 +60,9 @@ final class StatementScan {
 
   CompletableFuture<List<ScanResult>> start() {
     TableView view = router.mirror().table(table.id());
+    if (view != null && FieldChange.spares(FieldChange.between(table, view.schema()), use)) {
+      table = view.schema();
+    }
     if (view == null || view.schema().version() != table.version()) {
       return failedFuture(new StaleSchemaException());
     }
@@ -71,7 +83,7 @@ final class StatementScan {
                 .admission()
                 .scan(
                     regions.size(),
-                    () -> router.scan(table, regions, plan, statement.errand(this::sent)));
+                    () -> router.scan(table, regions, plan, use, statement.errand(this::sent)));
     return statement
         .resume(shared.quotas.run(database, statement, scan))
         .thenCompose(results -> {

@@ -1,4 +1,12 @@
 package io.tallow.gateway.routing;
 
+import io.tallow.model.ColumnUse;
+import org.jspecify.annotations.Nullable;
+
 /** Rows for one region, encoded against this version of its table (S5). */
-public record RegionBatch(long regionId, long tableId, long version, byte[] rows) {}
+public record RegionBatch(
+    long regionId, long tableId, long version, byte[] rows, @Nullable ColumnUse use) {
+  public RegionBatch(long regionId, long tableId, long version, byte[] rows) {
+    this(regionId, tableId, version, rows, null);
+  }
+}

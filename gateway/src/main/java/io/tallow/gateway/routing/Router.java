@@ -3,6 +3,7 @@ package io.tallow.gateway.routing;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.gateway.routing.Delivery.Part;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -146,10 +147,21 @@ public final class Router {
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
       TableSchema table, List<Route> regions, ScanPlan plan, Errand errand) {
+    return scan(table, regions, plan, null, errand);
+  }
+
+  /** The same, but changes that spare {@code use} do not count. */
+  public CompletableFuture<Optional<List<ScanResult>>> scan(
+      TableSchema table,
+      List<Route> regions,
+      ScanPlan plan,
+      @Nullable ColumnUse use,
+      Errand errand) {
     return read(
             table,
             regions,
-            (targets, vouched) -> new StorageRequest.Scan(targets, plan, errand.caller(), vouched),
+            (targets, vouched) ->
+                new StorageRequest.Scan(targets, plan, errand.caller(), vouched, use),
             Scanned::outcome,
             errand)
         .thenApply(found -> found.map(Router::resultsOf));

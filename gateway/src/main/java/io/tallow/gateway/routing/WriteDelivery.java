@@ -68,7 +68,8 @@ final class WriteDelivery extends Delivery<Delivered> {
     List<Batch> content = new ArrayList<>(call.parts.size());
     long bytes = 0;
     for (Part part : call.parts) {
-      content.add(new Batch(part.target, batches.get(part.position).rows()));
+      RegionBatch batch = batches.get(part.position);
+      content.add(new Batch(part.target, batch.rows(), batch.use()));
       bytes += content.getLast().rows().length;
     }
     CompletableFuture<Written> reply =

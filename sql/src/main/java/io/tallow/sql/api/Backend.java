@@ -1,5 +1,6 @@
 package io.tallow.sql.api;
 
+import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
@@ -57,6 +58,12 @@ public interface Backend {
    * failovers. The results are unmerged. At least one region must confirm the version.
    */
   CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan);
+
+  /** The same, but it may go on across a change that spares the statement's columns (S6). */
+  default CompletableFuture<List<ScanResult>> scan(
+      TableSchema table, ScanPlan plan, @Nullable ColumnUse use) {
+    return scan(table, plan);
+  }
 
   /**
    * Writes rows whose types fit this version. If one's time or series is refused, none is stored.

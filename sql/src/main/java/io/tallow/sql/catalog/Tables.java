@@ -214,6 +214,11 @@ public final class Tables {
     return List.copyOf(named.values());
   }
 
+  /** Whether the statement reads only stored tables, and each by itself rather than in a view. */
+  public boolean areAllStored() {
+    return viewUses == 0 && listed.isEmpty() && snapshot == null;
+  }
+
   /** Gives an answer that needs no rows, once regions have confirmed every table's version. */
   public <T> CompletableFuture<T> confirm(T answer) {
     CompletableFuture<T> confirmed = completedFuture(answer);

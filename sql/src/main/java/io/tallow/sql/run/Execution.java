@@ -2,11 +2,14 @@ package io.tallow.sql.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a plan: its limits, and the work that it has caused. */
 public final class Execution {
@@ -43,6 +47,7 @@ public final class Execution {
   private final Pages output;
   private final long cancellationsBefore;
   private final List<TableSchema> unconfirmed;
+  private final @Nullable ColumnUse use;
   private ScanStatistics statistics = ScanStatistics.NONE;
   private int regionsInReach;
   private long startNanos;
@@ -51,7 +56,13 @@ public final class Execution {
   private long valuesHeld;
 
   /** No row leaves before a region has confirmed the version of each of the tables (S5). */
-  public Execution(Session session, SqlLimits limits, Plan plan, List<TableSchema> tables) {
+  public Execution(
+      Session session,
+      SqlLimits limits,
+      Plan plan,
+      List<TableSchema> tables,
+      @Nullable ColumnUse use) {
+    this.use = use;
     this.session = session;
     this.limits = limits;
     this.cancellationsBefore = session.cancellations();
@@ -98,7 +109,7 @@ public final class Execution {
       return completedFuture(answer);
     }
     TableSchema table = unconfirmed.removeFirst();
-    return backend().scan(table, Planner.probe(table)).thenCompose(_ -> confirmed(answer));
+    return scan(table, Planner.probe(table)).thenCompose(_ -> confirmed(answer));
   }
 
   public ScanStatistics statistics() {
@@ -108,6 +119,10 @@ public final class Execution {
   /** How many regions all scans so far would have read without their filters. */
   public int regionsInReach() {
     return regionsInReach;
+  }
+
+  CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    return backend().scan(table, plan, use);
   }
 
   Backend backend() {

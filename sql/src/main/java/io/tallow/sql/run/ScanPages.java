@@ -35,7 +35,7 @@ final class ScanPages implements Pages {
   public CompletableFuture<Page> next() {
     Resume resume = unfinished.poll();
     CompletableFuture<List<ScanResult>> round =
-        execution.isConfirmed(table) ? goOn(resume) : execution.backend().scan(table, plan);
+        execution.isConfirmed(table) ? goOn(resume) : execution.scan(table, plan);
     return round
         .thenCompose(
             results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
@@ -54,7 +54,6 @@ final class ScanPages implements Pages {
    */
   private CompletableFuture<List<ScanResult>> goOn(@Nullable Resume rest) {
     return execution
-        .backend()
         .scan(table, rest == null ? plan : plan.resuming(rest))
         .exceptionallyCompose(failure -> {
           TableSchema newer =

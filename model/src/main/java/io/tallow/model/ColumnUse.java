@@ -1,0 +1,53 @@
+package io.tallow.model;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+
+/**
+ * The columns that a request's meaning rests on, so that a change to others need not stop it (S6).
+ * It may seem to hold more than it does, which only costs time. Nodes must agree on the hashes.
+ *
+ * @param names hashes of every name in a query, ascending. A column that is added could take one.
+ * @param ids a bit for each column that a write has found by its exact name
+ */
+public record ColumnUse(int[] names, long[] ids) {
+  private static final int ID_BITS = 4096;
+
+  public static ColumnUse ofNames(Collection<String> names) {
+    int[] hashes = new int[names.size()];
+    int count = 0;
+    for (String name : names) {
+      hashes[count++] = hashOf(name);
+    }
+    Arrays.sort(hashes);
+    return new ColumnUse(hashes, new long[0]);
+  }
+
+  /** The bits are those that {@link #bitOf} gives. */
+  public static ColumnUse ofIds(BitSet bits) {
+    return new ColumnUse(new int[0], bits.toLongArray());
+  }
+
+  public static int bitOf(int columnId) {
+    return columnId % ID_BITS;
+  }
+
+  /** The same for names that differ only in case. */
+  static int hashOf(String name) {
+    int hash = 0;
+    for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
+      hash = 31 * hash + Character.toLowerCase(Character.toUpperCase(name.codePointAt(at)));
+    }
+    return hash;
+  }
+
+  boolean hasName(int hash) {
+    return Arrays.binarySearch(names, hash) >= 0;
+  }
+
+  boolean hasId(int columnId) {
+    int bit = bitOf(columnId);
+    return bit / Long.SIZE < ids.length && (ids[bit / Long.SIZE] & (1L << bit)) != 0;
+  }
+}

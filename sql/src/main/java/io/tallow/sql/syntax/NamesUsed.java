@@ -1,0 +1,77 @@
+package io.tallow.sql.syntax;
+
+import io.tallow.model.ColumnUse;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds every name in a query, whatever it names. It walks records by their components, so that no
+ * new kind of syntax can hide one.
+ */
+public final class NamesUsed {
+  private static final ClassValue<List<Method>> ACCESSORS =
+      new ClassValue<>() {
+        @Override
+        protected List<Method> computeValue(Class<?> type) {
+          return Stream.of(type.getRecordComponents())
+              .filter(part -> !part.getType().isPrimitive() && part.getType() != String.class)
+              .map(RecordComponent::getAccessor)
+              .toList();
+        }
+      };
+
+  private NamesUsed() {}
+
+  /** Returns null if the query also takes columns without naming them. */
+  public static @Nullable ColumnUse in(Query query) {
+    Set<String> names = new HashSet<>();
+    Deque<Object> left = new ArrayDeque<>(List.of(query));
+    while (!left.isEmpty()) {
+      Object part = left.pop();
+      if (takesUnnamedColumns(part)) {
+        return null;
+      }
+      switch (part) {
+        case Name name -> names.add(name.text());
+        case Collection<?> parts -> left.addAll(parts);
+        case Map<?, ?> parts -> left.addAll(parts.values());
+        case Record parts -> addComponents(parts, left);
+        default -> {}
+      }
+    }
+    return ColumnUse.ofNames(names);
+  }
+
+  /** A bare star elsewhere is that of count(*), or an error. */
+  private static boolean takesUnnamedColumns(Object part) {
+    return switch (part) {
+      case Body.Item item -> item.value() instanceof Syntax.Star;
+      case Syntax.Star star -> star.table() != null;
+      case From.Join join -> join.natural();
+      case From.Aliased aliased -> !aliased.columns().isEmpty();
+      default -> false;
+    };
+  }
+
+  private static void addComponents(Record parts, Deque<Object> left) {
+    try {
+      for (Method accessor : ACCESSORS.get(parts.getClass())) {
+        Object component = accessor.invoke(parts);
+        if (component != null) {
+          left.push(component);
+        }
+      }
+    } catch (ReflectiveOperationException hidden) {
+      throw new IllegalStateException("cannot read " + parts.getClass(), hidden);
+    }
+  }
+}

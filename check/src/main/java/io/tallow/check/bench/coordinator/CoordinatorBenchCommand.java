@@ -113,8 +113,9 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       measureTakeover(coordinators, fleet, traffic);
       traffic.finish();
       verify(coordinators, fleet, traffic);
+    } finally {
+      say("%s", figures);
     }
-    say("%s", figures);
     return 0;
   }
 

@@ -64,6 +64,7 @@ class ExactMeaningTest extends InDatabase {
           ON s.farm = t.farm AND t.time BETWEEN s.time AND s.time + INTERVAL '1 day' | [[100.0], [40.0]]
           ON s.farm = t.farm AND s.time < t.time + INTERVAL '1 day' AND s.time >= t.time | [[40.0], [20.0]]
           USING (time, farm) | [[100.0], [40.0]]
+          ON s.farm = t.farm AND date_trunc('year', s.time) <= t.time AND s.time <= t.time | [[100.0], [40.0]]
           """)
   void anAsOfJoinTakesTheNearestRowInWhateverOrderItIsWritten(String condition, String caps)
       throws SQLException {
@@ -83,6 +84,7 @@ class ExactMeaningTest extends InDatabase {
   @ValueSource(
       strings = {
         "assets a LEFT JOIN t ON t.turbine = a.turbine",
+        "(SELECT a.turbine, time, power FROM assets a LEFT JOIN t USING (turbine) ORDER BY 1) t JOIN assets a USING (turbine)",
         "t RIGHT JOIN assets a USING (turbine) WHERE a.cap > 0",
         "t FULL JOIN assets a USING (turbine)",
         "assets a FULL JOIN t USING (turbine) JOIN assets b ON b.site = a.site",
@@ -107,6 +109,9 @@ class ExactMeaningTest extends InDatabase {
     expect(
         "SELECT upper(farm), upper(farm) FROM t GROUP BY CUBE (2, 1) ORDER BY 1, 2",
         "[[NORTH, NORTH], [NORTH, null], [null, NORTH], [null, null]]");
+    expect(
+        "SELECT 1, 1 AS y, 1 + 1 FROM t GROUP BY ROLLUP (y, 1 + 1) ORDER BY 2, 3",
+        "[[1, 1, 2], [1, 1, null], [1, null, null]]");
   }
 
   @Test
@@ -185,6 +190,7 @@ class ExactMeaningTest extends InDatabase {
       strings = {
         "TRUNCATE t; DROP TABLE t PURGE",
         "TRUNCATE t; TRUNCATE t PURGE",
+        "DROP TABLE t; DROP TABLE IF EXISTS t PURGE",
         "TRUNCATE t; ALTER TABLE t RENAME TO u; DROP TABLE u PURGE",
         "TRUNCATE t; ALTER TABLE t RENAME TO u; DROP TABLE u; PURGE TABLE u",
         "TRUNCATE t; DROP TABLE t; UNDROP TABLE t; DROP TABLE t PURGE"
@@ -205,6 +211,9 @@ class ExactMeaningTest extends InDatabase {
     expect(
         "SELECT approx_percentile(n, 0.5) OVER (ORDER BY n ROWS 2 PRECEDING) FROM generate_series(1, 5) n OFFSET 2",
         "[[2.0], [3.0], [4.0]]");
+    expect(
+        "SELECT count(p) FROM (SELECT approx_percentile(n, 0.5) OVER () AS p FROM generate_series(1, 30000) n) q",
+        "[[30000]]");
   }
 
   private String text(String query) throws SQLException {

@@ -3,6 +3,8 @@ package io.tallow.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.client.TallowClient;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
@@ -104,5 +106,21 @@ class InsertSelectTest extends InDatabase {
     refuse(
         UPSERT.formatted("3", "(k) DO UPDATE SET v = excluded.v"), "42P16", "no unique constraint");
     expect("SELECT v, note FROM t", "[[2.0, kept]]");
+  }
+
+  @Test
+  void aConversionThatFailsHalfWayIsNotSentAgain() throws IOException, SQLException {
+    run("CREATE TABLE w (time TIMESTAMP, k TEXT, power FLOAT8, PRIMARY KEY (k, time))");
+    run("INSERT INTO w SELECT to_timestamp(n), 'k', 2 FROM generate_series(1, 150000) n");
+    run("ALTER DATABASE " + database + " SET (max_samples_per_second = 10)");
+    TallowClient http = cluster.http();
+    assertThatThrownBy(
+            () -> http.execute(database, "INSERT INTO w SELECT time, k, power * 1000 FROM w"))
+        .hasMessageContainingAll("rows were stored", "not sent again");
+    expect("SELECT min(power), max(power) FROM w", "[[2.0, 2000.0]]");
+    assertThat(
+            http.sql(database, "INSERT INTO w VALUES ('2026-01-01', 'k', 1)")
+                .header("Tallow-Repeat"))
+        .hasValue("safe");
   }
 }

@@ -20,7 +20,10 @@ sealed interface DropTable extends Task {
           SchemaChanges.find(
               context.catalog(), request.database(), request.table(), request.ifExists());
       if (table == null) {
-        return context.done();
+        long databaseId = context.catalog().database(request.database()).id();
+        return request.purge()
+            ? context.done(new DroppedTables(context, databaseId).purge(request.table()))
+            : context.done();
       }
       if (!request.cascade()) {
         Views views = new Views(context.catalog(), table.schema().databaseId());

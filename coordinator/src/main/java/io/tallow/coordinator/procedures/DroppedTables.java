@@ -37,6 +37,11 @@ record DroppedTables(Context context, long databaseId) {
         .toList();
   }
 
+  /** Frees all that is kept under a name. */
+  List<Change> purge(String name) {
+    return under(name).stream().<Change>map(kept -> new Change.TableRemoved(kept.id())).toList();
+  }
+
   /** Refuses a change that would keep one table too many. */
   void requireRoom(boolean purge) {
     if (keeps(purge)) {

@@ -1,7 +1,6 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.SchemaChange;
 import io.tallow.procedure.Outcome;
 import java.util.List;
@@ -18,13 +17,12 @@ record PurgeTable(SchemaChange.PurgeTable request) implements Task.First {
 
   @Override
   public Outcome<Task, Change> run(Context context) {
-    List<Table> kept =
+    List<Change> removals =
         new DroppedTables(context, context.catalog().database(request.database()).id())
-            .under(request.table());
-    if (kept.isEmpty()) {
+            .purge(request.table());
+    if (removals.isEmpty()) {
       throw DroppedTables.none(request.table());
     }
-    return context.done(
-        kept.stream().<Change>map(table -> new Change.TableRemoved(table.id())).toList());
+    return context.done(removals);
   }
 }

@@ -137,11 +137,6 @@ abstract sealed class Accumulator
     return 0;
   }
 
-  /** A state that is right for one group, without copying the others. */
-  ScanResult.State stateOf(int group) {
-    return new ScanResult.State(cells, texts);
-  }
-
   ScanResult.State state(int groupCount) {
     return new ScanResult.State(
         cells.length == groupCount * width ? cells : Arrays.copyOf(cells, groupCount * width),

@@ -75,6 +75,6 @@ public final class FrameAggregator {
 
   private void merge(Accumulator source, int from, Accumulator target, int to) {
     targets[from] = to;
-    target.mergeAll(targets, source.stateOf(from), from, from + 1);
+    target.mergeAll(targets, new ScanResult.State(source.cells, source.texts), from, from + 1);
   }
 }

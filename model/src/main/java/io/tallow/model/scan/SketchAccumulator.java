@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class SketchAccumulator extends Accumulator {
   private @Nullable QuantileSketch[] sketches = {};
   private long heapBytes;
-  private int lastPacked;
 
   SketchAccumulator(Aggregate aggregate) {
     super(aggregate, 1, true);
@@ -55,24 +54,12 @@ final class SketchAccumulator extends Accumulator {
   }
 
   @Override
-  ScanResult.State stateOf(int group) {
-    texts[lastPacked] = null;
-    lastPacked = group;
-    pack(group);
-    return super.stateOf(group);
-  }
-
-  @Override
   ScanResult.State state(int groupCount) {
     for (int group = 0; group < sketches.length; group++) {
-      pack(group);
+      QuantileSketch sketch = sketches[group];
+      texts[group] = sketch == null ? null : sketch.pack();
     }
     return super.state(groupCount);
-  }
-
-  private void pack(int group) {
-    QuantileSketch sketch = group < sketches.length ? sketches[group] : null;
-    texts[group] = sketch == null ? null : sketch.pack();
   }
 
   @Override

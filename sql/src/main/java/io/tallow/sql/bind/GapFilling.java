@@ -96,6 +96,8 @@ final class GapFilling {
           Nodes.compute(
               within(compute.input(), Expressions.replace(time, compute.values())),
               compute.values());
+      case Node.Top top when top.offset() == 0 && top.count() == Node.NO_LIMIT ->
+          Nodes.mapInputs(top, input -> within(input, time));
       case Node.Let let ->
           new Node.Let(let.slot(), let.definition(), let.recursion(), within(let.body(), time));
       case Node.Join join when hasTime.test(join.left()) ->

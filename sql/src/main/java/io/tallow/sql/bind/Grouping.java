@@ -158,7 +158,7 @@ final class Grouping {
 
   /** Rewrites an expression over the input as one over the groups. */
   Expression over(Expression expression) {
-    // Constants are keys too, but only grouping sets can make one differ from itself.
+    // A constant that a grouping set can turn to null has been spelled differently.
     Column key = expression instanceof Constant ? null : keys.get(expression);
     if (key != null) {
       return key;
@@ -172,12 +172,6 @@ final class Grouping {
               + " must appear in the GROUP BY clause or be used in an aggregate function");
     }
     return replacements.getOrDefault(column, column);
-  }
-
-  /** Like {@link #over}, for a whole output, which may be a constant that is also a key. */
-  Expression output(Expression expression) {
-    Column key = sets.size() > 1 ? keys.get(expression) : null;
-    return key == null ? over(expression) : key;
   }
 
   private String nameOf(Column column) {

@@ -33,7 +33,15 @@ final class NearestBound {
       throw Errors.syntax(
           "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
     }
-    Comparison first = bounds.getFirst();
+    // A bound on a rounded time would leave ties, which one on the time itself does not.
+    Comparison first =
+        bounds.stream()
+            .filter(each ->
+                each.left() instanceof Column
+                    && each.isBelow() == bounds.getFirst().isBelow()
+                    && limited(each).equals(limited(bounds.getFirst())))
+            .findFirst()
+            .orElse(bounds.getFirst());
     Comparison opposite =
         bounds.stream()
             .filter(

@@ -107,7 +107,7 @@ final class SelectBinder {
       }
     }
     node = grouping.plan(prepared(node, early), Nodes.conditionsOf(node), clause.subqueries());
-    over = grouping::output;
+    over = grouping::over;
     node = grouping.filled(prepared(node, grouping.filledValues()));
     if (having != null) {
       node =

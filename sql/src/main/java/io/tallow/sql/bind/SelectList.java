@@ -12,8 +12,10 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,6 +29,7 @@ final class SelectList {
   private final Binder binder;
   private final Scope scope;
   private final List<Relation.Named> columns = new ArrayList<>();
+  private final Map<Syntax, Integer> outputsOfKeys = new HashMap<>();
 
   SelectList(Binder binder, Scope scope, List<Body.Item> items) {
     this.binder = binder;
@@ -78,23 +81,24 @@ final class SelectList {
 
   /**
    * A grouping set turns one key to null, even if another output has the same expression. So where
-   * the keys are several such outputs, each gets its own spelling of it.
+   * the keys are several such outputs, or a constant, each gets its own spelling of it.
    */
   void keepApart(List<List<Syntax>> sets) {
     if (sets.size() < 2) {
       return;
     }
     List<Expression> values = values();
-    Set<Integer> keys = new TreeSet<>();
+
     for (Syntax key : sets.stream().flatMap(List::stream).distinct().toList()) {
       int named = outputInGroupBy(key);
-      keys.add(named >= 0 ? named : values.indexOf(binder.bind(key)));
+      outputsOfKeys.put(key, named >= 0 ? named : values.indexOf(binder.bind(key)));
     }
+    Set<Integer> keys = new TreeSet<>(outputsOfKeys.values());
     keys.remove(-1);
     Set<Expression> taken = new HashSet<>();
     for (int position : keys) {
       Expression value = values.get(position);
-      while (!taken.add(value)) {
+      while (value instanceof Constant || !taken.add(value)) {
         value = Expressions.orElse(value, Constant.nullOf(value.type()));
         binder.context().charge(value, 0);
       }
@@ -103,7 +107,8 @@ final class SelectList {
   }
 
   Expression groupKey(Syntax syntax) {
-    return valueOf(syntax, outputInGroupBy(syntax));
+    Integer output = outputsOfKeys.get(syntax);
+    return valueOf(syntax, output == null ? outputInGroupBy(syntax) : output);
   }
 
   /** In GROUP BY a bare name is an input column if there is one, and else an output. */

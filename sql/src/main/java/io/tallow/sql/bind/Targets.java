@@ -176,7 +176,9 @@ public final class Targets {
     Set<Column> updated = new HashSet<>();
     for (Into.Update update : conflict.updates()) {
       Column column = named(update.column());
-      updated.add(column);
+      if (!updated.add(column)) {
+        throw Errors.syntax("multiple assignments to same column " + update.column());
+      }
       if (!update.unlessNull() && column.role() == ColumnRole.FIELD) {
         replaced.add(column);
       }

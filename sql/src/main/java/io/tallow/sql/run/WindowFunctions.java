@@ -189,7 +189,8 @@ final class WindowFunctions {
 
   private Vector aggregate(Reduction reduction, List<Partitions.Stretch> frame) {
     List<Aggregate> mergeable = Reduction.mergeable(List.of(reduction));
-    if (mergeable == null) {
+    // Sketches are too large to keep one for each row.
+    if (mergeable == null || mergeable.getFirst().function() == Aggregate.Function.SKETCH) {
       return frameByFrame(reduction, frame);
     }
     FrameAggregator aggregator = new FrameAggregator(mergeable.getFirst(), rows);

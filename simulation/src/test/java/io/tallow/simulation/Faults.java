@@ -19,7 +19,7 @@ final class Faults {
   private final SimulatedCluster cluster;
   private final IdealConsensus consensus;
   private final Consumer<String> trace;
-  private final Machine forgetful;
+  final Machine forgetful;
   private SimulatedVolume oldDisk = new SimulatedVolume();
   private int commitsUntilCrash = -1;
   private boolean active = true;

@@ -56,6 +56,9 @@ final class SimulatedCluster {
   /** What storage nodes that start from now on can hold. */
   int mostRegions = 10_000;
 
+  /** Gives the hosts their racks, for nodes that start from now on. */
+  UnaryOperator<String> rackOfHost = _ -> null;
+
   private BiPredicate<Machine, Request<?>> droppedCalls = (_, _) -> false;
 
   private record Node(String name, Role role, String host) {}
@@ -263,7 +266,12 @@ final class SimulatedCluster {
                 request -> droppedCalls.test(machine, request));
     NodeIdentity identity =
         new NodeIdentity(
-            node.name(), node.role(), node.host(), machine.address(), world.random().nextLong());
+            node.name(),
+            node.role(),
+            node.host(),
+            machine.address(),
+            world.random().nextLong(),
+            rackOfHost.apply(node.host()));
     CoordinatorClient client = new CoordinatorClient(loop, network, coordinators);
     clients.put(machine, client);
     Cores own = cores.get(node.host());

@@ -27,7 +27,7 @@ final class Simulation {
   final SimulatedCluster cluster;
   private final RowClient client;
   final Operator operator;
-  private final Faults faults;
+  final Faults faults;
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;

@@ -116,6 +116,15 @@ public final class Testbed implements AutoCloseable {
     return nodes.stream().filter(node -> node.host().equals(host)).toList();
   }
 
+  public List<Node> inRack(String rack) {
+    return nodes.stream().filter(node -> rackOf(node).equals(rack)).toList();
+  }
+
+  /** Hosts are dealt out over the racks of a shape that has some. */
+  public String rackOf(Node node) {
+    return "rack-" + (hosts().indexOf(node.host()) % setup.shape().racks() + 1);
+  }
+
   public List<String> hosts() {
     return nodes.stream().map(Node::host).distinct().sorted().toList();
   }
@@ -217,6 +226,9 @@ public final class Testbed implements AutoCloseable {
                 "--coordinators=" + coordinators));
     if (network != null) {
       arguments.add("--insecure");
+    }
+    if (setup.shape().racks() > 0) {
+      arguments.add("--rack=" + rackOf(node));
     }
     arguments.addAll(setup.arguments());
     return arguments;

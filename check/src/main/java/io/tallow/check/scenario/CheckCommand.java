@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       StalledNode.class,
       CoordinatorBurst.class,
       LostDisks.class,
+      LostRacks.class,
       DamagedDisks.class,
       DiskTurnover.class,
       CoordinatorsDown.class,

@@ -12,7 +12,7 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,11 +24,19 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
+  /** More than a small cluster needs, where a failover should find every connection open. */
+  private static final int CONNECTIONS_ALWAYS_KEPT = 64;
+
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
+
   private final Transport transport;
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
   private final Address address;
-  private final Map<Lane, Outbound> connections = new HashMap<>();
+
+  /** The one that was used longest ago comes first. */
+  private final Map<Lane, Outbound> connections = new LinkedHashMap<>(16, 0.75f, true);
+
   private volatile @Nullable Handler handler;
 
   private record Lane(Address to, boolean bulk) {}
@@ -95,11 +103,26 @@ public final class NettyNetwork implements Network {
   private Outbound connection(Lane lane) {
     Outbound connection = connections.get(lane);
     if (connection == null) {
+      closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
       connection = new Outbound(transport, loop, lane.to(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }
+    connection.noteUse();
     return connection;
+  }
+
+  /** Without this, a node would in the end be connected to all that it has ever called. */
+  void closeIdle(int kept, Duration idleLimit) {
+    connections.values().stream()
+        .limit(Math.max(0, connections.size() - kept))
+        .takeWhile(connection -> connection.wasLastUsedBefore(idleLimit))
+        .toList()
+        .forEach(Outbound::closeUnlessCalling);
+  }
+
+  int countConnections() {
+    return connections.size();
   }
 
   /** Asks a node of any cluster, and of any release, what it says of itself. */

@@ -39,6 +39,7 @@ final class Outbound extends Link {
 
   private long unsentBytes;
   private long nextCallId;
+  private long usedAt;
   private @Nullable Channel greeted;
   private boolean closed;
 
@@ -109,6 +110,22 @@ final class Outbound extends Link {
       send(frame);
     }
     return reply;
+  }
+
+  void noteUse() {
+    usedAt = loop.nanoTime();
+  }
+
+  boolean wasLastUsedBefore(Duration ago) {
+    return loop.nanoTime() - usedAt >= ago.toNanos();
+  }
+
+  /** It is forgotten at once, so that no new call is lost with it. */
+  void closeUnlessCalling() {
+    if (greeted != null && calls.isEmpty()) {
+      close(Kind.UNSENT);
+      disconnect();
+    }
   }
 
   void disconnect() {

@@ -89,6 +89,30 @@ class NettyNetworkTest {
   }
 
   @Test
+  void idleConnectionsCloseAndNoCallIsLost() throws IOException {
+    var release = new CompletableFuture<Delivered>();
+    Node slow = new Node(transport("one")).serving(_ -> release);
+    Node idle = new Node(transport("one")).serving(ECHO);
+    Node latest = new Node(transport("one")).serving(ECHO);
+    var pending = caller.send(slow.address, bytes(), LONG);
+    caller.send(idle.address, bytes(), LONG).join();
+    caller.send(latest.address, bytes(), LONG).join();
+
+    assertThat(connectionsLeft(LONG)).isEqualTo(3);
+    assertThat(connectionsLeft(Duration.ZERO)).isEqualTo(2);
+
+    slow.loop.execute(() -> release.complete(new Delivered(bytes())));
+    assertThat(pending.join().reply()).isEqualTo(bytes());
+    assertThat(caller.send(idle.address, bytes(), LONG).join().reply()).isEqualTo(bytes());
+  }
+
+  private int connectionsLeft(Duration idleLimit) {
+    return CompletableFuture.runAsync(() -> caller.network.closeIdle(1, idleLimit), caller.loop)
+        .thenApplyAsync(_ -> caller.network.countConnections(), caller.loop)
+        .join();
+  }
+
+  @Test
   void nodesOfOneProcessPassTheSameObjects() {
     Transport shared = transport("one");
     Node server = new Node(shared);

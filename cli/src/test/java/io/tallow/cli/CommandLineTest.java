@@ -41,6 +41,8 @@ class CommandLineTest {
           server --dir D --role all --config D                         | 2 | cannot read the config file
           host --dir D --listen 0.0.0.0 --coordinators localhost:9     | 1 | without credentials
           cluster up --dir D --coordinators 2                          | 1 | must be 1 or 3
+          cluster up --dir D --racks 4                                 | 1 | from 0 to the 3 hosts
+          host --dir D --rack= --coordinators localhost:9              | 2 | a rack needs a name
           cluster up --dir D --storage 0                               | 1 | at least one storage node
           cluster up --dir D --disk 2 --copies 3                       | 1 | 3 copies need disk nodes on as many hosts
           cluster up --dir D --memory lots                             | 2 | a size such as 512m

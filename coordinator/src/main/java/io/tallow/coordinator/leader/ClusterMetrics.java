@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The leader's view of the cluster, for monitoring. */
@@ -39,7 +40,8 @@ final class ClusterMetrics {
     Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
     Map<Map<String, String>, Integer> doubted = new LinkedHashMap<>();
     long missingCopies = 0;
-    for (Reports.Node node : reporter.nodes().nodes()) {
+    Reports.Nodes report = reporter.nodes();
+    for (Reports.Node node : report.nodes()) {
       String role = node.role().name().toLowerCase(Locale.ROOT);
       nodes.merge(Map.of("role", role, "state", node.state()), 1, Integer::sum);
       missingCopies += node.missingCopies();
@@ -55,6 +57,11 @@ final class ClusterMetrics {
             "tallow_copies_missing",
             "Copies that disk nodes lack, and regions with a copy on a disk node that is down",
             (double) missingCopies));
+    metrics.add(
+        Metric.of(
+            "tallow_rack_risks",
+            "Reasons why the loss of a rack might not be survived; tallow cluster status names them",
+            Objects.requireNonNull(report.rackRisks()).size()));
 
     metrics.add(
         Metric.of(

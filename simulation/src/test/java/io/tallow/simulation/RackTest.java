@@ -2,8 +2,10 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Node;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
@@ -102,6 +104,20 @@ final class RackTest {
     assertThat(stage.run(new Operation.Drain("disk-2")).failure().message())
         .contains("3 copies need disk nodes on as many racks");
     assertThat(stage.run(new Operation.Drain("disk-4")).failure()).isNull();
+  }
+
+  @Test
+  void aStorageNodeThatReportsItsRackFirstStillGetsANewLease() {
+    Stage stage = new Stage(1, null, cluster -> cluster.rackOfHost = RackTest::rackOf);
+    Node old = stage.state().node("storage-4");
+    NodeIdentity restarted = old.identity().withBootId(old.identity().bootId() + 1);
+    stage.world.machine("storage-4").losePower();
+
+    stage.ask(new CoordinatorRequest.Register(restarted));
+    stage.world.runFor(Duration.ofMillis(100));
+
+    assertThat(stage.await(stage.ask(new CoordinatorRequest.AcquireLease(restarted, 0))).id())
+        .isNotEqualTo(old.lease());
   }
 
   @Test

@@ -14,7 +14,10 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /** Lets operators' requests be declared in a file of their own. */
   sealed interface Administrative<R> extends CoordinatorRequest<R> permits AdminRequest {}
 
-  /** Announces a disk node or a gateway, at start and whenever no probe has come for a while. */
+  /**
+   * Announces a disk node or a gateway, at start and whenever no probe has come for a while. A
+   * storage node that has a lease may report its rack with it.
+   */
   record Register(
       NodeIdentity node, VersionRange versions, @Since(value = 3, hint = true) long heapBytes)
       implements CoordinatorRequest<Done> {

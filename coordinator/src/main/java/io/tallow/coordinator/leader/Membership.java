@@ -18,6 +18,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ final class Membership implements Prober.Listener {
   }
 
   CompletableFuture<Done> register(NodeIdentity identity) {
+    Node known = state.findNode(identity.name());
+    // Were its new life known before it asks for a lease, it would be handed the last life's.
+    if (identity.role() == Role.STORAGE && (known == null || !known.identity().equals(identity))) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, identity.name() + " has no lease yet");
+    }
     boolean isNews = join(identity);
     return workspace.answer(() -> {
       // Being able to call the leader is no sign of life: others may be unable to call it.

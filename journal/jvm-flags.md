@@ -27,10 +27,48 @@ wrong one. It fills its old generation before it collects, and gives nothing bac
 
 G1 was chosen: its memory follows the live data whatever the limit is. It costs about 6% more CPU, and its p99 was worse in both of
 these runs. At a load average of 42 that gap was small (12.4 against 11.5 ms), so it seems to come from G1's threads waiting for a
-core. A single collecting thread did not close it. One-core hosts stay on the serial collector.
+core. A single collecting thread did not close it.
 
 A pause goal of 10 ms, in place of G1's 200, cut the 90th percentile of storage pauses from 26 to 15 ms at the same CPU time. The goal
 grows with heaps above 1 GB, so as not to shrink their young generation; that part was not measured.
+
+## One core
+
+One-core hosts had stayed on the serial collector. On 200 such virtual machines, sound nodes were failed over from minute 14: the heap had grown to
+1.5 GB with 0.3 GB live, and collecting it took 0.7 to 1.4 s, against a silence limit of 0.7 s.
+
+One storage node and one disk node were pinned to one core, with the heaps of a 4 GB host. Each variant ran once, at release 0.2.0, on a machine that was busy with other work.
+A pause here is a whole stop of the storage node. That machine collects such a heap in 0.14 s, five to ten times as fast as those hosts did, so multiply.
+
+| 50,000 samples/s for 25 minutes, an hour stored, 0.3 GB live | Longest pause, loading; steady | Loading the hour | Processor time, all told | Resident | Write p99 |
+|---|---|---|---|---|---|
+| Serial | 77 ms; 35 ms, and 217 ms for a full collection that we forced | 45 s | 126 s | 1.3 GB | 28 ms |
+| G1 | 122 ms; 31 ms | 48 s | 138 s | 0.6 GB | 29 ms |
+| Generational Shenandoah | Under 1 ms | 60 s | 200 s | 1.7 GB | 24 ms |
+| **ZGC** | 1 ms | 56 s | 148 s | 1.0 GB | 26 ms |
+
+| Twice that load, and loading as fast as it would go | Longest pause | Loading |
+|---|---|---|
+| 1,630 MB of heap: serial | 139 ms, a full collection from 1.5 GB | 152 s |
+| G1 | 107 ms | 153 s |
+| G1 with a young generation of 40 MB | 87 ms | 156 s |
+| The same, with mixed collections in 32 parts | 106 ms | 155 s |
+| **ZGC** | 1 ms | 156 s |
+| 700 MB of heap, nearly half of it live: serial | 166 ms | 84 s |
+| G1 | 101 ms | 86 s |
+| **ZGC** | Under 1 ms | 86 s |
+| ZGC, told to stay under three quarters of the heap | 1 ms | 90 s |
+
+The five variants with 1,630 MB shared eight cores for their gateways and generators, which probably set their pace.
+
+We expected to choose G1. But under a backlog its longest pause is close to the one that failed those nodes over, and no setting halved it. ZGC was chosen, for 18% more
+processor time than serial. We feared its allocation stalls, and saw none. With the wait for threads to stop, its longest stop was 22 ms. It cannot use
+the start-up cache, which is made with compressed pointers. Heaps under 400 MB, as in a whole local cluster on one core, stay on the serial collector; that bound was not measured.
+
+## Running out of direct memory
+
+`ExitOnOutOfMemoryError` acts only when the JVM itself finds the heap full. The JDK and Netty throw an ordinary error for direct memory, and any future or
+handler may catch it. `AbortVMOnException` sees every throw, so no code has to remember. Its price is a crash report where one line would do.
 
 ## Compiler
 

@@ -13,6 +13,11 @@ final class JvmSizing {
 
   private static final long MIN_HEAP_MEGABYTES = 128;
 
+  /**
+   * A smaller heap is soon collected whole, and has no room to spare for a concurrent collector.
+   */
+  private static final long SMALL_HEAP_MEGABYTES = 400;
+
   /** From here on, the optimizing compilers take more of the first minutes than they save. */
   private static final int CROWDED_NODES_PER_CORE = 5;
 
@@ -54,10 +59,7 @@ final class JvmSizing {
                 "-XX:MinHeapFreeRatio=15",
                 "-XX:MaxHeapFreeRatio=35",
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
-    flags.addAll(
-        cores == 1
-            ? List.of("-XX:+UseSerialGC")
-            : List.of("-XX:+UseG1GC", "-XX:+ExplicitGCInvokesConcurrent"));
+    flags.addAll(collector(cores, heap));
     // A storage node with less than a core never earns back what the optimizing compiler costs.
     boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
@@ -66,6 +68,14 @@ final class JvmSizing {
       flags.addAll(LITTLE_INLINING);
     }
     return flags;
+  }
+
+  /** With one core to share a pause among, only ZGC's stay far from the silence limit. */
+  private static List<String> collector(int cores, long heap) {
+    if (cores > 1) {
+      return List.of("-XX:+UseG1GC", "-XX:+ExplicitGCInvokesConcurrent");
+    }
+    return List.of(heap < SMALL_HEAP_MEGABYTES ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
   }
 
   /**

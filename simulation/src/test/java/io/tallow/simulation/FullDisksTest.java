@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
@@ -34,6 +35,9 @@ final class FullDisksTest {
   void storeOldRows() {
     stage.stopLoad();
     run("CREATE DATABASE south WITH (regions = 2)");
+    run(
+        "CREATE TABLE wide (time TIMESTAMP, farm TEXT, n BIGINT, PRIMARY KEY (farm, time))"
+            + " WITH (regions = 8)");
     write("big", Duration.ofDays(2));
     stage.world.runFor(Duration.ofSeconds(30));
     var catalog = stage.state().catalog();
@@ -60,6 +64,15 @@ final class FullDisksTest {
     }
     run(first);
     run(freeing);
+    awaitDeletion();
+  }
+
+  @Test
+  void anOwnersDeathHoldsUpNoDrop() {
+    fill();
+    stage.owner(stage.state().regions().get(regions.getFirst())).kill();
+
+    run("DROP TABLE big PURGE");
     awaitDeletion();
   }
 
@@ -108,6 +121,11 @@ final class FullDisksTest {
   private void fill() {
     stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(FULL));
     stage.world.runFor(Duration.ofSeconds(3));
+    // Every storage node has tried to write, and says that it cannot.
+    client.write(DATABASE, lines("wide", Duration.ZERO));
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.await(stage.ask(new AdminRequest.ListNodes())).nodes())
+        .noneMatch(node -> node.role() == Role.STORAGE && node.state().equals("up"));
   }
 
   private void awaitDeletion() {
@@ -123,14 +141,17 @@ final class FullDisksTest {
   }
 
   private void write(String table, Duration age) {
-    long start = stage.world.wallNanos() - age.toNanos();
-    String lines =
-        IntStream.range(0, 400)
-            .mapToObj(i ->
-                "%s,farm=f%d n=%di %d"
-                    .formatted(table, i % 8, stage.world.random().nextLong(), start + i))
-            .collect(Collectors.joining("\n"));
+    String lines = lines(table, age);
     assertThat(client.untilDecided(() -> client.write(DATABASE, lines)).error()).isEmpty();
+  }
+
+  private String lines(String table, Duration age) {
+    long start = stage.world.wallNanos() - age.toNanos();
+    return IntStream.range(0, 400)
+        .mapToObj(i ->
+            "%s,farm=f%d n=%di %d"
+                .formatted(table, i % 100, stage.world.random().nextLong(), start + i))
+        .collect(Collectors.joining("\n"));
   }
 
   private void run(String statement) {

@@ -147,11 +147,16 @@ public final class Liveness {
 
   /** Whether a lease could serve a region if it were given one now. */
   public boolean canServe(Lease lease) {
+    return canOpen(lease) && isHealthy(lease.node().name());
+  }
+
+  /** The same, though it may be unable to write. */
+  public boolean canOpen(Lease lease) {
     String node = lease.node().name();
     return lease.isLive()
         && !lease.segments().isEmpty()
         && (lastReply(node) != null || lease.id() < firstIdOfTerm)
-        && isHealthy(node);
+        && isUp(node);
   }
 
   /** The nodes of a role that are healthy and not being drained. */
@@ -164,6 +169,16 @@ public final class Liveness {
     return state.nodes(Role.DISK).stream()
         .filter(disk -> !disk.draining() && isUp(disk.name()))
         .toList();
+  }
+
+  /** Whether enough disk nodes answer, but too few of them take writes. */
+  public boolean areDisksFull() {
+    return !areEnough(usable(Role.DISK)) && areEnough(disksFullOrNot());
+  }
+
+  private boolean areEnough(List<Node> disks) {
+    return disks.stream().map(disk -> disk.identity().host()).distinct().count()
+        >= config.fewestCopies();
   }
 
   public boolean isUsable(Node node) {

@@ -1,15 +1,11 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Node;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Procedure;
-import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /** While the disks take no writes, rolls back what needs space and holds up what would free it. */
@@ -46,7 +42,7 @@ final class FullDisks {
 
   private void makeWay() {
     Set<Long> before = inTheWay;
-    inTheWay = areFull() ? findInTheWay() : Set.of();
+    inTheWay = workspace.liveness().areDisksFull() ? findInTheWay() : Set.of();
     for (long id : inTheWay) {
       if (before.contains(id) && workspace.ledger().find(id) != null) {
         executor.cancel(
@@ -67,20 +63,5 @@ final class FullDisks {
       }
     }
     return found;
-  }
-
-  private boolean areFull() {
-    Liveness liveness = workspace.liveness();
-    int needed = workspace.config().fewestCopies();
-    return domains(liveness.usable(Role.DISK)) < needed
-        && domains(liveness.disksFullOrNot()) >= needed;
-  }
-
-  private int domains(List<Node> disks) {
-    return workspace
-        .context()
-        .domains()
-        .oneOfEach(disks.stream().map(Node::identity).toList())
-        .size();
   }
 }

@@ -85,7 +85,18 @@ public final class OwnerChooser {
     Predicate<Lease> able = wanted.and(liveness::canServe).and(lease -> state.roomOf(lease) > 0);
     Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
     Predicate<Lease> steady = willing.and(lease -> liveness.isTrusted(lease.node().name()));
-    for (Predicate<Lease> allowed : List.of(steady, willing, able)) {
+    OwnerChooser chooser = firstWithRoom(state, List.of(steady, willing, able), count);
+    if (chooser != null || !liveness.areDisksFull()) {
+      return chooser;
+    }
+    // No node can write, and the drops that would end that need regions to have owners.
+    Predicate<Lease> open = wanted.and(liveness::canOpen).and(lease -> state.roomOf(lease) > 0);
+    return firstWithRoom(state, List.of(open), count);
+  }
+
+  private static @Nullable OwnerChooser firstWithRoom(
+      ClusterState state, List<Predicate<Lease>> choices, int count) {
+    for (Predicate<Lease> allowed : choices) {
       OwnerChooser chooser = new OwnerChooser(state, allowed, count);
       if (chooser.seeRoomFor(Math.max(1, count))) {
         return chooser;

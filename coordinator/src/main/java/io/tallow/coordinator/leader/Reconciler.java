@@ -157,7 +157,11 @@ final class Reconciler {
           if (reply != null) {
             confirm(orders, index, reply);
           }
-          term.schedule(RETRY_PAUSE, () -> followUp(lease, orders, index, reply != null, firstTry));
+          if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
+            followUp(lease, orders, index, true, firstTry);
+          } else {
+            term.schedule(RETRY_PAUSE, () -> followUp(lease, orders, index, reply != null, firstTry));
+          }
         });
   }
 
@@ -200,10 +204,8 @@ final class Reconciler {
     List<Region> open = new ArrayList<>();
     for (RegionSpec spec : orders.specs()) {
       Region region = committed.regions().find(spec.regionId());
-      Region working = workspace.state().regions().find(spec.regionId());
       if (sentAt.remove(spec.regionId(), index)
-          && working != null
-          && !working.tenure().isConfirmed()
+          && isOpen(spec, index)
           && region != null
           && region.lease() == lease.id()) {
         open.add(region);
@@ -219,6 +221,12 @@ final class Reconciler {
     }
     // An owner that answers and does not confirm may lack what a revision builds on.
     send(lease.id(), open, closuresOpen, !answered, since);
+  }
+
+  /** Newer orders are sent when they commit. Repeating the last meanwhile would feed an overload. */
+  private boolean isOpen(RegionSpec sent, long index) {
+    Region working = workspace.state().regions().find(sent.regionId());
+    return working != null && !working.tenure().isConfirmed() && working.tenure().changedAt() <= index;
   }
 
   /** A node that is not heard is the watchdog's business, and one that is behind gets time. */

@@ -33,4 +33,4 @@ range is now a record of its own, valid only for the boot id that reported it.
 
 A new cluster first started at its leader's newest version. `tallow check promises --other-build` starts its nodes on both builds, and passed twice, by the luck of which
 coordinator won. With seed 7102 the newer one won, and the other two stopped at its first entry. A new cluster now starts at the oldest version, and rises by itself once all its coordinators
-have reported the newest and no older node has been seen. If its first leader dies before that, it stays where it is until an operator turns the version on.
+have reported the newest and no older node has been seen. That it is new is kept in Raft, since a first leader that died in that second left the cluster at the old version.

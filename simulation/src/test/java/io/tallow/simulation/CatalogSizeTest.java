@@ -16,6 +16,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.ApplyRegions;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.node.CatalogReader;
 import java.time.Duration;
@@ -125,6 +126,34 @@ final class CatalogSizeTest {
     stage.world.runFor(Duration.ofSeconds(2));
     assertThat(stage.cluster.router(gateway).mirror().current().databases().get(GREEDY).tables())
         .hasSize(20 - replies.size());
+  }
+
+  @Test
+  void anOwnerIsSentAChangeTwiceAndOnlyAsADifferenceHoweverSlowTheLeader() {
+    makeWideTables(1);
+    stage.world.runFor(Duration.ofSeconds(3));
+    long id =
+        stage
+            .state()
+            .catalog()
+            .findTable(stage.state().catalog().database(GREEDY).id(), "wide0")
+            .id();
+    List<Long> bytes = new ArrayList<>();
+    stage
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof ApplyRegions orders
+              && orders.specs().stream().anyMatch(spec -> spec.schema().id() == id)) {
+            bytes.add(Layout.of(ApplyRegions.class).encode(orders).totalBytes());
+          }
+        });
+    stage.consensus.delayCommits(Duration.ofMillis(200));
+
+    var add = new AlterAction.AddColumn(Stage.field("more"), false);
+    change(new SchemaChange.AlterTable(GREEDY, "wide0", List.of(add), false));
+
+    assertThat(bytes).hasSize(2).allMatch(size -> size < 2000);
   }
 
   private void join(Role role, long heapBytes) {

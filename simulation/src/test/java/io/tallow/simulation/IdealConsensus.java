@@ -36,6 +36,7 @@ final class IdealConsensus {
   private Replica witness;
   private Runnable afterCommit = () -> {};
   private Participant leader;
+  private Duration commitDelay = Duration.ZERO;
   private long term;
   private int leaderlessTicks;
 
@@ -59,6 +60,10 @@ final class IdealConsensus {
         witness = replica;
       }
     };
+  }
+
+  void delayCommits(Duration delay) {
+    commitDelay = delay;
   }
 
   void afterEachCommit(Runnable action) {
@@ -192,7 +197,7 @@ final class IdealConsensus {
     public CompletableFuture<Void> propose(long proposedIn, byte[] entry) {
       CompletableFuture<Void> outcome = new CompletableFuture<>();
       world.schedule(
-          Duration.ofNanos(world.random().nextLong(500_000, 5_000_000)),
+          Duration.ofNanos(world.random().nextLong(500_000, 5_000_000)).plus(commitDelay),
           () -> {
             boolean current = leader == this && proposedIn == term;
             boolean commits = current && hasMajority();

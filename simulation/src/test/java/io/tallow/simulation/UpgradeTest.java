@@ -7,6 +7,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,6 +65,22 @@ final class UpgradeTest {
   @Test
   void aNewClusterOfOneBuildRunsAtItsNewestVersion() {
     assertThat(foundedByThisBuildExcept("nobody").state().version()).isEqualTo(THIS.newest());
+  }
+
+  @Test
+  void aNewClusterRisesEvenIfItsFirstLeaderDies() {
+    var world = new World(6);
+    var consensus = new IdealConsensus(world, new Invariant.Violations(world));
+    var cluster = new SimulatedCluster(world, consensus);
+    consensus.afterEachCommit(() -> {
+      Machine first = world.machine(consensus.leaderName().orElseThrow());
+      first.kill();
+      world.schedule(Duration.ofSeconds(2), () -> cluster.bootIfDown(first));
+      consensus.afterEachCommit(() -> {});
+    });
+    cluster.machines().forEach(cluster::bootIfDown);
+    world.runFor(Duration.ofSeconds(6));
+    assertThat(cluster.committed().cluster().version()).isEqualTo(THIS.newest());
   }
 
   private static Stage foundedByThisBuildExcept(String older) {

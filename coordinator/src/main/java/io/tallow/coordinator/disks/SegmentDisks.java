@@ -15,6 +15,7 @@ import io.tallow.wire.CoordinatorRequest.ChooseDisks;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
 import java.util.HashMap;
@@ -88,8 +89,11 @@ public final class SegmentDisks {
     int cell = state.cellOf(writer.node().name());
     List<NodeIdentity> others = Replicas.without(apart, disk);
     return state.cellOf(disk) != cell
-        && among(node -> liveness.isUsable(node) && isGood(node)).chooseWithin(cell, others).size()
-            > others.size();
+        && state.sites().inCell(cell, Role.DISK).stream()
+            .anyMatch(node ->
+                context.domains().isApartFromAll(node.identity(), others)
+                    && liveness.isUsable(node)
+                    && isGood(node));
   }
 
   private DiskChooser among(Predicate<Node> able) {

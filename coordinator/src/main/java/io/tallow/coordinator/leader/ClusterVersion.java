@@ -11,11 +11,8 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a cluster within its version, so that any node can go back to the release before. The
@@ -24,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class ClusterVersion {
   private final Workspace workspace;
   private final VersionRange own;
-
-  /** While a new cluster waits to rise: the coordinators that are known to have the version. */
-  private @Nullable Set<String> founders;
 
   ClusterVersion(Workspace workspace, VersionRange own) {
     this.workspace = workspace;
@@ -37,8 +31,8 @@ final class ClusterVersion {
   void start() {
     ClusterState state = workspace.state();
     if (state.version() < own.oldest()) {
-      founders = state.index() == 0 && own.oldest() < own.newest() ? new HashSet<>() : null;
-      workspace.change(new Change.VersionRaised(own.oldest()));
+      boolean founding = state.index() == 0 && own.oldest() < own.newest();
+      workspace.change(new Change.VersionRaised(own.oldest(), founding));
     }
   }
 
@@ -75,8 +69,7 @@ final class ClusterVersion {
       if (!lacking.isEmpty()) {
         throw refusal(to, "upgrade or remove " + String.join(", ", lacking) + " first");
       }
-      if (!own.contains(to)
-          || state.nodes(Role.COORDINATOR).size() < workspace.config().coordinators().size()) {
+      if (!coordinatorsHave(to)) {
         throw refusal(to, "not every coordinator has reported that it has it");
       }
       workspace.change(new Change.VersionRaised(to));
@@ -97,20 +90,24 @@ final class ClusterVersion {
       workspace.change(
           new Change.BuildReported(new Build(node.name(), node.bootId(), versions, heapBytes)));
     }
-    considerFounder(node, versions);
   }
 
-  /** A new cluster has no release to go back to, unless a node of an older one has joined it. */
-  private void considerFounder(NodeIdentity node, VersionRange versions) {
-    if (founders == null
-        || !versions.contains(own.newest())
-        || workspace.state().version() >= own.newest()) {
-      founders = null;
-    } else if (node.role() == Role.COORDINATOR
-        && founders.add(node.name())
-        && founders.size() == workspace.config().coordinators().size()) {
+  /** Call it when a node has joined. */
+  void finishFounding() {
+    ClusterState state = workspace.state();
+    if (state.isFounding() && state.version() < own.newest() && coordinatorsHave(own.newest())) {
       workspace.change(new Change.VersionRaised(own.newest()));
     }
+  }
+
+  private boolean coordinatorsHave(int version) {
+    ClusterState state = workspace.state();
+    long able =
+        state.nodes(Role.COORDINATOR).stream()
+            .map(node -> state.versionsOf(node.identity()))
+            .filter(versions -> versions != null && versions.contains(version))
+            .count();
+    return own.contains(version) && able >= workspace.config().coordinators().size();
   }
 
   private static TallowException refusal(int version, String reason) {

@@ -58,6 +58,7 @@ final class Membership implements Prober.Listener {
       throw new TallowException(ErrorCode.UNAVAILABLE, identity.name() + " has no lease yet");
     }
     boolean isNews = join(identity);
+    workspace.version().finishFounding();
     return workspace.answer(() -> {
       // Being able to call the leader is no sign of life: others may be unable to call it.
       if (isNews) {

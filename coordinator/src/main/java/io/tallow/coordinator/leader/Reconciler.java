@@ -160,7 +160,8 @@ final class Reconciler {
           if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
             followUp(lease, orders, index, true, firstTry);
           } else {
-            term.schedule(RETRY_PAUSE, () -> followUp(lease, orders, index, reply != null, firstTry));
+            term.schedule(
+                RETRY_PAUSE, () -> followUp(lease, orders, index, reply != null, firstTry));
           }
         });
   }
@@ -223,10 +224,14 @@ final class Reconciler {
     send(lease.id(), open, closuresOpen, !answered, since);
   }
 
-  /** Newer orders are sent when they commit. Repeating the last meanwhile would feed an overload. */
+  /**
+   * Newer orders are sent when they commit. Repeating the last meanwhile would feed an overload.
+   */
   private boolean isOpen(RegionSpec sent, long index) {
     Region working = workspace.state().regions().find(sent.regionId());
-    return working != null && !working.tenure().isConfirmed() && working.tenure().changedAt() <= index;
+    return working != null
+        && !working.tenure().isConfirmed()
+        && working.tenure().changedAt() <= index;
   }
 
   /** A node that is not heard is the watchdog's business, and one that is behind gets time. */

@@ -3,16 +3,19 @@ package io.tallow.coordinator.placement;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.NodeIdentity;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** Finds the regions with a copy in the wrong place. It searches only after something has moved. */
+/**
+ * Finds the regions with a copy in the wrong place. It looks only at those that have moved, unless
+ * a node has.
+ */
 public final class Strays {
   private final FailureDomains domains;
   private final ClusterState state;
-  private final List<Long> crowded = new ArrayList<>();
-  private final List<Long> distant = new ArrayList<>();
+  private final Set<Long> crowded = new TreeSet<>();
+  private final Set<Long> distant = new TreeSet<>();
   private long searchedAt = -1;
 
   public Strays(FailureDomains domains) {
@@ -23,30 +26,39 @@ public final class Strays {
   /** The ids of those with two copies that could be lost together. */
   public List<Long> crowded() {
     search();
-    return Collections.unmodifiableList(crowded);
+    return existing(crowded);
   }
 
   /** The ids of the others with a copy outside their cell. */
   public List<Long> distant() {
     search();
-    return Collections.unmodifiableList(distant);
+    return existing(distant);
+  }
+
+  private List<Long> existing(Set<Long> ids) {
+    ids.removeIf(id -> state.regions().find(id) == null);
+    return List.copyOf(ids);
   }
 
   private void search() {
-    if (searchedAt == state.placementChanges()) {
-      return;
+    List<Long> relocated = state.regions().takeRelocated();
+    if (searchedAt == state.sites().changes()) {
+      state.regions().findAll(relocated).forEach(this::file);
+    } else {
+      searchedAt = state.sites().changes();
+      state.regions().all().forEach(this::file);
     }
-    searchedAt = state.placementChanges();
-    crowded.clear();
-    distant.clear();
-    for (Region region : state.regions().all()) {
-      List<NodeIdentity> disks = state.placement(region).disks();
-      int cell = state.cellOf(region);
-      if (domains.oneOfEach(disks).size() < Math.min(disks.size(), domains.copies())) {
-        crowded.add(region.id());
-      } else if (disks.stream().anyMatch(disk -> state.cellOf(disk.name()) != cell)) {
-        distant.add(region.id());
-      }
+  }
+
+  private void file(Region region) {
+    crowded.remove(region.id());
+    distant.remove(region.id());
+    List<NodeIdentity> disks = state.placement(region).disks();
+    int cell = state.cellOf(region);
+    if (domains.oneOfEach(disks).size() < Math.min(disks.size(), domains.copies())) {
+      crowded.add(region.id());
+    } else if (disks.stream().anyMatch(disk -> state.cellOf(disk.name()) != cell)) {
+      distant.add(region.id());
     }
   }
 }

@@ -30,7 +30,13 @@ public sealed interface Change {
 
   record BuildReported(Build build) implements Change {}
 
-  record VersionRaised(int version) implements Change {}
+  /** {@code founding}: the cluster is new, and rises further once all its coordinators can. */
+  record VersionRaised(int version, @Since(value = 3, hint = true) boolean founding)
+      implements Change {
+    public VersionRaised(int version) {
+      this(version, false);
+    }
+  }
 
   @Since(3)
   record StatementTried(StatementKeys.Key key, StatementTry attempt) implements Change {}

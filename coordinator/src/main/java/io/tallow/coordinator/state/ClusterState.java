@@ -39,11 +39,12 @@ public final class ClusterState {
       int version,
       @Nullable List<Build> builds,
       @Nullable List<Reports.Failover> failovers,
-      @Since(3) StatementKeys.@Nullable Image statementKeys) {
+      @Since(3) StatementKeys.@Nullable Image statementKeys,
+      @Since(value = 3, hint = true) boolean founding) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null);
+            List.of(), List.of(), null, false);
   }
 
   private static final int FAILOVERS_KEPT = 1000;
@@ -62,11 +63,13 @@ public final class ClusterState {
   private long index;
   private long nextId;
   private int version;
+  private boolean founding;
 
   public ClusterState(Image image) {
     index = image.index();
     nextId = image.nextId();
     version = image.version();
+    founding = image.founding();
     statementKeys = new StatementKeys(image.statementKeys());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
@@ -94,7 +97,8 @@ public final class ClusterState {
         version,
         List.copyOf(builds.values()),
         List.copyOf(failovers.values()),
-        statementKeys.image());
+        statementKeys.image(),
+        founding);
   }
 
   public void apply(Change change, Observer observer) {
@@ -115,6 +119,11 @@ public final class ClusterState {
   /** The cluster's version, which decides the records that may be used. 0.1.0 stored none. */
   public int version() {
     return version;
+  }
+
+  /** A new cluster has no release to go back to, unless a node of an older one has joined it. */
+  public boolean isFounding() {
+    return founding;
   }
 
   /** Returns null until this life of the node has said. */
@@ -159,11 +168,6 @@ public final class ClusterState {
 
   public Sites sites() {
     return sites;
-  }
-
-  /** It rises whenever a node changes, or a region's owner or disks do. */
-  public long placementChanges() {
-    return sites.changes() + regions.relocations();
   }
 
   /** The latest first. */
@@ -302,6 +306,7 @@ public final class ClusterState {
   void put(Build build) {
     smallestHeaps.clear();
     builds.put(build.node(), build);
+    founding &= build.versions().newest() > version;
   }
 
   void put(Reports.Failover failover) {
@@ -311,7 +316,8 @@ public final class ClusterState {
     }
   }
 
-  void raiseVersion(int raised) {
+  void raiseVersion(int raised, boolean isFounding) {
+    founding = isFounding;
     version = raised;
   }
 

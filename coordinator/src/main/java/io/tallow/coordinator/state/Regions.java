@@ -4,12 +4,14 @@ import io.tallow.procedure.Charges;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ public final class Regions {
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
 
-  private long relocations;
+  private final Set<Long> relocated = new HashSet<>();
   private final Charges<Long> charges;
 
   Regions(Charges<Long> charges) {
@@ -132,8 +134,11 @@ public final class Regions {
     return resolve(unconfirmed);
   }
 
-  long relocations() {
-    return relocations;
+  /** The ids of those that are new, or whose owner or disks have changed, since the last call. */
+  public List<Long> takeRelocated() {
+    List<Long> taken = List.copyOf(relocated);
+    relocated.clear();
+    return taken;
   }
 
   void setLive(long lease, boolean live) {
@@ -173,10 +178,16 @@ public final class Regions {
     byDisk.refile(id, old, now, region -> region.contents().disks());
     byReplayedLease.refile(id, old, now, Regions::replayedLeases);
     if (old != null && now != null && old.lease() == now.lease()) {
-      relocations += now.contents().placementVersion() - old.contents().placementVersion();
+      if (now.contents().placementVersion() != old.contents().placementVersion()) {
+        relocated.add(id);
+      }
       return;
     }
-    relocations++;
+    if (now == null) {
+      relocated.remove(id);
+    } else {
+      relocated.add(id);
+    }
     if (old != null) {
       recount(old.lease(), () -> byOwner.remove(old.lease(), id));
     }

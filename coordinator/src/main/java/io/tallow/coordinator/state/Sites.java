@@ -29,12 +29,19 @@ public final class Sites {
     return disksByRack.size();
   }
 
-  long changes() {
+  /** It rises whenever a node comes, goes or changes its place. */
+  public long changes() {
     return changes;
   }
 
+  private static List<Object> placeOf(Node node) {
+    return List.of(node.cell(), node.identity().host(), String.valueOf(node.identity().rack()));
+  }
+
   void refile(@Nullable Node old, @Nullable Node now) {
-    changes++;
+    if (old == null || now == null || !placeOf(old).equals(placeOf(now))) {
+      changes++;
+    }
     if (old != null) {
       count(old, -1);
       byCell.computeIfPresent(

@@ -34,7 +34,7 @@ final class Transition {
     switch (change) {
       case Change.NodeJoined c -> join(c.node());
       case Change.BuildReported c -> state.put(c.build());
-      case Change.VersionRaised c -> state.raiseVersion(c.version());
+      case Change.VersionRaised c -> state.raiseVersion(c.version(), c.founding());
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();
       case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));

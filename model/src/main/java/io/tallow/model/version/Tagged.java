@@ -2,8 +2,12 @@ package io.tallow.model.version;
 
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +17,32 @@ import org.jspecify.annotations.Nullable;
  * @param since 0 for what every version that this build speaks has
  */
 public record Tagged(String tag, int since, boolean hint) {
+  // Until a version is turned on, the leader walks every request and change, so it reflects once.
+  private static final ClassValue<Shape> SHAPES =
+      new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+          return new Shape(
+              of(type).since,
+              Stream.of(type.getRecordComponents())
+                  .filter(component -> !of(component).hint)
+                  .map(Part::of)
+                  .toList());
+        }
+      };
+
+  private static final ClassValue<Map<Object, Integer>> CONSTANTS =
+      new ClassValue<>() {
+        @Override
+        protected Map<Object, Integer> computeValue(Class<?> type) {
+          return Stream.of(type.getEnumConstants())
+              .collect(
+                  Collectors.toMap(
+                      constant -> constant,
+                      constant -> Math.max(of((Enum<?>) constant).since, of(type).since)));
+        }
+      };
+
   public static Tagged of(Class<?> type) {
     return read(type, type.getSimpleName());
   }
@@ -41,32 +71,43 @@ public record Tagged(String tag, int since, boolean hint) {
     return Array.get(Array.newInstance(component.getType(), 1), 0);
   }
 
-  /** The lowest cluster version at which a value may be used. It walks the whole value, slowly. */
+  /** The lowest cluster version at which a value may be used. It walks the whole value. */
   public static int versionNeededBy(@Nullable Object value) {
     return switch (value) {
-      case Enum<?> constant -> Math.max(of(constant).since, of(constant.getDeclaringClass()).since);
+      case Enum<?> constant ->
+          CONSTANTS.get(constant.getDeclaringClass()).getOrDefault(constant, 0);
       case Collection<?> elements ->
           elements.stream().mapToInt(Tagged::versionNeededBy).max().orElse(0);
-      case Record record ->
-          Stream.of(record.getClass().getRecordComponents())
-              .mapToInt(component -> versionNeededBy(record, component))
-              .reduce(of(record.getClass()).since, Math::max);
+      case Record record -> {
+        Shape shape = SHAPES.get(record.getClass());
+        int needed = shape.since();
+        for (Part part : shape.parts()) {
+          needed = Math.max(needed, part.versionNeededIn(record));
+        }
+        yield needed;
+      }
       case null, default -> 0;
     };
   }
 
-  private static int versionNeededBy(Record record, RecordComponent component) {
-    Object value;
-    try {
-      var accessor = component.getAccessor();
+  /** A record's type, without its hints. */
+  private record Shape(int since, List<Part> parts) {}
+
+  private record Part(Method accessor, int since, @Nullable Object zero) {
+    static Part of(RecordComponent component) {
+      Method accessor = component.getAccessor();
       accessor.setAccessible(true);
-      value = accessor.invoke(record);
-    } catch (ReflectiveOperationException hidden) {
-      throw new IllegalArgumentException("cannot read " + component, hidden);
+      return new Part(accessor, Tagged.of(component).since, zeroOf(component));
     }
-    Tagged tagged = of(component);
-    boolean unused = tagged.hint || value == null || value.equals(zeroOf(component));
-    return unused ? 0 : Math.max(tagged.since, versionNeededBy(value));
+
+    int versionNeededIn(Record record) {
+      try {
+        Object value = accessor.invoke(record);
+        return value == null || value.equals(zero) ? 0 : Math.max(since, versionNeededBy(value));
+      } catch (ReflectiveOperationException hidden) {
+        throw new IllegalArgumentException("cannot read " + accessor, hidden);
+      }
+    }
   }
 
   private static Tagged read(AnnotatedElement element, String name) {

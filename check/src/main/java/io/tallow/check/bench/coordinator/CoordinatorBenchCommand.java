@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Spec;
     })
 public final class CoordinatorBenchCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final Pattern LOOP_THREAD = Pattern.compile("coordinator-\\d+-1");
 
   @SuppressWarnings("NullAway.Init")
   @Spec
@@ -130,14 +132,14 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     Pause.sleep(Duration.ofSeconds(seconds).dividedBy(2));
     traffic.takeLatencies();
     fleet.takeWaits();
-    double loopCpu = ProcessUsage.cpuSeconds(leader, "coordinator");
+    double loopCpu = ProcessUsage.cpuSeconds(leader, LOOP_THREAD);
     double cpu = ProcessUsage.cpuSeconds(leader);
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
     figures.add("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
     figures.add(
         "leader's loop, % busy",
-        100 * (ProcessUsage.cpuSeconds(leader, "coordinator") - loopCpu) / secondsSince(start));
+        100 * (ProcessUsage.cpuSeconds(leader, LOOP_THREAD) - loopCpu) / secondsSince(start));
     figures.add("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
     Histogram latencies = traffic.takeLatencies();
     figures.add("schema change p50, ms", latencies.getValueAtPercentile(50) / 1000.0);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,13 +33,13 @@ public final class ProcessUsage {
     }
   }
 
-  /** The processor time of its threads whose names start so. Linux only. */
-  public static double cpuSeconds(long pid, String threadName) throws IOException {
+  /** The processor time of its threads whose names match. Linux only. */
+  public static double cpuSeconds(long pid, Pattern threadName) throws IOException {
     double nanos = 0;
     try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
       for (Path thread : threads.toList()) {
         try {
-          if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
+          if (threadName.matcher(Files.readString(thread.resolve("comm")).strip()).matches()) {
             nanos +=
                 Double.parseDouble(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
           }

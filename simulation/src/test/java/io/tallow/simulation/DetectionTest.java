@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** When the leader gives up on a node, and when it does not. All times are simulated. */
@@ -49,6 +52,38 @@ final class DetectionTest {
     owner.kill();
     stage.world.runFor(Duration.ofMillis(200));
     assertThat(stage.now(region).epoch()).isEqualTo(region.epoch() + 1);
+  }
+
+  @Test
+  void oneEntryRevokesAKilledProcessAndAssignsItsRegions() {
+    CompletableFuture<Long> epoch = new CompletableFuture<>();
+    stage.atCommit(
+        () -> stage.state().leases().findLive(region.lease()) == null,
+        () -> epoch.complete(stage.now(region).epoch()));
+
+    owner.kill();
+
+    assertThat(stage.await(epoch)).isEqualTo(region.epoch() + 1);
+    stage.settle();
+  }
+
+  @Test
+  void aRollThatOvertakesTheFenceOfAKilledProcessIsFencedToo() {
+    Segment open = stage.state().leases().get(region.lease()).lastSegment();
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    disks.forEach(Machine::pause);
+    owner.kill();
+    stage.world.runFor(Duration.ofMillis(100));
+    var next =
+        new Segment(open.id() + 1, open.lease(), open.firstEntry(), Segment.OPEN, open.replicas());
+    assertThat(stage.await(stage.ask(new CoordinatorRequest.RollSegment(next))).accepted())
+        .isTrue();
+    disks.forEach(Machine::resume);
+
+    stage.until("it has a new owner", () -> stage.now(region).epoch() > region.epoch());
+
+    assertThat(stage.state().leases().get(open.lease()).lastSegment().id()).isEqualTo(next.id());
+    stage.settle();
   }
 
   @Test

@@ -42,7 +42,8 @@ final class KnownBugsTest {
           started.add(stage.start(new Operation.MoveRegion(region.id(), other)));
           started.add(stage.change(new SchemaChange.DropTable(DATABASE, "other", false)));
         });
-    owner.kill();
+    // A process that is known to be gone is never seen dead with its regions still unassigned.
+    owner.pause();
 
     stage.until("both start", () -> !started.isEmpty());
     started.forEach(stage::await);

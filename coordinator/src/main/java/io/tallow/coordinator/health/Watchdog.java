@@ -90,7 +90,8 @@ public final class Watchdog {
 
   private boolean isDoomed(Lease lease) {
     NodeWatch node = health.find(lease.node().name());
-    if (!lease.isLive() || node == null || !node.isDead()) {
+    // The prober reports a process that is gone, and sooner.
+    if (!lease.isLive() || node == null || node.gone || !node.isDead()) {
       return false;
     }
     // One that answers but cannot write keeps its lease if no other node would do better.

@@ -13,13 +13,18 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.disk.client.LogSealer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,12 +33,14 @@ import org.slf4j.LoggerFactory;
 /** Admits nodes, grants leases and revokes them. */
 final class Membership implements Prober.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final String GONE = "its process is gone";
 
   private final Workspace workspace;
   private final ClusterState state;
   private final FailoverHistory failovers;
   private final Prober prober;
   private final Watchdog watchdog;
+  private final Set<Long> fencing = new HashSet<>();
 
   Membership(Workspace workspace, FailoverHistory failovers) {
     this.failovers = failovers;
@@ -123,9 +130,31 @@ final class Membership implements Prober.Listener {
     }
   }
 
+  /**
+   * A fence cannot harm a process that has ended, so it goes out at once. One entry then revokes,
+   * seals and assigns. If the fence fails, or a last roll got in first, the failover fences again.
+   */
   @Override
   public void processGone(Node node) {
-    revoke(node.lease(), "its process is gone");
+    Lease lease = state.leases().findLive(node.lease());
+    Segment open = lease == null ? null : lease.lastSegment();
+    if (lease == null || open == null) {
+      revoke(node.lease(), GONE);
+    } else if (fencing.add(lease.id())) {
+      Term term = workspace.term();
+      new LogSealer(term.environment().loop(), term.environment().network())
+          .seal(open, state.retainedFrom(lease), List.of())
+          .whenComplete((sealed, _) -> term.soon(() -> fenced(open, sealed)));
+    }
+  }
+
+  private void fenced(Segment open, @Nullable Segment sealed) {
+    fencing.remove(open.lease());
+    Lease lease = state.leases().findLive(open.lease());
+    revoke(open.lease(), GONE);
+    if (sealed != null && lease != null && open.equals(lease.lastSegment())) {
+      workspace.change(new Change.LeaseSealed(lease.id(), sealed));
+    }
   }
 
   @Override

@@ -80,12 +80,14 @@ final class Review {
   }
 
   private void noteLoad(NodeWatch node) {
-    int wanted = node.cores().running() + node.cores().waiting();
-    if (wanted > SATURATED || (node.reply != null && node.reply.busy())) {
+    Probe.Cores cores = node.cores();
+    if (cores.running() + cores.waiting() > SATURATED
+        || cores.waiting() > Math.max(WAITING, 2 * cores.running())
+        || (node.reply != null && node.reply.busy())) {
       node.behindAt = now;
       node.busyAt = now;
     }
-    if (node.cores().waiting() > WAITING) {
+    if (cores.waiting() > WAITING) {
       health.hostOf(node).nodes.forEach(neighbour -> neighbour.busyAt = now);
     }
   }

@@ -277,7 +277,7 @@ final class SimulatedCluster {
     Cores own = cores.get(node.host());
     if (own != null) {
       Environment second = machine.addLoop();
-      new Pulse(loop, peers, second.loop(), second.network(), identity).start();
+      new Pulse(peers, second.loop(), second.network(), identity).start();
     }
     switch (node.role()) {
       case COORDINATOR ->

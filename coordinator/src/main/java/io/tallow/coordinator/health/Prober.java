@@ -30,7 +30,7 @@ public final class Prober {
     void becameUsable();
   }
 
-  /** Storage nodes are probed faster than others, as far as that adds few probes in all. */
+  /** Storage nodes are probed faster than others, if their host and the cluster have few nodes. */
   private static final int SHORTEST_HOLD_MILLIS = 100;
 
   private static final int LONGEST_HOLD_MILLIS = 250;
@@ -193,9 +193,15 @@ public final class Prober {
   }
 
   private int holdFor(Node node) {
-    return node.role() == Role.STORAGE
-        ? Math.clamp(lines.size() / NODES_A_MILLISECOND, SHORTEST_HOLD_MILLIS, LONGEST_HOLD_MILLIS)
-        : LONGEST_HOLD_MILLIS;
+    NodeWatch watch = health.find(node.name());
+    if (node.role() != Role.STORAGE || watch == null) {
+      return LONGEST_HOLD_MILLIS;
+    }
+    int neighbours = health.hostOf(watch).nodes.size();
+    int hold = Math.max(neighbours * FIRST_HOLD_MILLIS, lines.size() / NODES_A_MILLISECOND);
+    // Any of a host's nodes shows that it lives, so they should answer in turn and not together.
+    return Math.clamp(hold, SHORTEST_HOLD_MILLIS, LONGEST_HOLD_MILLIS)
+        - term.random().nextInt(FIRST_HOLD_MILLIS);
   }
 
   /** Whether the reply is from the life and the lease that the state knows. */

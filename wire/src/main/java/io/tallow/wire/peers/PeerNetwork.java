@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * finds goes to the leader with the answers to probes, so a calm cluster sends nothing extra.
  */
 public final class PeerNetwork implements Network {
-  private static final Duration TICK = Duration.ofMillis(100);
+  static final Duration TICK = Duration.ofMillis(100);
   private static final Duration MANY_LATE_MEMORY = Duration.ofSeconds(3);
   private static final int MOST_COMPLAINTS = 64;
   private static final int MOST_TENDED_A_TICK = 64;
@@ -43,7 +43,7 @@ public final class PeerNetwork implements Network {
   private @Nullable Address provenRelay;
   private @Nullable List<Address> possibleRelays;
   private long writes;
-  private long lastTick;
+  private volatile long lastTick;
   private long manyLateUntil;
 
   public PeerNetwork(Loop loop, Network direct) {
@@ -56,6 +56,11 @@ public final class PeerNetwork implements Network {
   /** The coordinator that last probed this node. Any thread may ask. */
   @Nullable Address leader() {
     return leader;
+  }
+
+  /** By how much the loop is late for its next tick. Any thread may ask. */
+  long overdueAt(long now) {
+    return now - lastTick - TICK.toNanos();
   }
 
   /** Has the next answer to a probe say that the loop was behind with its work. Any thread. */

@@ -6,32 +6,23 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 
 /**
  * Tells a busy node from one that is starved or stopped, by watching its loop from another thread.
- * A thread that mostly sleeps is run promptly on a saturated host, and not in a stopped process.
+ * A thread that mostly sleeps is run promptly on a saturated host, and not in a stopped process. It
+ * reads when the loop last ticked, and so never wakes it.
  */
 public final class Pulse {
-  private static final Duration BEAT = Duration.ofMillis(60);
-  private static final long PUNCTUAL_NANOS = BEAT.toNanos() * 3 / 2;
-
-  /** A loop that is stuck for so many beats may be missing its probes. */
-  private static final int BEATS_A_REPORT = 3;
-
+  private static final long LATE_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration CALL_LIMIT = Duration.ofSeconds(1);
 
-  private final Executor watched;
   private final PeerNetwork peers;
   private final Loop own;
   private final Network network;
   private final CoordinatorRequest.Busy report;
-  private volatile boolean waiting;
-  private int beatsWaited;
   private long lastBeat;
 
-  public Pulse(Executor watched, PeerNetwork peers, Loop own, Network network, NodeIdentity self) {
-    this.watched = watched;
+  public Pulse(PeerNetwork peers, Loop own, Network network, NodeIdentity self) {
     this.peers = peers;
     this.own = own;
     this.network = network;
@@ -43,21 +34,15 @@ public final class Pulse {
   }
 
   private void beat() {
-    own.schedule(BEAT, this::beat);
+    own.schedule(PeerNetwork.TICK, this::beat);
     long now = own.nanoTime();
-    boolean punctual = now - lastBeat < PUNCTUAL_NANOS;
+    boolean punctual = now - lastBeat < PeerNetwork.TICK.toNanos() + LATE_NANOS;
     lastBeat = now;
-    if (!waiting) {
-      beatsWaited = 0;
-      waiting = true;
-      watched.execute(() -> waiting = false);
-      return;
-    }
-    if (punctual) {
-      peers.noteBusy();
-    }
     Address leader = peers.leader();
-    if (++beatsWaited % BEATS_A_REPORT == 0 && leader != null) {
+    if (leader != null && peers.overdueAt(now) > LATE_NANOS) {
+      if (punctual) {
+        peers.noteBusy();
+      }
       network.call(leader, report, CALL_LIMIT);
     }
   }

@@ -153,7 +153,7 @@ class PeerNetworkTest {
   void aPulseIsHeardOnlyWhileTheLoopIsStuck() {
     Environment own = world.machine("second thread").boot();
     var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
-    new Pulse(loops.get(caller), network, own.loop(), own.network(), self).start();
+    new Pulse(network, own.loop(), own.network(), self).start();
     world.runFor(LIMIT);
     assertThat(handled).isEmpty();
     assertThat(probe().busy()).isFalse();

@@ -51,7 +51,7 @@ final class MessageCountTest {
     "COORDINATOR, 40, 60, 3",
     "STORAGE, 10, 47, 0.5",
     "DISK, 2, 40, 4",
-    "GATEWAY, 3, 43, 0.5"
+    "GATEWAY, 6, 35, 0.5"
   })
   void anIdleNodeEachSecond(Role role, double calls, double timers, double handOvers) {
     List<Machine> nodes = stage.cluster.machines(role);

@@ -74,7 +74,9 @@ public final class Cures {
     freeOn.clear();
     for (Lease lease : state.leases().all()) {
       if (liveness.isAtEase(lease) && !opening.contains(lease.id())) {
-        freeOn.put(lease.id(), PLACES_ON_A_NODE);
+        // A node that has few regions has run little of its code, and must show that it copes.
+        int proven = 1 + state.regions().countOwnedBy(lease.id()) / 2;
+        freeOn.put(lease.id(), Math.min(proven, PLACES_ON_A_NODE));
       }
     }
     free =

@@ -174,9 +174,9 @@ final class Health {
     return now - node.behindAt < SECOND / 2;
   }
 
-  /** It outlasts the witnesses' memory of late answers. */
+  /** It outlasts the witnesses' memory of late answers, and does not fade while none comes. */
   boolean isBusy(NodeWatch node) {
-    return now - node.busyAt < 8 * SECOND;
+    return Math.min(now, node.dueAt) - node.busyAt < 8 * SECOND;
   }
 
   /** So many hosts that the cause is load or the network, and the rest could not do their work. */

@@ -22,6 +22,9 @@ final class HostWatch {
   /** When one of its nodes last started, with code that has yet to be compiled. */
   long coldAt;
 
+  /** Whether its cores are full, or much harder to get than other hosts'. */
+  boolean isCrowded;
+
   /** When it last had no cause to be called starved. */
   long fedAt;
 

@@ -111,6 +111,7 @@ public final class Liveness {
         && isTrusted(lease.node().name())
         && !watch(lease).finding.verdict().isWorseThan(Verdict.PROBATION)
         && !health.isBehind(watch(lease))
+        && !health.hostOf(watch(lease)).isCrowded
         && !state.isDraining(lease);
   }
 

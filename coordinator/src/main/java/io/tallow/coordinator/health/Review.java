@@ -25,6 +25,7 @@ final class Review {
   private static final int WAITING = 20;
 
   private static final int SATURATED = 80;
+  private static final int FULL = 95;
 
   private final Health health;
   private final long now;
@@ -114,10 +115,13 @@ final class Review {
 
   /** Its nodes wait for cores that they do not use themselves, and other hosts' nodes do not. */
   private Finding judgeCores(HostWatch host) {
-    if (now - host.coldAt < LONGEST_WAIT
-        || host.nodes.stream().noneMatch(node -> node.cores().waiting() > WAITING)
-        || sum(host, node -> node.cores().used()) > SATURATED
-        || waitForEachRun(host) < Math.max(100, TIMES_THE_USUAL * usualWait)) {
+    boolean waitsMore = waitForEachRun(host) >= Math.max(100, TIMES_THE_USUAL * usualWait);
+    long used = sum(host, node -> node.cores().used());
+    host.isCrowded = waitsMore || used > FULL;
+    if (!waitsMore
+        || used > SATURATED
+        || isCold(host)
+        || host.nodes.stream().noneMatch(node -> node.cores().waiting() > WAITING)) {
       host.fedAt = now;
     }
     return now - host.fedAt > 3 * SECOND
@@ -165,7 +169,12 @@ final class Review {
         && !health.isBusy(node)) {
       return 3 * health.hostSilence;
     }
-    return health.strained && !node.isDead() ? LONGEST_WAIT : health.patience;
+    boolean hasWork = health.strained || health.isBusy(node);
+    return hasWork && node.reply != null && !node.isDead() ? 4 * health.patience : health.patience;
+  }
+
+  private boolean isCold(HostWatch host) {
+    return now - host.coldAt < LONGEST_WAIT;
   }
 
   private boolean hasSlowDisk(NodeWatch node) {

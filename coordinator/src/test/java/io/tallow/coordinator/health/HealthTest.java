@@ -216,12 +216,12 @@ class HealthTest {
   }
 
   @Test
-  void whileMostNodesAreBehindOneThatStillRunsIsNotGivenUp() {
+  void whileMostNodesAreBehindOneThatStillRunsGetsTwentySeconds() {
     busy.addAll(names);
     run(1000);
     silent.add("s2");
 
-    assertThat(millisUntil("s2", Verdict.DEAD)).isGreaterThan(30_000);
+    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(20_000, 21_000);
   }
 
   @Test

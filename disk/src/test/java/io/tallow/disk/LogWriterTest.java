@@ -46,15 +46,7 @@ class LogWriterTest {
 
   @Test
   void theThirdReplicaGetsEveryEntryButFewMessages() {
-    List<Object> messages = new ArrayList<>();
-    cluster
-        .world
-        .links()
-        .observeWith((_, request, _, _) -> {
-          if (request instanceof DiskRequest<?>) {
-            messages.add(request);
-          }
-        });
+    List<Object> messages = watch(DiskRequest.class);
     for (int i = 0; i < 100; i++) {
       cluster.write(writer, "a");
       cluster.world.await(writer.confirmOpen());
@@ -262,6 +254,62 @@ class LogWriterTest {
     assertThat(cluster.world.await(last)).isEqualTo(23);
     assertThat(refusals).isNotEmpty();
     assertThat(cluster.log().segments).hasSize(1);
+  }
+
+  @Test
+  void disksThatAllTakeSecondsCauseNoRoll() {
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).slowDisk(Duration.ofMillis(1500));
+      cluster.disk(disk).pause();
+    }
+    append(writer, "a");
+    cluster.run(2500);
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).resume();
+      cluster.run(100);
+    }
+    cluster.write(writer, "b");
+
+    assertThat(cluster.log().segments).hasSize(1);
+  }
+
+  @Test
+  void leavesReplicasThatAllStaySilent() {
+    cluster.restart(4);
+    for (int disk = 0; disk < 3; disk++) {
+      cluster.disk(disk).pause();
+    }
+
+    cluster.write(writer, "a");
+
+    assertThat(cluster.openReplicas()).containsExactlyInAnyOrder("disk-3", "disk-4");
+  }
+
+  @Test
+  void theThirdReplicaAlsoRestsWhenAllAreBusy() {
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).slowDisk(Duration.ofMillis(30));
+    }
+    List<Object> appends = watch(DiskRequest.AppendEntries.class);
+
+    for (int i = 0; i < 100; i++) {
+      cluster.write(writer, "a");
+    }
+
+    assertThat(appends).hasSizeBetween(200, 225);
+  }
+
+  private List<Object> watch(Class<?> type) {
+    List<Object> messages = new ArrayList<>();
+    cluster
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (type.isInstance(request)) {
+            messages.add(request);
+          }
+        });
+    return messages;
   }
 
   private void loseAnswerToNextRoll() {

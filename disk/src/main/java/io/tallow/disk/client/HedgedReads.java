@@ -21,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  * falls silent, so that a stalled node costs a few milliseconds, and only once.
  */
 public final class HedgedReads {
-  /** A node is silent after a few times its usual delay, within these bounds. */
-  private static final int USUAL_DELAYS = 4;
-
-  private static final long SHORTEST_SILENCE_NANOS = Duration.ofMillis(8).toNanos();
-  private static final long LONGEST_SILENCE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration SHORTEST_SILENCE = Duration.ofMillis(8);
+  private static final Duration LONGEST_SILENCE = Duration.ofMillis(100);
 
   /** A node that answers other reads is only busy, and gets this many periods for ours. */
   private static final int PERIODS_FOR_A_BUSY_NODE = 4;
@@ -40,17 +37,17 @@ public final class HedgedReads {
     long answers;
     boolean demoted;
     long demotedAt;
-    long usualNanos = SHORTEST_SILENCE_NANOS / 2;
+    final UsualDelay delay =
+        new UsualDelay(SHORTEST_SILENCE.multipliedBy(2), SHORTEST_SILENCE, LONGEST_SILENCE);
 
     void answeredAfter(long nanos) {
       answers++;
       demoted = false;
-      usualNanos += (Math.min(nanos, LONGEST_SILENCE_NANOS) - usualNanos) / 8;
+      delay.add(nanos);
     }
 
     Duration silence() {
-      return Duration.ofNanos(
-          Math.clamp(USUAL_DELAYS * usualNanos, SHORTEST_SILENCE_NANOS, LONGEST_SILENCE_NANOS));
+      return Duration.ofNanos(delay.limitNanos());
     }
   }
 

@@ -26,6 +26,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
 
+  /** However busy the disks are, one that fails silently holds a request up for no longer. */
+  private static final Duration LONGEST_WAIT_FOR_TWO = Duration.ofMillis(400);
+
   private record Append(long entry, long since, CompletableFuture<Long> result) {}
 
   private record Round(long number, long since, CompletableFuture<Done> result) {}
@@ -38,6 +41,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
   private final Queue<Append> appends = new ArrayDeque<>();
   private final Queue<Round> rounds = new ArrayDeque<>();
+  private final UsualDelay roundDelay = waitOfAtLeast(Duration.ofMillis(3));
+
+  /** The least is longer than a burst of writes takes, which a third copy would only prolong. */
+  private final UsualDelay appendDelay = waitOfAtLeast(Duration.ofMillis(8));
+
   private final List<LogRecord> gathered = new ArrayList<>();
   private long gatheredBytes;
   private boolean gathering;
@@ -57,6 +65,10 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
             () -> acknowledgedEnd,
             (segment, disk) -> new ReplicaStream(loop, network, this, backlog, segment, disk));
     this.third = new RestingReplica(loop, backlog, segments.streams());
+  }
+
+  private static UsualDelay waitOfAtLeast(Duration least) {
+    return new UsualDelay(least, least, LONGEST_WAIT_FOR_TWO);
   }
 
   void start() {
@@ -115,16 +127,21 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   private void awaitOldest() {
     if (!rounds.isEmpty()) {
-      third.awaitUntil(rounds.element().since() + RestingReplica.ROUND_PATIENCE_NANOS);
+      third.awaitUntil(rounds.element().since() + roundDelay.limitNanos());
     }
     if (!appends.isEmpty()) {
-      third.awaitUntil(appends.element().since() + RestingReplica.APPEND_PATIENCE_NANOS);
+      third.awaitUntil(appends.element().since() + appendDelay.limitNanos());
     }
   }
 
   @Override
   public long round() {
     return latestRound;
+  }
+
+  @Override
+  public boolean wasAnyPromptSince(long time) {
+    return segments.streams().stream().anyMatch(stream -> stream.wasPromptSince(time));
   }
 
   @Override
@@ -137,14 +154,20 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     trimBacklog();
     segments.rollIfNeeded();
     boolean answered = false;
+    if (!appends.isEmpty() && appends.element().entry() < acknowledgedEnd) {
+      appendDelay.add(loop.nanoTime() - appends.element().since());
+      answered = true;
+    }
+    if (!rounds.isEmpty() && rounds.element().number() <= confirmedRound) {
+      roundDelay.add(loop.nanoTime() - rounds.element().since());
+      answered = true;
+    }
     while (!appends.isEmpty() && appends.element().entry() < acknowledgedEnd) {
       Append append = appends.remove();
       append.result().complete(append.entry());
-      answered = true;
     }
     while (!rounds.isEmpty() && rounds.element().number() <= confirmedRound) {
       rounds.remove().result().complete(Done.DONE);
-      answered = true;
     }
     if (answered) {
       third.answered();

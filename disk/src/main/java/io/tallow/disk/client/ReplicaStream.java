@@ -25,6 +25,8 @@ final class ReplicaStream {
     /** Returns the latest round of S13. Whatever is sent now began after it was asked for. */
     long round();
 
+    boolean wasAnyPromptSince(long time);
+
     void streamChanged();
 
     void fenced();
@@ -38,6 +40,12 @@ final class ReplicaStream {
 
   /** A busy disk gets about two seconds of tries: when all are busy, rolling only adds work. */
   private static final int MOST_REFUSALS = 20;
+
+  /** When no replica does better, they get four seconds or more. */
+  private static final int MOST_TIMEOUTS = 3;
+
+  /** A replica that answers within this time is much better off than one that times out. */
+  private static final long PROMPT_NANOS = TIMEOUT.toNanos() / 4;
 
   private final Loop loop;
   private final Network network;
@@ -66,6 +74,13 @@ final class ReplicaStream {
   private int failures;
   private int timeouts;
   private int refusals;
+
+  /** When the last request left that it answered promptly, with nothing older unanswered. */
+  private long promptAt;
+
+  /** Whether it has let a request time out while another replica was prompt. */
+  private boolean outrun;
+
   private boolean pausing;
   private boolean leaving;
   private boolean abandoned;
@@ -86,6 +101,7 @@ final class ReplicaStream {
     this.runStart = segment.firstEntry();
     this.syncedEnd = runStart;
     this.sentEnd = runStart;
+    this.promptAt = loop.nanoTime() - 1;
   }
 
   NodeIdentity replica() {
@@ -110,13 +126,21 @@ final class ReplicaStream {
     return vouchedRound;
   }
 
-  /** Whether the replica seems to have failed. It may yet recover. */
+  boolean wasPromptSince(long time) {
+    return timeouts == 0 && promptAt - time >= 0;
+  }
+
+  /** Whether another disk would do better. This one may yet recover. */
   boolean isSuspect() {
-    return !abandoned && (failures > 1 || timeouts > 0 || refusals > MOST_REFUSALS);
+    return !abandoned
+        && (outrun
+            || failures - timeouts > 1
+            || timeouts > MOST_TIMEOUTS
+            || refusals > MOST_REFUSALS);
   }
 
   boolean isWorking() {
-    return !abandoned && !isSuspect();
+    return !abandoned && !isSuspect() && timeouts == 0;
   }
 
   boolean isLeaving() {
@@ -188,6 +212,7 @@ final class ReplicaStream {
   private void send(DiskRequest<Verdict> request, long endEntry, Runnable whenOver) {
     int sentInAttempt = attempt;
     long round = owner.round();
+    long sentAt = loop.nanoTime();
     sentLately = true;
     Duration timeout = TIMEOUTS.after(timeouts + 1);
     network
@@ -201,19 +226,24 @@ final class ReplicaStream {
             whenOver.run();
           }
           if (failure == null) {
-            answered(verdict, endEntry, round, current);
+            answered(verdict, endEntry, round, sentAt, current);
           } else if (current) {
-            failed(TallowException.unwrap(failure));
+            failed(TallowException.unwrap(failure), sentAt);
           }
           owner.streamChanged();
         });
   }
 
-  private void answered(Verdict verdict, long endEntry, long round, boolean current) {
+  private void answered(Verdict verdict, long endEntry, long round, long sentAt, boolean current) {
     switch (verdict) {
       case ACCEPTED, ACCEPTED_LEAVING -> {
         // A node whose disk hangs still confirms, so only progress clears it of suspicion.
         if (endEntry > syncedEnd || syncedEnd == backlog.endEntry()) {
+          // A repeated request may find its work done.
+          if (timeouts == 0 && loop.nanoTime() - sentAt < PROMPT_NANOS) {
+            promptAt = sentAt;
+          }
+          outrun = false;
           failures = 0;
           timeouts = 0;
           refusals = 0;
@@ -235,7 +265,7 @@ final class ReplicaStream {
     resume();
   }
 
-  private void failed(Throwable cause) {
+  private void failed(Throwable cause, long sentAt) {
     boolean busy = cause instanceof TallowException error && error.code() == ErrorCode.OVERLOADED;
     if (busy) {
       refusals++;
@@ -244,6 +274,7 @@ final class ReplicaStream {
     }
     if (cause instanceof CallFailure failure && failure.kind() == CallFailure.Kind.TIMED_OUT) {
       timeouts++;
+      outrun |= owner.wasAnyPromptSince(sentAt);
     }
     rewind();
     if (failures == 1 && !busy) {

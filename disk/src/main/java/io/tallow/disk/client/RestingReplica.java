@@ -7,16 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spares the replica that a quorum does not need. It gets entries in batches and no rounds, until
- * the others keep a request waiting. Then all are asked, and whichever comes last rests next.
+ * the others keep a request waiting for longer than usual. Then all are asked, and whichever comes
+ * last rests next.
  *
  * <p>This decides only when a message is sent. What counts as a quorum is up to {@link Ensemble}.
  */
 final class RestingReplica {
-  static final long ROUND_PATIENCE_NANOS = Duration.ofMillis(3).toNanos();
-
-  /** Longer than a burst of writes takes, which a third copy would only prolong. */
-  static final long APPEND_PATIENCE_NANOS = Duration.ofMillis(8).toNanos();
-
   /** A larger batch saves nothing more. */
   private static final long BATCH_BYTES = 256 << 10;
 

@@ -115,7 +115,7 @@ final class SegmentRoller {
   }
 
   private static boolean isWorthKeeping(ReplicaStream stream) {
-    return stream.isWorking() && !stream.isLeaving();
+    return !stream.isAbandoned() && !stream.isSuspect() && !stream.isLeaving();
   }
 
   private Duration pause() {

@@ -205,6 +205,24 @@ final class DetectionTest {
     assertThat(stage.owners()).doesNotContain(stage.firstOwner, stage.bystander);
   }
 
+  @Test
+  void aNodeThatKeepsLosingItsLeaseIsPassedOverForSeconds() {
+    for (int death = 0; death < 3; death++) {
+      stage.killForAWhile(owner, Duration.ofMillis(500));
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+    owner.pause();
+    stage.world.runFor(Duration.ofSeconds(3));
+    owner.resume();
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSize(4);
+
+    stage.world.machine(stage.bystander).kill();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.owners()).doesNotContain(stage.firstOwner, stage.bystander);
+  }
+
   /** Six disk nodes are needed for a node to keep its log and reach none of a region's copies. */
   @Test
   void aRegionThatItsOwnerCannotOpenGoesToAnother() {

@@ -167,9 +167,17 @@ final class DoubtfulHostTest {
       assertThat(second).isLessThan(60);
       stage.world.runFor(Duration.ofSeconds(1));
     }
-    assertThat(stage.regionsOn(STORAGE)).isZero();
-    stage.world.runUntil(() -> stage.regionsOn(STORAGE) > 1, Duration.ofMinutes(1));
-    assertThat(stage.regionsOn(STORAGE)).isGreaterThan(1);
+    for (int tenth = 0; ; tenth++) {
+      Reports.Node report = stage.report(STORAGE);
+      if (!report.health().equals("probation")) {
+        assertThat(tenth).as("tenths of a second on probation").isGreaterThanOrEqualTo(30);
+        break;
+      }
+      assertThat(report.regions()).isZero();
+      assertThat(tenth).isLessThan(300);
+      stage.world.runFor(Duration.ofMillis(100));
+    }
+    stage.until("it is given regions", () -> stage.regionsOn(STORAGE) > 1);
     assertThat(stage.report(STORAGE).health()).isEqualTo("healthy");
   }
 

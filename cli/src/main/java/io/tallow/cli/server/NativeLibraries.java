@@ -2,6 +2,7 @@ package io.tallow.cli.server;
 
 import com.github.luben.zstd.util.Native;
 import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
 import io.tallow.client.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ final class NativeLibraries {
   private NativeLibraries() {}
 
   /** Unpacks them in the temporary folder, or in the node's own if code cannot run from there. */
-  static synchronized void load(NodeKind kind, Path nodeFolder) throws IOException {
+  static synchronized void load(NodeKind kind, boolean tls, Path nodeFolder) throws IOException {
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     Path folder =
         Files.createTempDirectory(allowsCode(temporary) ? temporary : nodeFolder, "tallow-native");
@@ -30,6 +31,7 @@ final class NativeLibraries {
           name -> System.getProperties().putIfAbsent(name, folder.toString()));
       // Without it, Java's own sockets are used.
       var _ = Epoll.isAvailable();
+      var _ = tls && OpenSsl.isAvailable();
       if (kind == NodeKind.STORAGE || kind == NodeKind.ALL) {
         Native.load();
       }

@@ -36,7 +36,10 @@ final class NodeProcess {
     this.options = options;
     this.name = options.nodeName();
     this.folder = new NodeFolder(options.folder, options.role, name);
-    NativeLibraries.load(options.role, options.folder);
+    NativeLibraries.load(
+        options.role,
+        options.shared.credentials != null || options.shared.clientsUseTls(),
+        options.folder);
     this.transport = new Transport(options.shared.nodeCredentials());
     this.monitoring = new Monitoring(transport, options.folder);
   }

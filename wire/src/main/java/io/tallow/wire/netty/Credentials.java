@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 
 /** Mutual TLS between nodes: each side must show a certificate from the cluster's own authority. */
@@ -21,6 +22,7 @@ public final class Credentials {
 
   private final SslContext inbound;
   private final SslContext outbound;
+  private final SslContextBuilder clientSide;
 
   /** Reads the three PEM files from a folder. */
   public Credentials(Path folder) throws IOException {
@@ -36,22 +38,23 @@ public final class Credentials {
               .build();
       // The authority signs only this cluster's nodes, and all are equally trusted. So host names
       // are not compared, and a host can be added without a new certificate.
-      outbound =
+      clientSide =
           SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
               .keyManager(certificate, key)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
-              .protocols(PROTOCOL)
-              .build();
+              .protocols(PROTOCOL);
+      outbound = clientSide.build();
     } catch (IllegalArgumentException invalid) {
       throw new IOException("bad credentials: " + invalid.getMessage(), invalid);
     }
   }
 
   /** Returns sockets that show the nodes' certificate, for reading their status pages. */
-  public SSLSocketFactory clientSockets() {
-    return ((JdkSslContext) outbound).context().getSocketFactory();
+  public SSLSocketFactory clientSockets() throws SSLException {
+    return ((JdkSslContext) clientSide.sslProvider(SslProvider.JDK).build())
+        .context()
+        .getSocketFactory();
   }
 
   void secureInbound(Channel channel) {

@@ -3,6 +3,7 @@ package io.tallow.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallow.cli.server.NodeKind;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,7 +31,10 @@ final class JvmSizing {
           "-XX:Tier3CompileThreshold=400",
           "-XX:Tier3BackEdgeThreshold=2000");
 
-  /** The optimizing compiler then takes a third of the time, for code that is about 5% slower. */
+  /**
+   * The optimizing compiler then takes a third of the time, for code that is about 5% slower. After
+   * a restart under load it would otherwise take a third of a host for half a minute.
+   */
   private static final List<String> LITTLE_INLINING =
       List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800");
 
@@ -46,10 +50,16 @@ final class JvmSizing {
         (double) weight(kind) / layout.nodes().stream().mapToInt(node -> weight(node.kind())).sum();
     long heaps = layout.memoryMegabytes() - OVERHEAD_MEGABYTES * layout.nodes().size();
     long heap = Math.clamp((long) (heaps * share), MIN_HEAP_MEGABYTES, maxHeapMegabytes(kind));
+    long least = Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64);
     List<String> flags =
         new ArrayList<>(
             List.of(
-                "-Xms" + Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64) + "m",
+                "-XX:MinHeapSize=" + least + "m",
+                // A heap that has to grow is collected all the time, just when its node is cold.
+                // As a share, it yields to an operator's smaller -Xmx.
+                "-XX:InitialRAMPercentage="
+                    + BigDecimal.valueOf(100.0 * Math.min(heap / 4, 512) / machineMegabytes())
+                        .toPlainString(),
                 "-Xmx" + heap + "m",
                 "-XX:MaxDirectMemorySize=" + Math.max(heap, 512) + "m",
                 "-XX:ActiveProcessorCount=" + processors(layout, kind, share, cores),
@@ -64,7 +74,7 @@ final class JvmSizing {
     boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
-    } else if (layout.nodes().size() > cores) {
+    } else if (kind != NodeKind.ALL) {
       flags.addAll(LITTLE_INLINING);
     }
     return flags;

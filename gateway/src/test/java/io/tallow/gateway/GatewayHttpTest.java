@@ -56,6 +56,7 @@ class GatewayHttpTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final int port = FreePorts.next().port();
+  private final int postgresPort = FreePorts.next().port();
   private StandInStorage storage;
   private StandInCoordinator coordinator;
   private Database north;
@@ -81,7 +82,7 @@ class GatewayHttpTest {
     var config =
         new GatewayConfig(
             new InetSocketAddress(loopback, port),
-            new InetSocketAddress(loopback, FreePorts.next().port()),
+            new InetSocketAddress(loopback, postgresPort),
             rootToken,
             null,
             memoryBytes,
@@ -126,26 +127,54 @@ class GatewayHttpTest {
   @Test
   void aWriteWhoseClientLeftWhileTheGatewayWasPausedIsNotStored() throws Exception {
     start(null, 1024L * MEBIBYTE);
-    post("/write?db=north", text("m v=0 1"));
+    var leaver = new Socket(InetAddress.getLoopbackAddress(), port);
+    String head = "POST /write?db=north HTTP/1.1\r\nHost: localhost\r\nContent-Length: 7\r\n\r\n";
+    leaver.getOutputStream().write((head + "m v=0 1").getBytes(UTF_8));
+    readThrough(leaver, "\r\n\r\n");
 
-    // The loop does nothing else meanwhile, as in a pause.
+    sendAndLeaveDuringAPause(leaver, (head + "m v=1 1").getBytes(UTF_8));
+  }
+
+  @Test
+  void anInsertWhoseClientLeftWhileTheGatewayWasPausedIsNotStored() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    post("/write?db=north", text("m v=0 1"));
+    var leaver = new Socket(InetAddress.getLoopbackAddress(), postgresPort);
+    leaver.getOutputStream().write(sized("", "\0\3\0\0user\0anyone\0database\0north\0\0"));
+    readThrough(leaver, "Z\0\0\0\5I");
+
+    sendAndLeaveDuringAPause(
+        leaver, sized("Q", "INSERT INTO m (time, v) VALUES ('2000-01-01', 1)\0"));
+  }
+
+  private void sendAndLeaveDuringAPause(Socket leaver, byte[] request) throws Exception {
     onLoop(() -> {
-      try (var gone = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        String request = "POST /write?db=north HTTP/1.1\r\nContent-Length: 7\r\n\r\nm v=1 1";
-        gone.getOutputStream().write(request.getBytes(UTF_8));
+      try (leaver) {
+        leaver.getOutputStream().write(request);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
     });
-    client.shutdownNow();
-    try (var next = HttpClient.newHttpClient()) {
-      var request =
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/write?db=north"))
-              .POST(text("m v=2 2"));
-      next.send(request.build(), HttpResponse.BodyHandlers.discarding());
-    }
+    post("/write?db=north", text("m v=2 2"));
 
     assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 0.0, 2L, 2.0));
+  }
+
+  private static byte[] sized(String type, String body) {
+    return ByteBuffer.allocate(type.length() + Integer.BYTES + body.length())
+        .put(type.getBytes(UTF_8))
+        .putInt(Integer.BYTES + body.length())
+        .put(body.getBytes(UTF_8))
+        .array();
+  }
+
+  private static void readThrough(Socket socket, String end) throws IOException {
+    var read = new StringBuilder();
+    while (!read.toString().endsWith(end)) {
+      int next = socket.getInputStream().read();
+      assertThat(next).as("after %s", read).isNotNegative();
+      read.append((char) next);
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tallow.gateway.endpoints;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
@@ -56,13 +57,9 @@ public final class SqlEndpoint {
         .thenCompose(result -> new Reply(backend, result).begin(result.first()))
         .thenApply(reply ->
             "inline".equals(call.header("Tallow-Late-Error")) ? reply.endingInItsError() : reply)
-        .exceptionally(failure -> refusal(Response.of(failure, false), session));
-  }
-
-  private static Response refusal(Response error, Session session) {
-    return error.status() == 503 && session.isSafeToRepeat()
-        ? error.with("Tallow-Repeat", "safe")
-        : error;
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                session.isSafeToRepeat() ? HttpRefusal.safeToRepeat(failure, false) : failure));
   }
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */

@@ -128,7 +128,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     admitted = entry;
     if (failure != null) {
       keepAlive &= !waitsForLeave;
-      refuse(failure, waitsForLeave ? State.IDLE : State.DISCARDING);
+      refuse(
+          HttpRefusal.safeToRepeat(failure, influxV2),
+          waitsForLeave ? State.IDLE : State.DISCARDING);
     } else if (channel.isActive()) {
       if (waitsForLeave) {
         channel.writeAndFlush(
@@ -153,7 +155,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       request.call().body().append(content.content());
     } catch (TallowException refusal) {
       releaseBody();
-      refuse(refusal, last ? State.IDLE : State.DISCARDING);
+      refuse(HttpRefusal.safeToRepeat(refusal, influxV2), last ? State.IDLE : State.DISCARDING);
       return;
     }
     if (last) {

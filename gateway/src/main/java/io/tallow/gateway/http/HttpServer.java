@@ -192,7 +192,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
    */
   CompletableFuture<Response> refuse(Throwable failure, long arrival, boolean asInfluxV2) {
     Response response = Response.of(failure, asInfluxV2);
-    if (!(TallowException.unwrap(failure) instanceof TallowException error)
+    Throwable cause = TallowException.unwrap(failure);
+    if (!((cause instanceof HttpRefusal ? cause.getCause() : cause)
+            instanceof TallowException error)
         || error.code() != ErrorCode.OVERLOADED) {
       return completedFuture(response);
     }

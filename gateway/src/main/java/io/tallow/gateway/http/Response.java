@@ -80,7 +80,7 @@ public record Response(
   }
 
   /** InfluxDB 2's clients show only what an error has under "message". */
-  public static Response of(Throwable failure, boolean asInfluxV2) {
+  static Response of(Throwable failure, boolean asInfluxV2) {
     Throwable cause = TallowException.unwrap(failure);
     if (cause instanceof HttpRefusal refusal) {
       return refusal.response();

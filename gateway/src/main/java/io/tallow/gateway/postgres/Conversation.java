@@ -160,6 +160,11 @@ final class Conversation implements Stage {
     }
     if (!busy) {
       letGo();
+    } else if (batch != null) {
+      // A write that outlived its client could undo that client's next one (S9).
+      batch.abandon();
+    } else if (current != null && current.statement() instanceof Statement.Insert) {
+      current.abandon();
     }
   }
 
@@ -344,6 +349,9 @@ final class Conversation implements Stage {
   }
 
   private CompletableFuture<?> execute(Portal portal, int mostRows) {
+    if (disconnected) {
+      throw Session.cancelled();
+    }
     if (portal.statement() instanceof Statement.CopyIn statement) {
       return copyIn(statement, portal.text());
     }

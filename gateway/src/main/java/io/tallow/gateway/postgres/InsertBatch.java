@@ -83,4 +83,9 @@ final class InsertBatch {
         ? "; no INSERT that was waiting in this batch was stored"
         : "; the last " + left + " of the batch's INSERTs were not stored";
   }
+
+  /** Drops the rows that have yet to reach a log. */
+  void abandon() {
+    session.backend().close();
+  }
 }

@@ -184,11 +184,16 @@ final class Portal {
     }
   }
 
-  /** Lets go of the rows, and of the memory reserved for them. */
-  void close() {
+  /** Drops the rows of an INSERT that have yet to reach a log. */
+  void abandon() {
     if (session != null) {
       session.backend().close();
     }
+  }
+
+  /** Lets go of the rows, and of the memory reserved for them. */
+  void close() {
+    abandon();
     session = null;
     started = null;
     page = null;

@@ -43,10 +43,15 @@ public final class Door {
    */
   private static final int BULK_PLACES = 2;
 
-  private static final double LEAST_BULK = 0.5;
+  private static final double LEAST_BACKLOG = 0.5;
+
+  /**
+   * Wide queries need not rest here, since their scans give way on a host that is short of cores.
+   */
+  private static final int LEAST_WIDE = 2 * BULK_PLACES;
 
   /** Bulk work gives way once this share of the last few dozen live requests was late. */
-  private static final double TOLERATED_LATE_SHARE = 0.1;
+  private static final double TOLERATED_LATE_SHARE = 0.2;
 
   private static final int RECENT_REQUESTS = 32;
 
@@ -65,8 +70,8 @@ public final class Door {
     this.loop = loop;
     int mostBulk = 2 * BULK_PLACES * cores;
     live = new Lane("live", LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
-    backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
-    wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BACKLOG, BULK_PLACES, mostBulk);
+    wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_WIDE, LEAST_WIDE, mostBulk);
     strainedUntil = loop.nanoTime();
     lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
   }
@@ -141,8 +146,13 @@ public final class Door {
 
     private void finishBulk(long took) {
       long now = loop.nanoTime();
-      if (strainedUntil - now > 0 || live.window.hasWaiters()) {
-        lane.setLimit(lane.limit * 0.75);
+      // After an outage every collector has a backlog, and theirs are the rows that operators need.
+      long starving = lane.window.linesBehindBy(BULK_STAY_NANOS);
+      long needed = starving > 0 && kind == Kind.BACKLOG ? starving + 1 : 0;
+      if (lane.limit < needed) {
+        lane.setLimit(lane.limit + 1);
+      } else if (strainedUntil - now > 0 || live.window.hasWaiters()) {
+        lane.setLimit(Math.max(needed, lane.limit * 0.75));
       } else if (place.hasWaited() || lane.limit < BULK_PLACES) {
         // Beside live requests it widens by a place a second, since they pay for any overshoot.
         boolean alone = now - lastTimelyEntry > BULK_STAY_NANOS;

@@ -44,7 +44,8 @@ class RefusalTest {
 
     assertThat(replyWithin(Duration.ofMillis(900))).isEmpty();
     assertThat(replyWithin(Duration.ofMillis(200)))
-        .contains(" 503 ", "Retry-After: ", "keep-alive");
+        .contains(" 503 ", "Retry-After: ", "keep-alive")
+        .doesNotContain("Tallow-Repeat");
     assertThat(connection.isOpen()).isTrue();
   }
 
@@ -56,7 +57,7 @@ class RefusalTest {
     bodies.open("third").charge((1 << 20) - bodies.largest());
 
     post();
-    assertThat(replyWithin(Duration.ofSeconds(3))).contains(" 503 ");
+    assertThat(replyWithin(Duration.ofSeconds(3))).contains(" 503 ", "Tallow-Repeat: safe");
 
     post();
     assertThat(replyWithin(Duration.ofSeconds(2))).isEmpty();

@@ -98,6 +98,22 @@ class DoorTest {
     assertThat(backlogs[0]).as("of 500 that there is time for").isGreaterThan(250);
   }
 
+  @Test
+  void collectorsThatAreAllBehindCatchUpThoughLiveRequestsAreLate() {
+    Supplier<CompletableFuture<?>> slow = () -> loop.sleep(Duration.ofMillis(200));
+    write("north");
+    List<CompletableFuture<Long>> backlogs = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      ask("north", Kind.WRITE, i % 2 == 0 ? slow : this::serve);
+      if (i % 4 == 0) {
+        backlogs.add(ask("tenant " + i % 80, Kind.BACKLOG, slow));
+      }
+      world.runFor(SERVICE_TIME.multipliedBy(2));
+    }
+
+    assertThat(backlogs).allMatch(backlog -> world.await(backlog) != REFUSED);
+  }
+
   private void keepSendingBacklog(String tenant, int[] count) {
     ask(tenant, Kind.BACKLOG, () -> serve(SERVICE_TIME.multipliedBy(4)))
         .thenAccept(millis -> {

@@ -171,6 +171,12 @@ public final class Window {
     return !round.isEmpty();
   }
 
+  /** Counts the lines in which someone has waited for longer than this. */
+  public long linesBehindBy(long nanos) {
+    long now = loop.nanoTime();
+    return round.stream().filter(line -> now - line.waiting.getFirst().askedAt > nanos).count();
+  }
+
   public int waiters() {
     return round.stream().mapToInt(line -> line.waiting.size()).sum();
   }

@@ -69,7 +69,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   private final Address node = world.machine("storage").address();
   private final Network caller;
   private CompletableFuture<Done> ended;
-  private long entries;
+  long entries;
 
   Bench(long unflushedLimit) {
     caller = world.machine("coordinator").boot().network();
@@ -167,8 +167,9 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
     rows.append(row, world.wallNanos());
     StorageRequest.Target target = new StorageRequest.Target(REGION, epoch, TABLE, version);
-    return send(new StorageRequest.Write(List.of(new StorageRequest.Batch(target, rows.toBytes()))))
-        .thenApply(written -> written.outcomes().getFirst());
+    var call =
+        send(new StorageRequest.Write(List.of(new StorageRequest.Batch(target, rows.toBytes()))));
+    return Network.passCancel(call.thenApply(written -> written.outcomes().getFirst()), call);
   }
 
   CompletableFuture<Outcome> scan(long version) {

@@ -44,6 +44,21 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aWriteThatIsCancelledWhileItWaitsNeverReachesTheLog() {
+    world.await(bench.command(10, Goal.SERVE, Mark.FULL));
+    bench.coordinatorAnswers = new CompletableFuture<>();
+    CompletableFuture<Outcome> write = bench.write(1, 1);
+    world.runFor(Duration.ofMillis(50));
+
+    write.cancel(false);
+    world.runFor(Duration.ofMillis(50));
+    bench.coordinatorAnswers.complete(Done.DONE);
+
+    assertThat(world.await(bench.write(1, 1))).isEqualTo(Outcome.DONE);
+    assertThat(bench.entries).isOne();
+  }
+
+  @Test
   void otherEpochsAreRefused() {
     bench.serve(10);
 

@@ -152,7 +152,7 @@ public final class Door {
       if (lane.limit < needed) {
         lane.setLimit(lane.limit + 1);
       } else if (strainedUntil - now > 0 || live.window.hasWaiters()) {
-        lane.setLimit(Math.max(needed, lane.limit * 0.75));
+        lane.setLimit(Math.max((double) needed, lane.limit * 0.75));
       } else if (place.hasWaited() || lane.limit < BULK_PLACES) {
         // Beside live requests it widens by a place a second, since they pay for any overshoot.
         boolean alone = now - lastTimelyEntry > BULK_STAY_NANOS;

@@ -37,6 +37,7 @@ final class IdealConsensus {
   private Runnable afterCommit = () -> {};
   private Participant leader;
   private Duration commitDelay = Duration.ZERO;
+  private boolean respectsCuts;
   private long term;
   private int leaderlessTicks;
 
@@ -70,6 +71,14 @@ final class IdealConsensus {
     afterCommit = action;
   }
 
+  /**
+   * Keeps what a leader proposed behind a cut from reaching its successor, as in Raft. Safety must
+   * not depend on that, but a leader that is cut off wrongly finds the others dead.
+   */
+  void respectCuts() {
+    respectsCuts = true;
+  }
+
   Optional<String> leaderName() {
     return Optional.ofNullable(leader).map(participant -> participant.name);
   }
@@ -90,6 +99,11 @@ final class IdealConsensus {
   }
 
   private void elect(Participant winner) {
+    if (respectsCuts
+        && leader != null
+        && world.links().isCut(leader.machine.address(), winner.machine.address())) {
+      undecided.clear();
+    }
     leader = winner;
     term++;
     leaderlessTicks = 0;

@@ -84,6 +84,7 @@ final class Peak {
     stage = new Stage(seed, Duration.ofSeconds(random.nextInt(20, 180)), this::deploy);
     world = stage.world;
     cluster = stage.cluster;
+    stage.consensus.respectCuts();
     stage.slowLoad(Duration.ofSeconds(2));
     world.links().observeWith(new ReplyChecks(stage.violations));
     fleet = new Fleet(stage);
@@ -101,6 +102,8 @@ final class Peak {
   Outcome run() {
     cluster.machines().forEach(Machine::warmUp);
     stage.atCommit(this::noteFailovers, () -> {});
+    // The leader makes allowances for nodes that have just started, and these are meant to be old.
+    world.runFor(Duration.ofSeconds(25));
     fleet.start();
     fillTheCores();
     logger.info("FAULT: {}", fault);

@@ -20,11 +20,17 @@ final class PeakTest {
     }
   }
 
+  /** {@code -Dtallow.faults=037} leaves out the seeds of the other faults. */
+  private static boolean hasWantedFault(long seed) {
+    String fault = Long.toString(seed % Peak.Fault.values().length);
+    return System.getProperty("tallow.faults", fault).contains(fault);
+  }
+
   /** Runs without Maven, and prints each seed's outcome. */
   public static void main(String[] arguments) {
     List<String> failures =
         SimulationTest.failuresOf(
-            SimulationTest.seeds("1-9"),
+            SimulationTest.seeds("1-9").filter(PeakTest::hasWantedFault),
             seed -> {
               try {
                 System.out.println("seed " + seed + ": " + new Peak(seed).run());

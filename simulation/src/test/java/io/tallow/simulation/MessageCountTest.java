@@ -3,14 +3,11 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Role;
-import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Counts;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -28,15 +25,10 @@ final class MessageCountTest {
   /** So many that the pings which requests make needless hardly show. */
   private static final int REQUESTS = 2000;
 
-  private final Stage stage = new Stage(1, Duration.ofHours(1), MessageCountTest::deploy);
+  private final Stage stage =
+      new Stage(1, Duration.ofHours(1), SimulatedCluster::deployOnAmpleCores);
   private final HttpClient client = new HttpClient(stage.cluster);
   private final List<Farm> farms = Fleet.create(stage, "counted", 20);
-
-  private static void deploy(SimulatedCluster cluster) {
-    Map<String, Cores> hosts = new TreeMap<>();
-    cluster.hosts().forEach(host -> hosts.put(host, new Cores(cluster.world, 4)));
-    cluster.deployOn(hosts);
-  }
 
   @BeforeAll
   void fill() {

@@ -47,6 +47,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /** Wires the real nodes to simulated machines. */
@@ -113,6 +114,10 @@ final class SimulatedCluster {
     cores.putAll(hosts);
     List.of(Role.DISK, Role.STORAGE, Role.GATEWAY).forEach(role -> add(role, hosts.size()));
     nodes.forEach((machine, node) -> machine.runOn(hosts.get(node.host())));
+  }
+
+  void deployOnAmpleCores() {
+    deployOn(hosts().stream().collect(Collectors.toMap(host -> host, _ -> new Cores(world, 4))));
   }
 
   /** For storage nodes that start from now on. */
@@ -277,7 +282,7 @@ final class SimulatedCluster {
     Cores own = cores.get(node.host());
     if (own != null) {
       Environment second = machine.addLoop();
-      new Pulse(peers, second.loop(), second.network(), identity).start();
+      new Pulse(peers, second.loop(), second.network(), identity, coordinators).start();
     }
     switch (node.role()) {
       case COORDINATOR ->

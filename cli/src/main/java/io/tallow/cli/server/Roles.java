@@ -90,7 +90,7 @@ final class Roles {
   private Network amongPeers(NodeIdentity self, Loop loop, Network direct) {
     var peers = new PeerNetwork(loop, direct);
     var own = new NettyLoop("pulse");
-    new Pulse(peers, own, transport.network(own, self.address()), self).start();
+    new Pulse(peers, own, transport.network(own, self.address()), self, coordinators).start();
     return peers;
   }
 

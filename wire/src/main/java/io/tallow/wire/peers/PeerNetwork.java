@@ -42,6 +42,7 @@ public final class PeerNetwork implements Network {
   private volatile @Nullable Address leader;
   private @Nullable Address provenRelay;
   private @Nullable List<Address> possibleRelays;
+  private volatile long nextProbeDue;
   private long writes;
   private volatile long lastTick;
   private long manyLateUntil;
@@ -56,6 +57,11 @@ public final class PeerNetwork implements Network {
   /** The coordinator that last probed this node. Any thread may ask. */
   @Nullable Address leader() {
     return leader;
+  }
+
+  /** Whether the loop should have seen another probe by now. Any thread may ask. */
+  boolean missesAProbe(long now) {
+    return now - nextProbeDue > TICK.toNanos();
   }
 
   /** By how much the loop is late for its next tick. Any thread may ask. */
@@ -106,6 +112,7 @@ public final class PeerNetwork implements Network {
 
   private CompletableFuture<?> testify(Probe probe, Handler handler) {
     leader = probe.leader();
+    nextProbeDue = loop.nanoTime() + Duration.ofMillis(probe.holdMillis()).toNanos();
     watched = probe.advice().watch();
     suggestedRelays = probe.advice().relays();
     return handler

@@ -6,6 +6,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Tells a busy node from one that is starved or stopped, by watching its loop from another thread.
@@ -20,9 +21,12 @@ public final class Pulse {
   private final Loop own;
   private final Network network;
   private final CoordinatorRequest.Busy report;
+  private final List<Address> coordinators;
   private long lastBeat;
 
-  public Pulse(PeerNetwork peers, Loop own, Network network, NodeIdentity self) {
+  public Pulse(
+      PeerNetwork peers, Loop own, Network network, NodeIdentity self, List<Address> coordinators) {
+    this.coordinators = coordinators;
     this.peers = peers;
     this.own = own;
     this.network = network;
@@ -43,7 +47,9 @@ public final class Pulse {
       if (punctual) {
         peers.noteBusy();
       }
-      network.call(leader, report, CALL_LIMIT);
+      // Only the loop would learn of a new leader.
+      List<Address> told = peers.missesAProbe(now) ? coordinators : List.of(leader);
+      told.forEach(to -> network.call(to, report, CALL_LIMIT));
     }
   }
 }

@@ -153,7 +153,7 @@ class PeerNetworkTest {
   void aPulseIsHeardOnlyWhileTheLoopIsStuck() {
     Environment own = world.machine("second thread").boot();
     var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
-    new Pulse(network, own.loop(), own.network(), self).start();
+    new Pulse(network, own.loop(), own.network(), self, List.of(leader.address())).start();
     world.runFor(LIMIT);
     assertThat(handled).isEmpty();
     assertThat(probe().busy()).isFalse();
@@ -164,6 +164,20 @@ class PeerNetworkTest {
 
     assertThat(handled).containsOnly(new CoordinatorRequest.Busy("caller", 7));
     assertThat(probe().busy()).isTrue();
+  }
+
+  @Test
+  void aPulseReachesALeaderThatTheStuckLoopHasYetToHearOf() {
+    Environment own = world.machine("second thread").boot();
+    var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
+    var coordinators = List.of(leader.address(), other.address());
+    new Pulse(network, own.loop(), own.network(), self, coordinators).start();
+
+    leader.losePower();
+    caller.pause();
+    world.runFor(Duration.ofMillis(400));
+
+    assertThat(handled).containsOnly(new CoordinatorRequest.Busy("caller", 7));
   }
 
   private PeerNetwork start(Machine machine) {

@@ -47,6 +47,9 @@ final class Health {
   private final Map<String, HostWatch> hosts = new LinkedHashMap<>();
   long now;
 
+  /** With the leader's own pauses, for what nodes report of themselves. It may be starved too. */
+  long uptime;
+
   /** How late many hosts are with their answers, or have just been. */
   long commonPause;
 
@@ -63,6 +66,7 @@ final class Health {
   void advance(long elapsed) {
     long listened = Math.min(elapsed, 2 * REVIEW_PERIOD.toNanos());
     now += listened;
+    uptime += elapsed;
     // The others may have been paused with the leader, and may wake a little later.
     hosts().forEach(host -> host.lately.note(Math.min(elapsed - listened, patience / 2), now));
   }
@@ -87,7 +91,7 @@ final class Health {
     node.dueAt = dueAt;
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
-    host.coldAt = now;
+    host.coldAt = uptime;
   }
 
   /** The host may have failed with the last leader, which was last heard this long ago. */

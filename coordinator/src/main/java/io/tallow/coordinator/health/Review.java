@@ -53,7 +53,7 @@ final class Review {
     blame = new Blame(health, up, leader);
     usualSync = median(ofRole(up, Role.COORDINATOR), Review::syncMillis);
     usualDiskSync = Math.max(usualSync, median(ofRole(up, Role.DISK), Review::syncMillis));
-    usualWait = median(List.copyOf(health.hosts()), Review::waitForEachRun);
+    usualWait = median(List.copyOf(health.hosts()), Review::unexplainedWait);
     health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
   }
 
@@ -115,16 +115,17 @@ final class Review {
 
   /** Its nodes wait for cores that they do not use themselves, and other hosts' nodes do not. */
   private Finding judgeCores(HostWatch host) {
-    boolean waitsMore = waitForEachRun(host) >= Math.max(100, TIMES_THE_USUAL * usualWait);
+    boolean waitsMore =
+        waitForEachRun(host) >= 100 && unexplainedWait(host) >= TIMES_THE_USUAL * usualWait;
     long used = sum(host, node -> node.cores().used());
     host.isCrowded = waitsMore || used > FULL;
     if (!waitsMore
         || used > SATURATED
         || isCold(host)
         || host.nodes.stream().noneMatch(node -> node.cores().waiting() > WAITING)) {
-      host.fedAt = now;
+      host.fedAt = health.uptime;
     }
-    return now - host.fedAt > 3 * SECOND
+    return health.uptime - host.fedAt > 3 * SECOND
         ? new Finding(Verdict.STARVED, host.name + " has lost cores to other work")
         : Finding.HEALTHY;
   }
@@ -174,7 +175,7 @@ final class Review {
   }
 
   private boolean isCold(HostWatch host) {
-    return now - host.coldAt < LONGEST_WAIT;
+    return health.uptime - host.coldAt < LONGEST_WAIT;
   }
 
   private boolean hasSlowDisk(NodeWatch node) {
@@ -192,6 +193,11 @@ final class Review {
   private static long waitForEachRun(HostWatch host) {
     long running = sum(host, node -> node.cores().running());
     return 100 * sum(host, node -> node.cores().waiting()) / Math.max(1, running);
+  }
+
+  /** Waits grow as idle time shrinks, so this is about the same on a busy host and a calm one. */
+  private static long unexplainedWait(HostWatch host) {
+    return waitForEachRun(host) * Math.max(0, 100 - sum(host, node -> node.cores().used()));
   }
 
   private static long sum(HostWatch host, ToLongFunction<NodeWatch> value) {

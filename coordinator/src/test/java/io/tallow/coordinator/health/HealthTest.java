@@ -235,6 +235,28 @@ class HealthTest {
   }
 
   @Test
+  void aHostIsStarvedAlsoAmongHostsThatWaitForTheirOwnWork() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(20, 26, 38)));
+    cores.put("s2", new Probe.Cores(15, 70, 25));
+    cores.put("d2", new Probe.Cores(15, 50, 25));
+
+    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(30_000, 33_000);
+  }
+
+  @Test
+  void aLeaderThatSeldomGetsACoreStillSeesThatItsHostIsStarved() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30)));
+    run(31_000);
+    cores.put("s1", new Probe.Cores(5, 90, 10));
+    for (int second = 0; second < 4; second++) {
+      health.advance(Health.SECOND);
+      run(STEP_MILLIS);
+    }
+
+    assertThat(verdict("s1")).isEqualTo(Verdict.STARVED);
+  }
+
+  @Test
   void aHostThatWaitsForItsOwnWorkIsNeitherStarvedNorSlowNorCutOff() {
     cores.put("s2", new Probe.Cores(15, 50, 75));
     cores.put("d2", new Probe.Cores(5, 10, 20));

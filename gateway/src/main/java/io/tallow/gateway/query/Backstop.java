@@ -5,10 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.GatewayRequest.RefuseQuery;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>A query is suspect once a node has died while running it, and is cleared when it succeeds. If
  * another node dies on a later try, it is {@linkplain Bans banned}, and after a ban one death is
  * enough. Nodes that die together count once, since a host's failure says nothing of its queries.
- * Nor is a query blamed that came to both nodes when they had already stopped answering. Use it on
- * its loop.
+ * Nor is a query blamed if the last node's whole host went with it, or if it came to both nodes
+ * when they had already stopped answering. Use it on its loop.
  */
 final class Backstop {
   private static final Logger LOG = LoggerFactory.getLogger(Backstop.class);
@@ -97,6 +100,7 @@ final class Backstop {
     if (bans.knows(hash)) {
       accuse(
           statement,
+          node,
           "the query was running on " + node.name() + " when it died, as on others before",
           death.dead());
     } else if (first != null
@@ -105,25 +109,50 @@ final class Backstop {
         && !(first.cameLate() && cameLate)) {
       accuse(
           statement,
+          node,
           "the query was running on %s and then on %s when they died"
               .formatted(first.node(), node.name()),
           first.dead().thenCombine(death.dead(), Boolean::logicalAnd));
     }
   }
 
-  private void accuse(RunningStatement statement, String cause, CompletableFuture<Boolean> proven) {
+  private void accuse(
+      RunningStatement statement,
+      NodeIdentity last,
+      String cause,
+      CompletableFuture<Boolean> dead) {
     // At once, since the region's next owner may be ready before the death is certain.
     statement.job().stop(new TallowException(ErrorCode.UNAVAILABLE, cause));
-    proven.thenAccept(guilty -> {
-      if (guilty) {
-        LOG.error(
-            "{}, and is refused for a while: id={} statement={}",
-            cause,
-            statement.job().id(),
-            SlowQueryLog.quoted(statement.origin().beginning()));
-        convict.accept(new RefuseQuery(statement.origin().hash(), cause));
-      }
-    });
+    dead.thenCompose(died -> died ? hostLives(last) : completedFuture(false))
+        .thenAccept(guilty -> {
+          if (guilty) {
+            LOG.error(
+                "{}, and is refused for a while: id={} statement={}",
+                cause,
+                statement.job().id(),
+                SlowQueryLog.quoted(statement.origin().beginning()));
+            convict.accept(new RefuseQuery(statement.origin().hash(), cause));
+          }
+        });
+  }
+
+  /**
+   * Whether a node of another role answers on the same host, or there is none. No query can kill
+   * those. Without a leader it gives false, and no region moves on to a next victim either.
+   */
+  private CompletableFuture<Boolean> hostLives(NodeIdentity node) {
+    return router
+        .ask(new AdminRequest.ListNodes(), PING_LIMIT)
+        .thenCompose(all ->
+            all.nodes().stream()
+                .filter(other -> other.host().equals(node.host()) && other.role() != Role.STORAGE)
+                .map(other ->
+                    router
+                        .call(other.address(), new PeerRequest.Ping(), PING_LIMIT)
+                        .handle((_, failure) -> failure == null))
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
+                .orElse(completedFuture(true)))
+        .exceptionally(_ -> false);
   }
 
   /** Only a refused port shows a death, and a process that is ending may close that last. */

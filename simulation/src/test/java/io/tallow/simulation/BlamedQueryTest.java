@@ -1,0 +1,58 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** One storage node dies under a query, and then another. */
+final class BlamedQueryTest {
+  private final Stage stage = new Stage(1, null, SimulatedCluster::deployOnAmpleCores);
+  private final HttpClient client = new HttpClient(stage.cluster);
+  private final List<Farm> farms = Fleet.create(stage, "blamed", 40);
+
+  @Test
+  void itIsRefusedIfTheyDiedAlone() {
+    assertThatThrownBy(() -> killTwice(List::of))
+        .hasMessageContaining("on storage-3 and then on storage-4 when they died, and is refused");
+  }
+
+  @Test
+  void itIsAnsweredIfTheirHostsWentWithThem() {
+    killTwice(stage.cluster::sameHost);
+
+    assertThat(stage.await(ask()).status()).isEqualTo(200);
+  }
+
+  private void killTwice(Function<Machine, List<Machine>> victims) {
+    stage.stopLoad();
+    Deque<Machine> doomed = new ArrayDeque<>();
+    List.of("storage-3", "storage-4").forEach(name -> doomed.add(stage.world.machine(name)));
+    stage.cluster.dropStorageCalls(
+        (from, request) -> doomed.contains(from) && request instanceof DiskRequest.ConfirmOpen);
+    while (!doomed.isEmpty()) {
+      CompletableFuture<HttpPort.Reply> reply = ask();
+      stage.world.runFor(Duration.ofMillis(100));
+      victims
+          .apply(doomed.remove())
+          .forEach(one -> stage.killForAWhile(one, Duration.ofSeconds(2)));
+      assertThat(stage.await(reply).status()).isEqualTo(503);
+      stage.world.runFor(Duration.ofSeconds(20));
+    }
+  }
+
+  private CompletableFuture<HttpPort.Reply> ask() {
+    CompletableFuture<HttpPort.Reply> reply = new CompletableFuture<>();
+    Machine gateway = stage.world.machine("gateway-1");
+    client.send(gateway, "POST", "/sql?db=blamed", Farm.query(farms), reply::complete);
+    return reply;
+  }
+}

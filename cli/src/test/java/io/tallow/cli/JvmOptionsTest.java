@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code bin/jvm.options} does to a real JVM. */
@@ -33,6 +34,26 @@ class JvmOptionsTest {
             java("-XX:MaxDirectMemorySize=8m", "-cp", classes, Greedy.class.getName(), allocator))
         .contains("MemoryError")
         .doesNotContain("survived");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"storage, 140, 160", "all, 230, 256"})
+  void aHeapThatIsTooSmallIsRefusedBeforeAnythingIsStored(String role, int heap, int least)
+      throws IOException {
+    String classes = System.getProperty("java.class.path");
+    assertThat(
+            java(
+                "-Xmx" + heap + "m",
+                "-cp",
+                classes,
+                Tallow.class.getName(),
+                "server",
+                "--role",
+                role,
+                "--dir",
+                "data"))
+        .contains("too small for --role " + role, "-Xmx" + least + "m");
+    assertThat(folder.resolve("data")).doesNotExist();
   }
 
   /** Futures and Netty's handlers catch every error, as this does. */

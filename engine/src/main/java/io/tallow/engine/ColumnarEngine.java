@@ -3,6 +3,7 @@ package io.tallow.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.memtable.PagePool;
+import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
 import io.tallow.engine.object.RegionObjects;
@@ -12,6 +13,7 @@ import io.tallow.engine.scan.Scanner;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
@@ -26,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine: a memtable and runs of columnar objects for each region, and one cache for all. */
 public final class ColumnarEngine implements Engine {
-  private static final int OBJECT_BYTES = 8 << 20;
-  private static final long LEAST_SCAN_BYTES = 64 << 20;
-  private static final long LEAST_REWRITE_BYTES = 64 << 20;
+  /** A rewrite holds about ten objects, and must leave room for another to start. */
+  private static final int OBJECTS_IN_REWRITE_MEMORY = 16;
+
+  /** Most scans end sooner, and so let go of flushed rows by themselves. */
+  private static final long LINGER_NANOS = 1_000_000_000;
 
   private final Resources resources;
   private final Scanner scanner;
@@ -43,23 +47,28 @@ public final class ColumnarEngine implements Engine {
    */
   record Resources(
       Executor workers,
+      EngineMemory limits,
+      CacheRoom caches,
       PageCache cache,
       PagePool pages,
       MemoryBudget rewriteMemory,
       MemtableMemory memtables,
       LongSupplier nanoClock,
       int objectBytes) {
-    /** Spare pages of memtables may take a sixteenth of the cache's size, on top. */
-    Resources(Executor workers, long cacheBytes, LongSupplier nanoClock, int objectBytes) {
-      this(
+    static Resources of(
+        Executor workers, EngineMemory limits, LongSupplier nanoClock, int objectBytes) {
+      CacheRoom caches = new CacheRoom();
+      return new Resources(
           workers,
-          new PageCache(cacheBytes),
-          new PagePool(cacheBytes / 16),
+          limits,
+          caches,
+          new PageCache(caches, limits.pages()),
+          new PagePool(limits.sparePages()),
           new MemoryBudget(
               "a storage node's memory for flushes and compactions",
-              Math.max(LEAST_REWRITE_BYTES, cacheBytes / 2),
+              limits.rewrites(),
               ErrorCode.LIMIT_EXCEEDED),
-          new MemtableMemory(cacheBytes / 4),
+          new MemtableMemory(limits, caches),
           nanoClock,
           objectBytes);
     }
@@ -76,24 +85,23 @@ public final class ColumnarEngine implements Engine {
    * @param nanoClock a monotonic clock that any thread may read
    */
   public ColumnarEngine(
-      Executor workers, int parallelism, long cacheBytes, LongSupplier nanoClock) {
+      Executor workers, int parallelism, EngineMemory limits, LongSupplier nanoClock) {
     this(
-        new Resources(
+        Resources.of(
             workers,
-            cacheBytes,
+            limits,
             nanoClock,
-            Math.clamp(cacheBytes / 32, OBJECT_BYTES / 4, OBJECT_BYTES)),
+            Math.clamp(limits.rewrites() / OBJECTS_IN_REWRITE_MEMORY, 1, MOST_OBJECT_BYTES)),
         parallelism);
   }
 
   ColumnarEngine(Resources resources, int parallelism) {
     this.resources = resources;
-    scanner = new Scanner(parallelism, resources.cache().capacity());
+    EngineMemory limits = resources.limits();
+    scanner = new Scanner(parallelism, resources.caches(), limits.summaries(), limits.lastValues());
     scanMemory =
         new MemoryBudget(
-            "a storage node's memory for queries",
-            Math.max(LEAST_SCAN_BYTES, resources.cache().capacity() * 2 / 3),
-            ErrorCode.LIMIT_EXCEEDED);
+            "a storage node's memory for queries", limits.scans(), ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Override
@@ -116,6 +124,28 @@ public final class ColumnarEngine implements Engine {
   @Override
   public long unflushedBytes() {
     return resources.memtables().unflushedBytes();
+  }
+
+  @Override
+  public long memtableBytes() {
+    return unflushedBytes() + resources.memtables().lingeringBytes();
+  }
+
+  @Override
+  public void stopLingeringScans() {
+    long since = resources.nanoClock().getAsLong() - LINGER_NANOS;
+    for (MemtableReaders region : resources.memtables().lingering()) {
+      for (Reservation scan : region.scansLingeringSince(since)) {
+        scan.stop(
+            new TallowException(
+                ErrorCode.OVERLOADED, "the query held flushed rows in memory that writes needed"));
+      }
+    }
+  }
+
+  @Override
+  public void displaceCaches(long bytes) {
+    resources.caches().displace(bytes);
   }
 
   @Override
@@ -144,7 +174,7 @@ public final class ColumnarEngine implements Engine {
   public CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory) {
     List<RegionView> views = new ArrayList<>(snapshots.size());
-    snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).view()));
+    snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).viewFor(memory)));
     return scanner.scan(plan, views, resources.allot(turns, memory));
   }
 

@@ -16,6 +16,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -39,6 +40,7 @@ final class ColumnarRegion implements RegionStore {
   private final Versions versions;
   private final List<Memtable> frozen = new ArrayList<>();
   private final MemtableMemory.Share memory;
+  private final MemtableReaders readers;
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
@@ -59,10 +61,12 @@ final class ColumnarRegion implements RegionStore {
     this.number = number;
     this.range = range;
     memory = resources.memtables().new Share();
+    readers = new MemtableReaders(resources.memtables());
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
-    versions = new Versions(contents.keeping(extent -> range.overlaps(extent.keys())));
+    versions =
+        new Versions(resources.caches(), contents.keeping(extent -> range.overlaps(extent.keys())));
     active = newMemtable();
   }
 
@@ -92,17 +96,24 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public Snapshot pin() {
     Versions.Version version = versions.pin();
-    List<MemtableView> memtables = frozenViews();
+    List<Memtable> memtables = new ArrayList<>(frozen);
     if (!active.isEmpty()) {
-      memtables.add(active.view());
+      memtables.add(active);
     }
     var stamp = new RegionView.Stamp(number, version.number, active.position(), flushes);
-    return new Pin(version, new RegionView(range, stamp, version.manifest, memtables));
+    var view = new RegionView(range, stamp, version.manifest, viewsOf(memtables));
+    return new Pin(version, readers.open(memtables), view);
   }
 
-  private List<MemtableView> frozenViews() {
-    List<MemtableView> views = new ArrayList<>(frozen.size() + 1);
-    frozen.forEach(memtable -> views.add(memtable.view()));
+  @Override
+  public Snapshot pinObjects() {
+    Versions.Version version = versions.pin();
+    return () -> versions.release(version);
+  }
+
+  private static List<MemtableView> viewsOf(List<Memtable> memtables) {
+    List<MemtableView> views = new ArrayList<>(memtables.size());
+    memtables.forEach(memtable -> views.add(memtable.view()));
     return views;
   }
 
@@ -161,7 +172,7 @@ final class ColumnarRegion implements RegionStore {
     int end = contents.runs().size();
     RewritePlan plan =
         new RewritePlan(
-            RewritePlan.Kind.FLUSH, range, contents, end, end, frozenViews(), schema, nowNanos);
+            RewritePlan.Kind.FLUSH, range, contents, end, end, viewsOf(frozen), schema, nowNanos);
     return new Replacement(plan);
   }
 
@@ -232,26 +243,36 @@ final class ColumnarRegion implements RegionStore {
     if (rewriter != null) {
       rewriter.stop();
     }
-    frozen.clear();
+    frozen.add(active);
     active = newMemtable();
-    memory.setUnflushed(0);
+    letGo(frozen, false);
     memory.setKept(0);
-    // A flush may still read the memtables.
-    versions.install(Manifest.EMPTY, List.of());
+    versions.install(Manifest.EMPTY);
+  }
+
+  /** Takes some of the frozen memtables, and removes them. */
+  private void letGo(List<Memtable> memtables, boolean areFlushed) {
+    List<Memtable> gone = List.copyOf(memtables);
+    memtables.clear();
+    memory.setUnflushed(unflushedBytes());
+    readers.letGo(gone, areFlushed, resources.nanoClock().getAsLong());
   }
 
   /** A snapshot, which is closed on the region's thread. */
   final class Pin implements Snapshot {
     private final Versions.Version version;
+    private final MemtableReaders.Reader reader;
     private final RegionView view;
     private boolean released;
 
-    private Pin(Versions.Version version, RegionView view) {
+    private Pin(Versions.Version version, MemtableReaders.Reader reader, RegionView view) {
+      this.reader = reader;
       this.version = version;
       this.view = view;
     }
 
-    RegionView view() {
+    RegionView viewFor(Reservation scan) {
+      reader.scannedBy(scan);
       return view;
     }
 
@@ -259,6 +280,7 @@ final class ColumnarRegion implements RegionStore {
     public void close() {
       if (!released) {
         released = true;
+        reader.close();
         versions.release(version);
       }
     }
@@ -312,10 +334,8 @@ final class ColumnarRegion implements RegionStore {
       rewriter = null;
       manifest = outcome.manifest();
       flushes = flushes.followedBy(plan.memtables());
-      List<Memtable> flushed = frozen.subList(0, plan.memtables().size());
-      versions.install(outcome.contents(), List.copyOf(flushed));
-      flushed.clear();
-      memory.setUnflushed(unflushedBytes());
+      versions.install(outcome.contents());
+      letGo(frozen.subList(0, plan.memtables().size()), true);
     }
 
     @Override

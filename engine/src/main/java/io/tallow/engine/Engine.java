@@ -14,12 +14,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's regions, which share a cache and workers. Futures may complete on any thread. */
 public interface Engine {
+  /** About the size of the largest objects that any engine writes. */
+  int MOST_OBJECT_BYTES = 8 << 20;
+
   /** Reads the manifest, if there is one, and waits for nothing else. */
   CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
 
   /** Returns the memory that the unflushed rows of all open regions hold. */
   long unflushedBytes();
+
+  /** Returns that and the memory of the flushed or closed rows that snapshots still hold. */
+  long memtableBytes();
+
+  /** Stops the scans that have held such rows for a while. Call it on the regions' thread. */
+  void stopLingeringScans();
+
+  /** Shrinks the caches by so many bytes, or gives them back if the number is negative. */
+  void displaceCaches(long bytes);
 
   /** Returns the memory that all running scans share. */
   MemoryBudget scanMemory();

@@ -1,20 +1,51 @@
 package io.tallow.engine;
 
+import io.tallow.engine.object.CacheRoom;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the memtables of all regions hold, counted as it changes. It is thread-safe. */
 final class MemtableMemory {
-  private final long mostKeptBytes;
-  private final AtomicLong unflushedBytes = new AtomicLong();
+  private final EngineMemory limits;
+  private final CacheRoom caches;
+  private final Set<MemtableReaders> lingering = new LinkedHashSet<>();
+  private volatile long unflushedBytes;
+  private volatile long lingeringBytes;
   private final AtomicLong keptBytes = new AtomicLong();
+  private long excessBytes;
 
-  /** Takes the room for the series that memtables keep from their predecessors. */
-  MemtableMemory(long mostKeptBytes) {
-    this.mostKeptBytes = mostKeptBytes;
+  MemtableMemory(EngineMemory limits, CacheRoom caches) {
+    this.limits = limits;
+    this.caches = caches;
   }
 
   long unflushedBytes() {
-    return unflushedBytes.get();
+    return unflushedBytes;
+  }
+
+  /** Returns the memory of the memtables that only snapshots still read. */
+  long lingeringBytes() {
+    return lingeringBytes;
+  }
+
+  synchronized List<MemtableReaders> lingering() {
+    return List.copyOf(lingering);
+  }
+
+  synchronized void lingerChanged(MemtableReaders readers, long bytes, boolean hasAny) {
+    var _ = hasAny ? lingering.add(readers) : lingering.remove(readers);
+    add(0, bytes);
+  }
+
+  /** One large write, or a tail from a node with more memory, can pass the limit. */
+  private synchronized void add(long unflushed, long lingers) {
+    unflushedBytes += unflushed;
+    lingeringBytes += lingers;
+    long excess = Math.max(0, unflushedBytes + lingeringBytes - limits.rows());
+    caches.displace(excess - excessBytes);
+    excessBytes = excess;
   }
 
   /** One region's part. */
@@ -24,14 +55,14 @@ final class MemtableMemory {
 
     void setUnflushed(long bytes) {
       if (bytes != unflushed) {
-        unflushedBytes.addAndGet(bytes - unflushed);
+        add(bytes - unflushed, 0);
         unflushed = bytes;
       }
     }
 
     /** Returns how many bytes of series the region's next memtable may keep. */
     long roomToKeep() {
-      return mostKeptBytes - keptBytes.get() + kept;
+      return limits.keptSeries() - keptBytes.get() + kept;
     }
 
     void setKept(long bytes) {

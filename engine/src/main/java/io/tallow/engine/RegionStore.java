@@ -38,6 +38,9 @@ public interface RegionStore {
 
   Snapshot pin();
 
+  /** Keeps the installed objects among the {@link #liveObjects}. It cannot be scanned. */
+  Snapshot pinObjects();
+
   /** Returns the memory that unflushed rows hold. */
   long unflushedBytes();
 

@@ -1,6 +1,6 @@
 package io.tallow.engine;
 
-import io.tallow.engine.memtable.Memtable;
+import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.StoredObject;
 import java.util.ArrayList;
@@ -10,6 +10,10 @@ import java.util.Set;
 
 /** A region's installed manifest, and the earlier ones that snapshots still read. */
 final class Versions {
+  /** What a manifest holds for each object that it lists. */
+  private static final long BYTES_PER_OBJECT = 256;
+
+  private final CacheRoom caches;
   private final List<Version> retired = new ArrayList<>();
   private Version current;
 
@@ -19,16 +23,15 @@ final class Versions {
     final Manifest manifest;
     private int pins;
 
-    /** The memtables that its snapshots read and those of the next version do not. */
-    private List<Memtable> flushed = List.of();
-
     private Version(long number, Manifest manifest) {
       this.number = number;
       this.manifest = manifest;
     }
   }
 
-  Versions(Manifest manifest) {
+  Versions(CacheRoom caches, Manifest manifest) {
+    this.caches = caches;
+    charge(manifest.allObjects().size());
     current = new Version(0, manifest);
   }
 
@@ -45,19 +48,17 @@ final class Versions {
     if (--version.pins > 0 || !retired.contains(version)) {
       return;
     }
-    // An older snapshot may read them too. That is rare, and leaves them to the collector.
-    if (retired.indexOf(version) == 0) {
-      version.flushed.forEach(Memtable::recycle);
-    }
-    version.flushed = List.of();
     retired.remove(version);
     evictUnused(version.manifest.allObjects());
   }
 
-  /** Switches to runs that hold the rows of some memtables too, which only snapshots now read. */
-  void install(Manifest manifest, List<Memtable> flushed) {
+  private void charge(int objects) {
+    caches.displace(objects * BYTES_PER_OBJECT);
+  }
+
+  void install(Manifest manifest) {
+    charge(manifest.allObjects().size() - current.manifest.allObjects().size());
     Version previous = pin();
-    previous.flushed = flushed;
     retired.add(previous);
     current = new Version(previous.number + 1, manifest);
     release(previous);

@@ -31,9 +31,18 @@ final class TestRegion {
 
   TestRegion(Executor workers, long cacheBytes, int objectBytes, LongSupplier clock) {
     folder = new MemoryFolder(workers);
+    var limits =
+        new EngineMemory(
+            Long.MAX_VALUE,
+            cacheBytes / 4,
+            cacheBytes / 16,
+            cacheBytes,
+            cacheBytes / 3,
+            cacheBytes / 8,
+            Math.max(64 << 20, cacheBytes),
+            Math.max(64 << 20, cacheBytes / 2));
     engine =
-        new ColumnarEngine(
-            new ColumnarEngine.Resources(workers, cacheBytes, clock, objectBytes), 3);
+        new ColumnarEngine(ColumnarEngine.Resources.of(workers, limits, clock, objectBytes), 3);
     store = engine.open(KeyRange.ALL, null, folder).join();
   }
 

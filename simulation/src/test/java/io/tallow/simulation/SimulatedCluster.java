@@ -10,11 +10,13 @@ import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.disk.node.DiskNode;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.engine.Engine;
+import io.tallow.engine.EngineMemory;
 import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
+import io.tallow.storage.HeapShare;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
 import io.tallow.wire.Address;
@@ -55,6 +57,12 @@ final class SimulatedCluster {
   private static final int HOSTS = 4;
 
   /** What storage nodes that start from now on can hold. */
+  private static final long HEAP = 512 << 20;
+
+  private static final EngineMemory SMALL_CACHES =
+      new EngineMemory(
+          128 << 20, 256 << 10, 64 << 10, 1 << 20, 340 << 10, 128 << 10, 64 << 20, 64 << 20);
+
   int mostRegions = 10_000;
 
   /** Gives the hosts their racks, for nodes that start from now on. */
@@ -300,12 +308,18 @@ final class SimulatedCluster {
         new StorageNode(
                 new Environment(loop, network, environment.volume()),
                 new StorageConfig(
-                    identity, 64 << 20, flushAge, own == null ? 1 << 10 : 32 << 20, 2, mostRegions),
+                    identity,
+                    HEAP,
+                    64 << 20,
+                    flushAge,
+                    own == null ? 1 << 10 : 32 << 20,
+                    2,
+                    mostRegions),
                 client,
                 new QuorumLog(loop, network, client),
                 new ReplicatedObjects(loop, network),
                 own == null
-                    ? new ColumnarEngine(loop.workers(), 2, 1 << 20, loop::nanoTime)
+                    ? new ColumnarEngine(loop.workers(), 2, SMALL_CACHES, loop::nanoTime)
                     : costlyEngine(loop, workers.of(Job.upkeep(loop)), own),
                 workers)
             .start();
@@ -322,7 +336,8 @@ final class SimulatedCluster {
   }
 
   private Engine costlyEngine(Loop loop, Executor upkeep, Cores own) {
-    Engine engine = new ColumnarEngine(upkeep, own.count(), 64 << 20, loop::nanoTime);
+    Engine engine =
+        new ColumnarEngine(upkeep, own.count(), HeapShare.ofEngine(HEAP), loop::nanoTime);
     return CostlyEngine.around(engine, world, loop, upkeep);
   }
 

@@ -23,6 +23,7 @@ final class BackupCopies {
   private record Export(Region region, String backupId) {}
 
   private final Services services;
+  private final CopyMemory memory;
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
   private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
@@ -30,6 +31,7 @@ final class BackupCopies {
 
   BackupCopies(Services services) {
     this.services = services;
+    memory = new CopyMemory(services.loop(), HeapShare.BACKUPS.of(services.config().heap()));
   }
 
   CompletableFuture<RegionRequest.Exported> export(
@@ -50,9 +52,11 @@ final class BackupCopies {
         imports,
         copy,
         () ->
-            new BackupFolder(services.loop(), copy.folder())
-                .read(BackupFolder.objectFile(copy.sourceId(), copy.object()))
-                .thenCompose(bytes ->
+            memory.copy(
+                () ->
+                    new BackupFolder(services.loop(), copy.folder())
+                        .read(BackupFolder.objectFile(copy.sourceId(), copy.object())),
+                bytes ->
                     services
                         .objects()
                         .put(copy.placement(), copy.regionId(), copy.object(), bytes)));
@@ -76,7 +80,7 @@ final class BackupCopies {
 
   private CompletableFuture<RegionRequest.Exported> copyObjects(
       Region region, BackupFolder folder, String backupId) {
-    RegionStore.Snapshot pinned = region.store().pin();
+    RegionStore.Snapshot pinned = region.store().pinObjects();
     // Newest first: the manifest is the one object that the next flush deletes despite the pin.
     List<ObjectName> objects =
         region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
@@ -89,7 +93,7 @@ final class BackupCopies {
   }
 
   /** It stops when the region has left or the backup has ended, since nobody then waits for it. */
-  private static CompletableFuture<Done> copy(
+  private CompletableFuture<Done> copy(
       Region region, ObjectName object, BackupFolder to, String backupId) {
     long regionId = region.spec().regionId();
     if (region.state() == RegionState.CLOSED) {
@@ -100,11 +104,9 @@ final class BackupCopies {
         .thenCompose(present ->
             present
                 ? CompletableFuture.completedFuture(Done.DONE)
-                : region
-                    .folder()
-                    .read(object, 0, -1)
-                    .thenCompose(
-                        bytes -> to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))));
+                : memory.copy(
+                    () -> region.folder().read(object, 0, -1),
+                    bytes -> to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))));
   }
 
   private CompletableFuture<RegionRequest.Oldest> readManifests(RegionRequest.FindOldest request) {

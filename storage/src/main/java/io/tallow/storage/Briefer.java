@@ -78,7 +78,7 @@ final class Briefer {
   }
 
   private long mostUntoldBytes() {
-    return Math.min(MOST_UNTOLD_BYTES, services.config().unflushedLimit() / 16);
+    return Math.min(MOST_UNTOLD_BYTES, services.config().untoldLimit());
   }
 
   /** Readies a node that a planned move is about to give the region to, as far as that works. */

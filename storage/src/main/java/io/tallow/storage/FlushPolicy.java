@@ -47,13 +47,20 @@ final class FlushPolicy {
    * overload so stays with its table, or at worst with its tenant.
    */
   boolean hasRoomFor(Region region) {
+    long bytes = engine.memtableBytes();
     long eighth = config.unflushedLimit() / 8;
-    long unflushedBytes = engine.unflushedBytes();
-    return unflushedBytes < 6 * eighth
-        || (unflushedBytes < 7 * eighth
-            && region.unflushedBytes() < 8 * eighth / regions.all().size())
-        || (unflushedBytes < 8 * eighth
-            && bytesByDatabase.get(region.schema().databaseId()) < eighth);
+    return bytes < 6 * eighth
+        || (bytes < 7 * eighth && region.unflushedBytes() < 8 * eighth / regions.all().size())
+        || (bytes < 8 * eighth && bytesByDatabase.get(region.schema().databaseId()) < eighth);
+  }
+
+  /** A slow query keeps rows that have since been flushed. It gives way before writes have to. */
+  void reclaimFlushedRows() {
+    long eighth = config.unflushedLimit() / 8;
+    long bytes = engine.memtableBytes();
+    if (bytes >= 5 * eighth && bytes - engine.unflushedBytes() >= eighth) {
+      engine.stopLingeringScans();
+    }
   }
 
   /** Returns true if memory is short, or the region's tail is long or pins a long log. */

@@ -36,6 +36,7 @@ final class Housekeeper {
     compactor = new Compactor(services, flusher::leavesRoomForCompaction, this::rewriterOf);
     warmer = new Warmer(services.loop());
     regions.tell(this::changed);
+    regions.tell(new RegionMemory(services.engine())::changed);
     nextRound = services.loop().schedule(PERIOD, this::round);
   }
 
@@ -91,6 +92,7 @@ final class Housekeeper {
 
   private void round() {
     nextRound = services.loop().schedule(PERIOD, this::round);
+    policy.reclaimFlushedRows();
     flusher.survey();
     compactor.startNext();
     warmer.startNext();

@@ -1,5 +1,6 @@
 package io.tallow.storage;
 
+import io.tallow.engine.Engine;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -8,7 +9,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /**
  * Lets a node's replays read only what its memory for unflushed rows has room for. When it is full,
@@ -23,8 +23,8 @@ final class ReplayMemory {
   private static final Duration LOOK_AGAIN = Duration.ofMillis(20);
 
   private final Loop loop;
-  private final LongSupplier unflushedBytes;
-  private final long limit;
+  private final Engine engine;
+  private final StorageConfig config;
   private final NavigableSet<Share> waiting =
       new TreeSet<>(Comparator.comparingLong(share -> share.number));
   private final Set<Share> running = new LinkedHashSet<>();
@@ -33,10 +33,10 @@ final class ReplayMemory {
   private long appliedBytes;
   private boolean isLookPlanned;
 
-  ReplayMemory(Loop loop, LongSupplier unflushedBytes, long unflushedLimit) {
+  ReplayMemory(Loop loop, Engine engine, StorageConfig config) {
     this.loop = loop;
-    this.unflushedBytes = unflushedBytes;
-    this.limit = unflushedLimit;
+    this.engine = engine;
+    this.config = config;
   }
 
   Share open() {
@@ -77,14 +77,14 @@ final class ReplayMemory {
   }
 
   private void admit() {
+    long limit = config.unflushedLimit();
     while (!waiting.isEmpty()) {
       Share next = waiting.first();
       long page = Math.clamp(limit / 8 / running.size(), SMALLEST_PAGE_BYTES, LARGEST_PAGE_BYTES);
-      long unflushed = unflushedBytes.getAsLong();
-      // Writes stop at the limit, so a node that is full of its own rows can still inherit some.
-      boolean fits = unflushed + pageBytes + page <= limit + limit / 4;
+      boolean fits = engine.memtableBytes() + pageBytes + page <= config.replayLimit();
       boolean isOnlyWayOn =
-          next.equals(running.iterator().next()) && unflushed - appliedBytes <= limit / 2;
+          next.equals(running.iterator().next())
+              && engine.unflushedBytes() - appliedBytes <= limit / 2;
       if (!fits && !isOnlyWayOn) {
         lookAgainSoon();
         return;

@@ -6,7 +6,8 @@ import java.time.Duration;
 /**
  * A storage node's settings.
  *
- * @param unflushedLimit the bytes of unflushed rows at which writes are refused
+ * @param heap what its {@link HeapShare}s divide
+ * @param unflushedLimit the bytes in memtables at which writes are refused
  * @param flushAge about how long a row waits in the log for its flush
  * @param flushBytes the length of a region's log tail that starts a flush, which bounds its replay
  * @param parallelRewrites how many flushes run at once
@@ -14,21 +15,39 @@ import java.time.Duration;
  */
 public record StorageConfig(
     NodeIdentity identity,
+    long heap,
     long unflushedLimit,
     Duration flushAge,
     long flushBytes,
     int parallelRewrites,
     int mostRegions) {
-  /** A region without rows takes about this much, and all of them get as much as unflushed rows. */
-  private static final long BYTES_PER_REGION = 4 << 10;
+  public static final Duration DEFAULT_FLUSH_AGE = Duration.ofMinutes(3);
 
-  public static StorageConfig of(NodeIdentity identity, long unflushedLimit) {
+  // The parts of the share for rows.
+  private static final int UNFLUSHED_PARTS = 16;
+  private static final int REPLAYED_PARTS = 2;
+  private static final int UNTOLD_PARTS = 1;
+
+  public static StorageConfig of(NodeIdentity identity, long heap, Duration flushAge) {
+    long part = HeapShare.ROWS.of(heap) / (UNFLUSHED_PARTS + REPLAYED_PARTS + UNTOLD_PARTS);
+    // The last eighth is for their schemas.
+    long regions = HeapShare.ofCaches(heap) / 8 * 7 / RegionMemory.BYTES_PER_REGION;
     return new StorageConfig(
-        identity,
-        unflushedLimit,
-        Duration.ofMinutes(3),
-        32 << 20,
-        2,
-        Math.clamp(unflushedLimit / BYTES_PER_REGION, 1, Integer.MAX_VALUE));
+        identity, heap, part * UNFLUSHED_PARTS, flushAge, 32 << 20, 2, Math.toIntExact(regions));
+  }
+
+  /** Replays go further than writes, so that a node that is full can still inherit some rows. */
+  long replayLimit() {
+    return unflushedLimit + unflushedLimit * REPLAYED_PARTS / UNFLUSHED_PARTS;
+  }
+
+  /** What a node holds as an heir gives way to its own rows, and leaves them room to grow. */
+  long inheritanceLimit() {
+    return unflushedLimit * 3 / 4;
+  }
+
+  /** Returns the room for rows that are yet to be passed on to heirs. */
+  long untoldLimit() {
+    return unflushedLimit * UNTOLD_PARTS / UNFLUSHED_PARTS;
   }
 }

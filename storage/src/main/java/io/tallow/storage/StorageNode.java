@@ -60,12 +60,12 @@ public final class StorageNode {
             objects,
             engine,
             workers,
-            new ReplayMemory(environment.loop(), engine::unflushedBytes, config.unflushedLimit()),
+            new ReplayMemory(environment.loop(), engine, config),
             new Inheritances(
                 environment.loop(),
                 objects,
                 log,
-                () -> config.unflushedLimit() * 3 / 4 - engine.unflushedBytes()),
+                () -> config.inheritanceLimit() - engine.memtableBytes()),
             new WitnessedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
     presence.reportRackLater(config.identity());

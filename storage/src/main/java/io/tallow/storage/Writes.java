@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
+import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
@@ -32,7 +33,8 @@ final class Writes {
   /** A larger write counts as this much, so that several can be worked on at once. */
   private static final long MOST_BYTES = WINDOW_BYTES / 16;
 
-  private static final long LEAST_MEMORY_BYTES = 32 << 20;
+  /** A write is held as it came, and again in its log entry. */
+  private static final int COPIES = 2;
 
   private final LogWriter log;
   private final Regions regions;
@@ -40,6 +42,7 @@ final class Writes {
   private final Housekeeper housekeeper;
   private final Briefer briefer;
   private final Loop loop;
+  private final Engine engine;
   private final Window window;
   private final MemoryBudget memory;
 
@@ -54,11 +57,12 @@ final class Writes {
       Briefer briefer) {
     this.briefer = briefer;
     this.loop = services.loop();
+    this.engine = services.engine();
     this.window = new Window(loop, WINDOW_BYTES, "the log is behind");
     this.memory =
         new MemoryBudget(
             "a storage node's memory for writes",
-            Math.max(LEAST_MEMORY_BYTES, services.config().unflushedLimit() / 2),
+            HeapShare.WRITES.of(services.config().heap()),
             ErrorCode.OVERLOADED);
     this.log = log;
     this.regions = regions;
@@ -78,11 +82,14 @@ final class Writes {
     }
     Job job = new Job(loop, request.caller().tenant(), request.caller().id(), memory);
     job.received(bytes);
+    // One that could never fit runs alone, and takes the rest from the caches.
+    long excess = Math.max(0, COPIES * bytes - memory.largest());
     try {
-      job.memory().charge(Math.min(bytes, memory.largest()));
+      job.memory().charge(COPIES * bytes - excess);
     } catch (TallowException _) {
       return completedFuture(refusal(request, Outcome.BUSY));
     }
+    engine.displaceCaches(excess);
     long share = Math.min(bytes, MOST_BYTES);
     Duration longestWait = Duration.ofMillis(request.caller().millisLeft());
     CompletableFuture<Written> reply = new CompletableFuture<>();
@@ -97,6 +104,7 @@ final class Writes {
         .thenCompose(stored -> stored)
         .whenComplete((written, failure) -> {
           job.close();
+          engine.displaceCaches(-excess);
           var _ = failure == null ? reply.complete(written) : reply.completeExceptionally(failure);
         });
     reply.whenComplete((_, _) -> job.stop(MemoryBudget.ended()));

@@ -66,6 +66,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   boolean vouched;
   List<LogSpan> replay = List.of();
 
+  private static final long HEAP = 512 << 20;
+
   private final Address node = world.machine("storage").address();
   private final Network caller;
   private CompletableFuture<Done> ended;
@@ -81,13 +83,19 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     Loop loop = environment.loop();
     new StorageNode(
             environment,
-            StorageConfig.of(
-                new NodeIdentity("storage", Role.STORAGE, "host", node, 1), unflushedLimit),
+            new StorageConfig(
+                new NodeIdentity("storage", Role.STORAGE, "host", node, 1),
+                HEAP,
+                unflushedLimit,
+                StorageConfig.DEFAULT_FLUSH_AGE,
+                32 << 20,
+                2,
+                10_000),
             new CoordinatorClient(
                 loop, environment.network(), List.of(world.machine("coordinator").address())),
             this,
             this,
-            new ColumnarEngine(loop.workers(), 1, 1 << 20, loop::nanoTime),
+            new ColumnarEngine(loop.workers(), 1, HeapShare.ofEngine(HEAP), loop::nanoTime),
             new SharedWorkers(loop, 1))
         .start();
     world.runFor(Duration.ofMillis(100));

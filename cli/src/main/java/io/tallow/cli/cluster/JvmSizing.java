@@ -49,7 +49,8 @@ final class JvmSizing {
     double share =
         (double) weight(kind) / layout.nodes().stream().mapToInt(node -> weight(node.kind())).sum();
     long heaps = layout.memoryMegabytes() - OVERHEAD_MEGABYTES * layout.nodes().size();
-    long heap = Math.clamp((long) (heaps * share), MIN_HEAP_MEGABYTES, maxHeapMegabytes(kind));
+    long floor = Math.max(MIN_HEAP_MEGABYTES, kind.leastHeapMegabytes());
+    long heap = Math.clamp((long) (heaps * share), floor, maxHeapMegabytes(kind));
     long least = Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64);
     List<String> flags =
         new ArrayList<>(

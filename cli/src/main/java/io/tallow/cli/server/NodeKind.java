@@ -43,4 +43,13 @@ public enum NodeKind {
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
   }
+
+  /** Returns an -Xmx that the node surely accepts, whatever its collector keeps back of it. */
+  public int leastHeapMegabytes() {
+    return switch (this) {
+      case STORAGE -> 160;
+      case ALL -> 256;
+      case COORDINATOR, DISK, GATEWAY -> 0;
+    };
+  }
 }

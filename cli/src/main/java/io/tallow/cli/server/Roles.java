@@ -16,6 +16,7 @@ import io.tallow.disk.node.DiskNode;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
+import io.tallow.storage.HeapShare;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
 import io.tallow.storage.drill.StorageDrill;
@@ -154,27 +155,23 @@ final class Roles {
     Loop loop = environment.loop();
     Network network = environment.network();
     CoordinatorClient leader = leader(environment);
-    StorageConfig config = StorageConfig.of(self, heap() / 4);
-    if (shared.flushAge != null) {
-      config =
-          new StorageConfig(
-              self,
-              config.unflushedLimit(),
-              shared.flushAge,
-              config.flushBytes(),
-              config.parallelRewrites(),
-              config.mostRegions());
-    }
+    long heap = storageHeap(options.role);
+    var config =
+        StorageConfig.of(
+            self,
+            heap,
+            Objects.requireNonNullElse(shared.flushAge, StorageConfig.DEFAULT_FLUSH_AGE));
     int cores = Runtime.getRuntime().availableProcessors();
     var workers = new SharedWorkers(loop, cores);
     var engine =
-        new ColumnarEngine(workers.of(Job.upkeep(loop)), cores, heap() / 4, System::nanoTime);
+        new ColumnarEngine(
+            workers.of(Job.upkeep(loop)), cores, HeapShare.ofEngine(heap), System::nanoTime);
     var node =
         new StorageNode(
             environment,
             config,
             leader,
-            new QuorumLog(loop, network, leader),
+            new QuorumLog(loop, network, leader, HeapShare.LOG_LAG.of(heap)),
             new ReplicatedObjects(loop, network),
             engine,
             workers);
@@ -249,6 +246,23 @@ final class Roles {
     if (failure != null) {
       onFailure.accept(failure);
     }
+  }
+
+  /** Throws if a storage node of this process could not keep within its heap. */
+  static void checkHeap(NodeKind kind) throws IOException {
+    if (kind.leastHeapMegabytes() > 0 && storageHeap(kind) < HeapShare.LEAST_HEAP) {
+      throw new IOException(
+          "a heap of %d MB is too small for --role %s; set TALLOW_JAVA_OPTIONS=-Xmx%dm or more"
+              .formatted(heap() >> 20, kind, kind.leastHeapMegabytes()));
+    }
+  }
+
+  /**
+   * In one process, the gateway's shares and catalog take five twenty-fourths of the heap, the
+   * coordinator's two, and two are left for the disk node.
+   */
+  private static long storageHeap(NodeKind kind) {
+    return kind == NodeKind.ALL ? heap() / 24 * 15 : heap();
   }
 
   private static long heap() {

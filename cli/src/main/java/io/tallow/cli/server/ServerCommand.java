@@ -51,6 +51,7 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     shared.check(network.listen());
+    Roles.checkHeap(role);
     var process = new NodeProcess(this);
     process.start();
     throw process.awaitFailure();

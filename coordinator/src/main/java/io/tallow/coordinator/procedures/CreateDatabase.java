@@ -1,12 +1,12 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.CatalogBytes;
 
 /** Creates a database. No region is involved, so one step does it. */
 sealed interface CreateDatabase extends Task {

@@ -1,12 +1,12 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.placement.OwnerChooser;
-import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
@@ -16,6 +15,7 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
@@ -8,6 +7,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.List;

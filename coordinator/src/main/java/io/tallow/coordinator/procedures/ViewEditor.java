@@ -1,6 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.state.CatalogBytes;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
@@ -8,6 +7,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.wire.CatalogBytes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.tallow.coordinator.replica;
 
-import io.tallow.coordinator.state.CatalogBytes;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.runtime.Loop;

@@ -4,6 +4,7 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Charges;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.Collection;

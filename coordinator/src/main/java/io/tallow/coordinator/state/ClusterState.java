@@ -4,6 +4,7 @@ import io.tallow.model.Database;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Charges;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.procedure.Charges;
+import io.tallow.wire.CatalogBytes;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;

@@ -21,12 +21,21 @@ import java.util.concurrent.CompletableFuture;
 public final class QuorumLog implements SharedLog {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final long MOST_LAG_BYTES = 64 << 20;
+
   private final Loop loop;
   private final Network network;
   private final CoordinatorClient coordinator;
   private final HedgedReads reads;
+  private final long mostLagBytes;
 
   public QuorumLog(Loop loop, Network network, CoordinatorClient coordinator) {
+    this(loop, network, coordinator, MOST_LAG_BYTES);
+  }
+
+  /** A writer gives up a replica that is further behind the quorum than it has memory for. */
+  public QuorumLog(Loop loop, Network network, CoordinatorClient coordinator, long lagMemory) {
+    this.mostLagBytes = Math.min(MOST_LAG_BYTES, lagMemory);
     this.loop = loop;
     this.network = network;
     this.coordinator = coordinator;
@@ -35,7 +44,7 @@ public final class QuorumLog implements SharedLog {
 
   @Override
   public LogWriter openWriter(long lease) {
-    QuorumWriter writer = new QuorumWriter(loop, network, coordinator, lease);
+    QuorumWriter writer = new QuorumWriter(loop, network, coordinator, lease, mostLagBytes);
     writer.start();
     return writer;
   }

@@ -20,10 +20,6 @@ import java.util.concurrent.CompletableFuture;
 final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private static final int ENTRY_BYTES = 512 << 10;
 
-  /** A replica that is this far behind the quorum is given up, to bound memory. */
-  private static final long MOST_LAG_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
-
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
 
   /** However busy the disks are, one that fails silently holds a request up for no longer. */
@@ -35,6 +31,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   private final Loop loop;
   private final long lease;
+  private final long mostLagBytes;
   private final Backlog backlog = new Backlog();
   private final SegmentRoller segments;
   private final RestingReplica third;
@@ -52,7 +49,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private long acknowledgedEnd;
   private long latestRound;
 
-  QuorumWriter(Loop loop, Network network, CoordinatorClient coordinator, long lease) {
+  QuorumWriter(
+      Loop loop, Network network, CoordinatorClient coordinator, long lease, long mostLagBytes) {
+    this.mostLagBytes = mostLagBytes;
     this.loop = loop;
     this.lease = lease;
     this.segments =
@@ -179,7 +178,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     long unacknowledged = backlog.bytesFrom(acknowledgedEnd);
     long needed = acknowledgedEnd;
     for (ReplicaStream stream : segments.streams()) {
-      if (backlog.bytesFrom(stream.syncedEnd()) - unacknowledged > MOST_LAG_BYTES) {
+      if (backlog.bytesFrom(stream.syncedEnd()) - unacknowledged > mostLagBytes) {
         stream.abandon();
       }
       if (!stream.isAbandoned()) {

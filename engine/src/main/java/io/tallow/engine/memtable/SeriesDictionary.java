@@ -50,7 +50,9 @@ final class SeriesDictionary {
   }
 
   long heapBytes() {
-    return tagSets.heapBytes() + (long) Long.BYTES * keys.length;
+    return tagSets.heapBytes()
+        + (long) Long.BYTES * keys.length
+        + SeriesOrder.BYTES_PER_SERIES * size();
   }
 
   View view() {

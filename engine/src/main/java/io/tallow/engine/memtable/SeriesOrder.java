@@ -15,6 +15,11 @@ record SeriesOrder(int[] series, long[] keys, Map<Integer, TagIndex> tagIndexes)
   /** Fewer are checked in a few microseconds. */
   private static final int FEWEST_INDEXED = 64;
 
+  private static final int MOST_TAG_INDEXES = 3;
+
+  /** Readers make the order and its indexes, so a memtable is charged for them ahead. */
+  static final long BYTES_PER_SERIES = Integer.BYTES + Long.BYTES + MOST_TAG_INDEXES * Long.BYTES;
+
   SeriesOrder(int[] series, long[] keys) {
     this(series, keys, new ConcurrentHashMap<>());
   }
@@ -66,10 +71,12 @@ record SeriesOrder(int[] series, long[] keys, Map<Integer, TagIndex> tagIndexes)
     int to = firstAfter(selection.keys().last());
     int[] found = null;
     for (int i = 0; found == null && i < tags.otherTagCount() && to - from >= FEWEST_INDEXED; i++) {
-      found =
-          tagIndexes
-              .computeIfAbsent(tags.columnId(i), id -> new TagIndex(id, series, tagSets))
-              .positionsOf(tags.hashes(i), from, to);
+      TagIndex index =
+          tagIndexes.computeIfAbsent(
+              tags.columnId(i),
+              id ->
+                  tagIndexes.size() < MOST_TAG_INDEXES ? new TagIndex(id, series, tagSets) : null);
+      found = index == null ? null : index.positionsOf(tags.hashes(i), from, to);
     }
     return found;
   }

@@ -16,19 +16,13 @@ public final class PageCache {
   private final Cache<Long, Object> entries;
   private final Map<Long, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
   private final AtomicLong nextKey = new AtomicLong();
-  private final long capacity;
 
-  public PageCache(long capacity) {
-    this.capacity = capacity;
-    entries = Caches.weighing(capacity, PageCache::weight);
+  public PageCache(CacheRoom room, long capacity) {
+    entries = room.newCache(capacity, PageCache::weight);
   }
 
   private static int weight(Object value) {
     return value instanceof ObjectIndex index ? index.heapBytes() : ((byte[]) value).length;
-  }
-
-  public long capacity() {
-    return capacity;
   }
 
   public long heapBytes() {
@@ -36,7 +30,8 @@ public final class PageCache {
   }
 
   public boolean isNearlyFull() {
-    return heapBytes() > capacity - capacity / 8;
+    long capacity = entries.policy().eviction().orElseThrow().getMaximum();
+    return heapBytes() >= capacity - capacity / 8;
   }
 
   /** Returns the first of so many keys, which no other object will get. */

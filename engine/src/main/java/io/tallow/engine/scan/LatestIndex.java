@@ -2,7 +2,7 @@ package io.tallow.engine.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tallow.engine.memtable.MemtableView;
-import io.tallow.engine.object.Caches;
+import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
@@ -69,8 +69,8 @@ final class LatestIndex {
     }
   }
 
-  LatestIndex(long capacity) {
-    entries = Caches.weighing(capacity, Entry::heapBytes);
+  LatestIndex(CacheRoom room, long capacity) {
+    entries = room.newCache(capacity, Entry::heapBytes);
   }
 
   /** One scan's use of the index. It holds on to the entries that it finds. */

@@ -4,6 +4,7 @@ import static io.tallow.model.scan.MinuteStates.MINUTE;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Caches;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
@@ -72,8 +73,8 @@ final class MinuteSummaries {
     }
   }
 
-  MinuteSummaries(long capacity) {
-    entries = Caches.weighing(capacity, SeriesMinutes::heapBytes);
+  MinuteSummaries(CacheRoom room, long capacity) {
+    entries = room.newCache(capacity, SeriesMinutes::heapBytes);
   }
 
   /** Aggregates of plain columns are the same if their functions and column ids are. */

@@ -2,6 +2,7 @@ package io.tallow.engine.scan;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.engine.object.CacheRoom;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
@@ -15,10 +16,9 @@ public final class Scanner {
   private final MinuteSummaries summaries;
   private final LatestIndex latest;
 
-  /** Besides the cache, summaries may take a third of its size, and last values an eighth. */
-  public Scanner(int parallelism, long cacheBytes) {
-    summaries = new MinuteSummaries(cacheBytes / 3);
-    latest = new LatestIndex(cacheBytes / 8);
+  public Scanner(int parallelism, CacheRoom room, long summaryBytes, long lastValueBytes) {
+    latest = new LatestIndex(room, lastValueBytes);
+    summaries = new MinuteSummaries(room, summaryBytes);
     this.parallelism = parallelism;
   }
 

@@ -7,6 +7,7 @@ import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.model.KeyRange;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.storage.HeapShare;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
 import io.tallow.wire.Caller;
@@ -44,7 +45,6 @@ public final class StorageDrill {
 
   private static final int EPOCHS_BETWEEN_FLUSHES = 9;
   private static final int HISTORY_SECONDS = 300;
-  private static final int MEMORY_BYTES = 16 << 20;
   private static final Duration LIMIT = Duration.ofSeconds(30);
 
   private final Loop loop;
@@ -70,11 +70,13 @@ public final class StorageDrill {
     node =
         new StorageNode(
             new Environment(loop, network, volume),
-            StorageConfig.of(PaperCluster.NODE, MEMORY_BYTES),
+            StorageConfig.of(
+                PaperCluster.NODE, HeapShare.LEAST_HEAP, StorageConfig.DEFAULT_FLUSH_AGE),
             coordinator,
             new QuorumLog(loop, network, coordinator),
             new ReplicatedObjects(loop, network),
-            new ColumnarEngine(loop.workers(), 2, MEMORY_BYTES, loop::nanoTime),
+            new ColumnarEngine(
+                loop.workers(), 2, HeapShare.ofEngine(HeapShare.LEAST_HEAP), loop::nanoTime),
             new SharedWorkers(loop, 1));
   }
 

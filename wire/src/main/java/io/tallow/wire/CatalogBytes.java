@@ -1,10 +1,9 @@
-package io.tallow.coordinator.state;
+package io.tallow.wire;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
-import io.tallow.wire.Token;
 
 /**
  * What the catalog's entries are charged: about what one copy takes in a node, with its indexes.

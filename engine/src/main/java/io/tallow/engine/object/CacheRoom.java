@@ -1,0 +1,40 @@
+package io.tallow.engine.object;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Makes a node's caches, and shrinks them while something that cannot be refused needs their room.
+ * The one that was made first gives way first. It is thread-safe.
+ */
+public final class CacheRoom {
+  private final List<Member> members = new ArrayList<>();
+  private long displaced;
+
+  private record Member(Cache<?, ?> cache, long capacity) {}
+
+  public synchronized <K, V> Cache<K, V> newCache(long capacity, ToLongFunction<V> heapBytes) {
+    Cache<K, V> cache = Caches.weighing(capacity, heapBytes);
+    members.add(new Member(cache, capacity));
+    return cache;
+  }
+
+  /** Takes bytes from the caches, or gives them back if the number is negative. */
+  public void displace(long bytes) {
+    if (bytes != 0) {
+      resize(bytes);
+    }
+  }
+
+  private synchronized void resize(long bytes) {
+    displaced += bytes;
+    long left = displaced;
+    for (Member member : members) {
+      long taken = Math.min(left, member.capacity);
+      member.cache.policy().eviction().orElseThrow().setMaximum(member.capacity - taken);
+      left -= taken;
+    }
+  }
+}

@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.placement.Cells;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
@@ -16,6 +17,7 @@ import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,16 +128,23 @@ final class RackTest {
         .isEmpty();
   }
 
-  /** Only the rack of the disk that may forget anyway loses its disks, as the fault model says. */
+  /**
+   * Only the rack of the disk that may forget anyway loses its disks, as the fault model says. Some
+   * clusters also grow until they split into cells.
+   */
   private static Simulation.Summary runWithRackFaults(long seed) {
     Simulation simulation = new Simulation(seed);
     SimulatedCluster cluster = simulation.cluster;
     World world = simulation.world;
     cluster.rackOfHost = RackTest::rackOf;
+    RunLog.attach(world, Assertions::fail);
     addHosts(cluster, 7);
     simulation.start();
     simulation.disturb();
     for (int fault = 0; fault < 4; fault++) {
+      if (fault == 1 && seed % 5 == 0) {
+        addHosts(cluster, Cells.MOST_DISKS + 2);
+      }
       world.runFor(Duration.ofMillis(world.random().nextInt(7000)));
       List<Machine> any = machinesOf(cluster, RACKS.get(world.random().nextInt(RACKS.size())));
       switch (world.random().nextInt(4)) {

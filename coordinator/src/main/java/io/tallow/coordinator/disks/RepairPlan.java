@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,7 @@ final class RepairPlan {
         }
       }
     }
+    context.strays().catchUp();
     if (changes.isEmpty()) {
       relocate(context.strays().crowded(), this::thinOut);
     }
@@ -175,21 +177,22 @@ final class RepairPlan {
   }
 
   /** A sound disk leaves only while all of the region's answer. */
-  private void relocate(List<Long> regionIds, Consumer<Region> cure) {
-    for (int i = 0; i < regionIds.size() && transfers.size() < MOST_REGIONS; i++) {
-      Region region = state.regions().get(regionIds.get(i));
-      if (region.contents().disks().stream().allMatch(disks::answers)) {
-        cure.accept(region);
-      }
-    }
+  private void relocate(Set<Long> regionIds, Consumer<Region> cure) {
+    regionIds.stream()
+        .flatMap(id -> Stream.ofNullable(state.regions().find(id)))
+        .filter(region -> region.contents().disks().stream().allMatch(disks::answers))
+        .takeWhile(_ -> transfers.size() < MOST_REGIONS)
+        .forEach(cure);
   }
 
   private void thinOut(Region region) {
     List<NodeIdentity> present = state.placement(region).disks();
     List<NodeIdentity> apart = domains.oneOfEach(present);
-    String former =
-        present.stream().filter(disk -> !apart.contains(disk)).findFirst().orElseThrow().name();
-    replace(region, former, kept -> chooser.choose(state.cellOf(region), kept));
+    present.stream()
+        .filter(disk -> !apart.contains(disk))
+        .findFirst()
+        .ifPresent(former ->
+            replace(region, former.name(), kept -> chooser.choose(state.cellOf(region), kept)));
   }
 
   /** With few racks, a cell may be able to take only one of the copies outside it. */

@@ -5,6 +5,7 @@ import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.RegionSpec;
 import java.time.Duration;
@@ -66,19 +67,18 @@ final class HeirNamer {
   }
 
   /**
-   * Regions whose heir is in the wrong host, rack or cell, and the excess of each heir that has too
-   * many.
+   * Regions whose heir is in the wrong host, rack or cell, and then the excess of each heir that
+   * has too many, which may have nowhere to go.
    */
   private Stream<Region> misplaced(HeirChooser chooser) {
-    return state.regions().heirs().stream()
-        .filter(this::stays)
-        .flatMap(heir -> {
-          List<Region> left = state.regions().leftTo(heir);
-          Lease lease = state.leases().get(heir);
-          return Stream.concat(
-              left.stream().filter(each -> !chooser.fits(state.leases().get(each.lease()), lease)),
-              left.stream().skip(mostRegions()));
-        })
+    List<Long> heirs = state.regions().heirs().stream().filter(this::stays).toList();
+    Leases leases = state.leases();
+    return Stream.concat(
+            heirs.stream()
+                .flatMap(heir -> state.regions().leftTo(heir).stream())
+                .filter(each -> !chooser.fits(leases.get(each.lease()), leases.get(each.heir()))),
+            heirs.stream()
+                .flatMap(heir -> state.regions().leftTo(heir).stream().skip(mostRegions())))
         .distinct();
   }
 

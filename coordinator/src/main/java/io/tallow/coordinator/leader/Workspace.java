@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,8 @@ public final class Workspace implements Host<Task, Change> {
     executor = new Executor<>(ledger, this, config.limits());
     writer =
         new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
-    observer = new Observer(executor::signal, _ -> {});
+    LongConsumer touched = executor::signal;
+    observer = new Observer(touched.andThen(context.strays()::touched), _ -> {});
     version = new ClusterVersion(this, config.versions());
   }
 

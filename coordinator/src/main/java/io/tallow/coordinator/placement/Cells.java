@@ -34,7 +34,7 @@ public final class Cells {
   /** An owner needs heirs. */
   private static final int FEWEST_STORAGE_NODES = 4;
 
-  /** So few nodes of one domain in a cell are not worth a move, however few another cell has. */
+  /** Where there are many domains, so few nodes of one in a cell are not worth a move. */
   private static final int HARMLESS_SHARE = 3;
 
   private record Member(Node node, String domain, int regions) {}
@@ -117,13 +117,15 @@ public final class Cells {
       Cell largest = most(Cell::size);
       largest.give(largest.emptiestFirst.first(), least(Cell::size));
     }
+    long domains = members.stream().map(Member::domain).distinct().count();
+    int harmless = domains > MOST_DISKS / HARMLESS_SHARE ? HARMLESS_SHARE : 1;
     // Each exchange lowers the sum of the squares of all shares, so this ends.
     boolean changed = true;
     while (changed) {
       changed = false;
       for (Cell cell : cells) {
         for (String domain : List.copyOf(cell.shares.keySet())) {
-          changed |= cell.share(domain) > HARMLESS_SHARE && thinOut(cell, domain);
+          changed |= cell.share(domain) > harmless && thinOut(cell, domain);
         }
       }
     }

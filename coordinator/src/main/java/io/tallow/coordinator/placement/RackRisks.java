@@ -35,6 +35,8 @@ public final class RackRisks {
       risks.add(
           "%d copies need disk nodes in as many racks, and they are in %d; until then copies are only kept on different hosts"
               .formatted(domains.copies(), state.sites().countRacks()));
+    } else if (!strays.catchUp()) {
+      risks.add("some regions' copies have yet to be checked");
     } else if (!strays.crowded().isEmpty()) {
       risks.add(strays.crowded().size() + " regions still have two copies in one rack");
     }

@@ -3,62 +3,75 @@ package io.tallow.coordinator.placement;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.NodeIdentity;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
- * Finds the regions with a copy in the wrong place. It looks only at those that have moved, unless
- * a node has.
+ * Knows the regions with a copy in the wrong place. It looks again only at those that have changed,
+ * or at all of them when a node has changed place, and at only so many at a time.
  */
 public final class Strays {
+  /** A few milliseconds of the leader's loop. */
+  private static final int CHECKED_AT_ONCE = 4096;
+
   private final FailureDomains domains;
   private final ClusterState state;
-  private final Set<Long> crowded = new TreeSet<>();
-  private final Set<Long> distant = new TreeSet<>();
-  private long searchedAt = -1;
+  private final SequencedSet<Long> unchecked = new LinkedHashSet<>();
+  private final Set<Long> crowded = new LinkedHashSet<>();
+  private final Set<Long> distant = new LinkedHashSet<>();
+  private long sitesSeen = -1;
+  private int leftToSweep;
 
   public Strays(FailureDomains domains) {
     this.domains = domains;
     state = domains.state();
   }
 
-  /** The ids of those with two copies that could be lost together. */
-  public List<Long> crowded() {
-    search();
-    return existing(crowded);
+  /** Hears of each change to a region. Ids of other things do no harm. */
+  public void touched(long id) {
+    unchecked.add(id);
   }
 
-  /** The ids of the others with a copy outside their cell. */
-  public List<Long> distant() {
-    search();
-    return existing(distant);
-  }
-
-  private List<Long> existing(Set<Long> ids) {
-    ids.removeIf(id -> state.regions().find(id) == null);
-    return List.copyOf(ids);
-  }
-
-  private void search() {
-    List<Long> relocated = state.regions().takeRelocated();
-    if (searchedAt == state.sites().changes()) {
-      state.regions().findAll(relocated).forEach(this::file);
-    } else {
-      searchedAt = state.sites().changes();
-      state.regions().all().forEach(this::file);
+  /** Checks some more, and returns whether all have been checked since a node changed place. */
+  public boolean catchUp() {
+    if (sitesSeen != state.sites().changes()) {
+      sitesSeen = state.sites().changes();
+      state.regions().all().forEach(region -> unchecked.add(region.id()));
+      leftToSweep = unchecked.size();
     }
+    for (int i = 0; i < CHECKED_AT_ONCE && !unchecked.isEmpty(); i++) {
+      check(unchecked.removeFirst());
+    }
+    leftToSweep = Math.max(0, leftToSweep - CHECKED_AT_ONCE);
+    return leftToSweep == 0;
   }
 
-  private void file(Region region) {
-    crowded.remove(region.id());
-    distant.remove(region.id());
+  /** The ids of those that had two copies that could be lost together, when last checked. */
+  public Set<Long> crowded() {
+    return Collections.unmodifiableSet(crowded);
+  }
+
+  /** The same for the others with a copy outside their cell. */
+  public Set<Long> distant() {
+    return Collections.unmodifiableSet(distant);
+  }
+
+  private void check(long id) {
+    crowded.remove(id);
+    distant.remove(id);
+    Region region = state.regions().find(id);
+    if (region == null) {
+      return;
+    }
     List<NodeIdentity> disks = state.placement(region).disks();
     int cell = state.cellOf(region);
     if (domains.oneOfEach(disks).size() < Math.min(disks.size(), domains.copies())) {
-      crowded.add(region.id());
+      crowded.add(id);
     } else if (disks.stream().anyMatch(disk -> state.cellOf(disk.name()) != cell)) {
-      distant.add(region.id());
+      distant.add(id);
     }
   }
 }

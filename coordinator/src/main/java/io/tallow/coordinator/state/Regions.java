@@ -35,7 +35,6 @@ public final class Regions {
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
 
-  private final Set<Long> relocated = new HashSet<>();
   private final Charges<Long> charges;
 
   Regions(Charges<Long> charges) {
@@ -135,13 +134,6 @@ public final class Regions {
     return resolve(unconfirmed);
   }
 
-  /** The ids of those that are new, or whose owner or disks have changed, since the last call. */
-  public List<Long> takeRelocated() {
-    List<Long> taken = List.copyOf(relocated);
-    relocated.clear();
-    return taken;
-  }
-
   void setLive(long lease, boolean live) {
     Owner owner = new Owner(countOwnedBy(lease), lease);
     if (live) {
@@ -179,15 +171,7 @@ public final class Regions {
     byDisk.refile(id, old, now, region -> region.contents().disks());
     byReplayedLease.refile(id, old, now, Regions::replayedLeases);
     if (old != null && now != null && old.lease() == now.lease()) {
-      if (now.contents().placementVersion() != old.contents().placementVersion()) {
-        relocated.add(id);
-      }
       return;
-    }
-    if (now == null) {
-      relocated.remove(id);
-    } else {
-      relocated.add(id);
     }
     if (old != null) {
       recount(old.lease(), () -> byOwner.remove(old.lease(), id));

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +30,13 @@ public final class Sites {
     return disksByRack.size();
   }
 
-  /** It rises whenever a node comes, goes or changes its place. */
+  /** It rises when a node changes cell, host or rack, and when the number of racks changes. */
   public long changes() {
     return changes;
   }
 
-  private static List<Object> placeOf(Node node) {
-    return List.of(node.cell(), node.identity().host(), String.valueOf(node.identity().rack()));
-  }
-
   void refile(@Nullable Node old, @Nullable Node now) {
-    if (old == null || now == null || !placeOf(old).equals(placeOf(now))) {
-      changes++;
-    }
+    int racks = countRacks();
     if (old != null) {
       count(old, -1);
       byCell.computeIfPresent(
@@ -52,6 +47,15 @@ public final class Sites {
       count(now, 1);
       byCell.computeIfAbsent(now.cell(), _ -> new TreeMap<>()).put(now.name(), now);
     }
+    if (racks != countRacks() || (old != null && now != null && hasMoved(old, now))) {
+      changes++;
+    }
+  }
+
+  private static boolean hasMoved(Node old, Node now) {
+    return old.cell() != now.cell()
+        || !old.identity().host().equals(now.identity().host())
+        || !Objects.equals(old.identity().rack(), now.identity().rack());
   }
 
   private void count(Node node, int step) {

@@ -59,6 +59,17 @@ class LastingPlacementTest {
   }
 
   @Test
+  void heirsDoNotSpreadATenantWhileHostsStayAway() {
+    start(200, 75);
+    fleet.run(3);
+    for (int victim : fleet.world.random().ints(10, 0, 200).toArray()) {
+      fleet.silence(victim);
+      fleet.run(3);
+      assertThat(nodesOfTenants().max().orElseThrow()).isLessThanOrEqualTo(64);
+    }
+  }
+
+  @Test
   void aClusterThatGrowsHostByHostKeepsItsBounds() {
     start(20, 75);
     for (int hosts = 20; hosts < 80; hosts++) {
@@ -106,7 +117,11 @@ class LastingPlacementTest {
     start(hosts, 25);
     fleet.label(host -> "rack-" + host / hostsOfARack);
     fleet.run(2);
-    assertThat(rackRisks()).anyMatch(risk -> risk.contains("still have two copies in one rack"));
+    fleet.within(
+        10,
+        () ->
+            assertThat(rackRisks())
+                .anyMatch(risk -> risk.contains("still have two copies in one rack")));
     fleet.within(
         300,
         () -> {
@@ -127,6 +142,25 @@ class LastingPlacementTest {
     fleet.run(40);
     IntStream.range(0, hostsOfARack).forEach(fleet::restart);
     fleet.run(30);
+    fleet.within(
+        300,
+        () -> {
+          assertRacksDiffer();
+          assertBounds();
+        });
+  }
+
+  @Test
+  void everyCellGetsItsShareOfSmallRacks() {
+    start(72, 10);
+    List<String> ofOneCell =
+        state().sites().inCell(0, Role.DISK).stream()
+            .map(disk -> disk.identity().host())
+            .limit(6)
+            .toList();
+    fleet.label(host -> "rack-" + Math.floorDiv(ofOneCell.indexOf("host-" + host), 3));
+    fleet.run(2);
+
     fleet.within(
         300,
         () -> {

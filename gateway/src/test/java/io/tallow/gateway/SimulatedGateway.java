@@ -61,8 +61,12 @@ public final class SimulatedGateway {
   }
 
   public CompletableFuture<WriteOutcome> send(String database, String lines) {
+    return send(Job.unmetered(router.loop(), database), lines);
+  }
+
+  public CompletableFuture<WriteOutcome> send(Job job, String lines) {
     var rows = LineEncoder.of(Body.copyOf(lines.getBytes(UTF_8)), Precision.NANOSECONDS);
-    return writer.write(Job.unmetered(router.loop(), database), database, rows, router.loop());
+    return writer.write(job, job.tenant(), rows, router.loop());
   }
 
   public WriteOutcome write(String lines) {

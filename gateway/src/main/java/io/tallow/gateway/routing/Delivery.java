@@ -6,6 +6,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ abstract class Delivery<T> {
   final List<Part> parts;
   final Deadline deadline;
   final Links links;
+  final Job job;
   boolean stale;
 
   private Duration nextPause = BACKOFF.first();
@@ -73,7 +75,8 @@ abstract class Delivery<T> {
   private boolean resting;
   private String obstacle = "there was no time left to ask its owner";
 
-  Delivery(Links links, List<Part> parts, Deadline deadline) {
+  Delivery(Links links, Job job, List<Part> parts, Deadline deadline) {
+    this.job = job;
     this.links = links;
     this.parts = parts;
     this.deadline = deadline;
@@ -133,7 +136,11 @@ abstract class Delivery<T> {
       settleAsStale(part);
     } else if (route.owner() == null) {
       obstacle = "it is failing over";
+      job.waitedForOwner();
     } else {
+      if (planned.epoch() != 0 && route.epoch() > planned.epoch()) {
+        job.waitedForOwner();
+      }
       part.target =
           new Target(route.regionId(), route.epoch(), planned.tableId(), planned.version());
       part.call = calls.computeIfAbsent(route.owner(), Call::new);

@@ -94,14 +94,16 @@ public final class Door {
   /** An admitted request's place. Only the first call of either method counts. */
   public final class Pass {
     private final Lane lane;
+    private final Job job;
     private final Kind kind;
     private final Window.Place place;
     private final long waitedNanos;
     private final long enteredAt = loop.nanoTime();
     private boolean ended;
 
-    private Pass(Lane lane, Kind kind, Window.Place place, long askedAt) {
+    private Pass(Lane lane, Job job, Kind kind, Window.Place place, long askedAt) {
       this.lane = lane;
+      this.job = job;
       this.kind = kind;
       this.place = place;
       this.waitedNanos = enteredAt - askedAt;
@@ -109,7 +111,9 @@ public final class Door {
 
     /** The storage nodes have done its work, so its time tells how busy the cluster is. */
     public void finish() {
-      if (!ended) {
+      if (job.hasWaitedForOwner()) {
+        leave();
+      } else if (!ended) {
         ended = true;
         long took = loop.nanoTime() - enteredAt;
         if (lane.equals(live)) {
@@ -210,7 +214,7 @@ public final class Door {
           window
               .enter(job, kind, 1, longestWait)
               .thenApply(place -> {
-                Pass pass = new Pass(this, kind, place, askedAt);
+                Pass pass = new Pass(this, job, kind, place, askedAt);
                 job.heldUp(pass.waitedNanos);
                 inside.add(pass);
                 return pass;

@@ -42,7 +42,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       Question<R> request,
       Function<R, Outcome> outcomeOf,
       Errand errand) {
-    super(links, parts, errand.deadline());
+    super(links, errand.job(), parts, errand.deadline());
     this.errand = errand;
     this.request = request;
     this.outcomeOf = outcomeOf;

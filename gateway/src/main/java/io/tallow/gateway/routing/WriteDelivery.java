@@ -28,7 +28,6 @@ final class WriteDelivery extends Delivery<Delivered> {
   private static final Backoff WHEN_BUSY =
       Backoff.doubling(Duration.ofMillis(50), Duration.ofSeconds(1));
 
-  private final Job job;
   private final List<RegionBatch> batches;
   private final List<Target> stored = new ArrayList<>();
   private final List<Delivered.Refused> refused = new ArrayList<>();
@@ -36,8 +35,7 @@ final class WriteDelivery extends Delivery<Delivered> {
   private final BitSet awaitingLastWord = new BitSet(0);
 
   WriteDelivery(Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
-    super(links, partsOf(batches), deadline);
-    this.job = job;
+    super(links, job, partsOf(batches), deadline);
 
     this.batches = batches;
   }

@@ -64,6 +64,21 @@ class DoorTest {
   }
 
   @Test
+  void aWaitForAFailoverDoesNotNarrowTheDoor() {
+    Supplier<CompletableFuture<?>> quick = () -> loop.sleep(SERVICE_TIME);
+    offer(100, Duration.ZERO, () -> ask("north", Kind.WRITE, quick)).forEach(world::await);
+    var widened = door.metrics();
+
+    Job job = Job.unmetered(loop, "north");
+    job.waitedForOwner();
+    world.await(
+        door.admit(job, Kind.WRITE)
+            .thenCompose(pass -> loop.sleep(Duration.ofMillis(200)).thenRun(pass::finish)));
+
+    assertThat(door.metrics()).isEqualTo(widened);
+  }
+
+  @Test
   void aDistantClusterIsNotTakenForABusyOne() {
     Supplier<CompletableFuture<?>> distant = () -> loop.sleep(Duration.ofMillis(100));
     var offered = offer(5000, Duration.ofMillis(1), () -> ask("north", Kind.WRITE, distant));

@@ -9,6 +9,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,6 +93,21 @@ class RouterTest {
     cluster.world.runFor(MOMENT);
 
     assertThat(write.resultNow().regions()).extracting(Target::epoch).containsExactly(2L);
+  }
+
+  @Test
+  void onlyARequestThatMetAChangeOfOwnerSaysSo() {
+    Job before = Job.unmetered(cluster.router.loop(), "north");
+    cluster.world.await(cluster.send(before, "m v=1 1"));
+    cluster.ownerMachine.pause();
+    Job during = Job.unmetered(cluster.router.loop(), "north");
+    var write = cluster.send(during, "m v=2 2");
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.await(write);
+
+    assertThat(before.hasWaitedForOwner()).isFalse();
+    assertThat(during.hasWaitedForOwner()).isTrue();
   }
 
   @Test

@@ -31,6 +31,7 @@ public final class Job {
   private volatile boolean awaited;
   private long receivedBytes;
   private long heldUpNanos;
+  private boolean waitedForOwner;
   private boolean closed;
 
   /** {@code id} is the same on every node that works for the request. */
@@ -96,6 +97,15 @@ public final class Job {
 
   public long heldUpNanos() {
     return heldUpNanos;
+  }
+
+  /** Notes that a region was between owners, so the request's time says nothing of the load. */
+  public void waitedForOwner() {
+    waitedForOwner = true;
+  }
+
+  public boolean hasWaitedForOwner() {
+    return waitedForOwner;
   }
 
   /** The client has had an answer, so its next wait starts afresh. */

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.coordinator.state.Node;
+import io.tallow.model.version.Tagged;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +45,43 @@ final class UpgradeTest {
     stage.settle();
     assertThat(stage.cluster.isVersionOn(THIS.newest())).containsOnly(true);
     assertThat(stage.state().version()).isEqualTo(THIS.newest());
+  }
+
+  /** {@code -Dtallow.seeds=FIRST-LAST} picks other seeds. */
+  @Test
+  void nothingNewIsSentOrStoredBeforeTheVersionIsOn() {
+    assertThat(
+            SimulationTest.failuresOf(SimulationTest.seeds("1-8"), UpgradeTest::runBeforeTheRise))
+        .isEmpty();
+  }
+
+  private static Simulation.Summary runBeforeTheRise(long seed) {
+    var simulation = new Simulation(seed);
+    simulation
+        .cluster
+        .machines(Role.COORDINATOR)
+        .forEach(machine -> simulation.cluster.install(machine, LAST));
+    simulation.start();
+    simulation
+        .cluster
+        .machines(Role.COORDINATOR)
+        .forEach(machine -> simulation.cluster.restartAs(machine, THIS));
+    Set<String> early = new TreeSet<>();
+    simulation
+        .world
+        .links()
+        .observeWith((_, request, reply, _) -> {
+          if (Tagged.versionNeededBy(Arrays.asList(request, reply)) > LAST.newest()) {
+            early.add(request.getClass().getSimpleName());
+          }
+        });
+    simulation.disturb();
+    simulation.world.runFor(Simulation.FAULTY_TIME);
+    Simulation.Summary summary = simulation.finish();
+    assertThat(early).isEmpty();
+    assertThat(Tagged.versionNeededBy(simulation.cluster.committed().snapshot()))
+        .isLessThanOrEqualTo(LAST.newest());
+    return summary;
   }
 
   @Test

@@ -22,12 +22,14 @@ import io.tallow.storage.StorageNode;
 import io.tallow.storage.drill.StorageDrill;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
+import io.tallow.wire.netty.SpreadNetwork;
 import io.tallow.wire.netty.Transport;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerNetwork;
@@ -46,6 +48,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds each role from its parts, on the real clock, network and disk, and starts it. */
@@ -76,7 +79,7 @@ final class Roles {
     this.whole = options.role == NodeKind.ALL;
   }
 
-  RunningNode start(NodeIdentity self, NettyLoop loop, Network direct, Path folder)
+  RunningNode start(NodeIdentity self, NettyLoop loop, NettyNetwork direct, Path folder)
       throws IOException {
     Network network = whole ? direct : amongPeers(self, loop, direct);
     var environment = new Environment(loop, network, new FileVolume(folder));
@@ -88,11 +91,21 @@ final class Roles {
     };
   }
 
-  private Network amongPeers(NodeIdentity self, Loop loop, Network direct) {
-    var peers = new PeerNetwork(loop, direct);
+  private Network amongPeers(NodeIdentity self, Loop loop, NettyNetwork direct) {
+    var peers =
+        new PeerNetwork(loop, self.role() == Role.COORDINATOR ? spread(self, direct) : direct);
     var own = new NettyLoop("pulse");
     new Pulse(peers, own, transport.network(own, self.address()), self, coordinators).start();
     return peers;
+  }
+
+  private Network spread(NodeIdentity self, NettyNetwork direct) {
+    int helpers = Math.min(2, Runtime.getRuntime().availableProcessors() / 2);
+    return new SpreadNetwork(
+        direct,
+        Stream.generate(() -> transport.network(new NettyLoop("calls"), self.address()))
+            .limit(helpers)
+            .toList());
   }
 
   private RunningNode coordinator(NodeIdentity self, Environment environment, Path folder)

@@ -106,6 +106,42 @@ class NettyNetworkTest {
     assertThat(caller.send(idle.address, bytes(), LONG).join().reply()).isEqualTo(bytes());
   }
 
+  @Test
+  void callsThroughAHelperKeepTheirOrderAndEndOnTheCallersLoop() throws IOException {
+    Node server = new Node(transport("one")).serving(ECHO);
+    Node silent = new Node(transport("one")).serving(_ -> new CompletableFuture<>());
+    var spread = new SpreadNetwork(caller.network, List.of(new Node(transport("one")).network));
+    List<Byte> ended = new ArrayList<>();
+
+    var last =
+        completedFuture(0)
+            .thenComposeAsync(
+                _ -> {
+                  for (int port = 0; port < SpreadNetwork.PEERS_ON_OWN_LOOP; port++) {
+                    spread.connect(new Address(Transport.IN_PROCESS, port));
+                  }
+                  CompletableFuture<?> reply = completedFuture(0);
+                  for (byte number = 0; number < 3; number++) {
+                    var request =
+                        new Deliver(null, RaftRequest.Kind.APPEND, new byte[] {number}, true);
+                    reply =
+                        spread
+                            .call(server.address, request, LONG)
+                            .thenAccept(echo ->
+                                ended.add(
+                                    caller.loop.eventLoop().inEventLoop() ? echo.reply()[0] : -1));
+                  }
+                  var lost = new Deliver(null, RaftRequest.Kind.APPEND, bytes(), true);
+                  return reply.thenCompose(
+                      _ -> spread.call(silent.address, lost, Duration.ofMillis(500)));
+                },
+                caller.loop);
+
+    assertThat(kind(last)).isIn(Kind.TIMED_OUT, Kind.UNSENT);
+    assertThat(ended).containsExactly((byte) 0, (byte) 1, (byte) 2);
+    assertThat(connectionsLeft(LONG)).isZero();
+  }
+
   private int connectionsLeft(Duration idleLimit) {
     return CompletableFuture.runAsync(() -> caller.network.closeIdle(1, idleLimit), caller.loop)
         .thenApplyAsync(_ -> caller.network.countConnections(), caller.loop)

@@ -6,8 +6,12 @@ import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.Scan;
+import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -103,6 +107,31 @@ final class SparedRequestsTest {
 
     assertThat(waiting).isNotDone();
     assertThat(stage.await(waiting).rows().integer(0, 0)).isEqualTo(1);
+  }
+
+  @Test
+  void aQueryGoesOnAtTheNextOwnerIfTheChangeCommitsDuringAFailover() {
+    holdAtCommit(CHANGE);
+    List<Outcome> outcomes = new ArrayList<>();
+    stage
+        .world
+        .links()
+        .observeWith((_, request, reply, _) -> {
+          if (request instanceof Scan scan
+              && scan.use() != null
+              && reply instanceof Scanned scanned) {
+            outcomes.add(scanned.outcome());
+          }
+        });
+    long database = stage.state().catalog().database(DATABASE).id();
+    long table = stage.state().catalog().findTable(database, "t").id();
+    stage.owner(stage.state().regions().ofTable(table).getFirst()).losePower();
+    var waiting = client.sql(DATABASE, SPARED.getFirst());
+
+    stage.hold("commit", false);
+
+    assertThat(stage.await(waiting).rows().integer(0, 0)).isEqualTo(1);
+    assertThat(outcomes).contains(Outcome.DONE).doesNotContain(Outcome.STALE_SCHEMA);
   }
 
   private void assertOnlyAffectedRequestsWait() {

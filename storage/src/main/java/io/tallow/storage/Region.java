@@ -38,6 +38,9 @@ final class Region {
     this.hotFields = hotFields;
     this.spec = spec;
     this.schema = spec.schema();
+    if (spec.lastStep() != null) {
+      lastSteps.add(spec.lastStep());
+    }
     this.folder = folder;
   }
 

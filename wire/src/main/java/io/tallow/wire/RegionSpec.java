@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     are read only while the region opens.
  * @param heir the node that the owner keeps ready to take the region over
  * @param pending all that the marked change does, if it only concerns fields
+ * @param lastStep the same for the change that led to {@code schema}, while the region opens
  */
 public record RegionSpec(
     long regionId,
@@ -30,7 +31,8 @@ public record RegionSpec(
     @Nullable ObjectName manifest,
     List<LogSpan> replay,
     @Nullable Address heir,
-    @Since(value = 3, hint = true) @Nullable FieldChange pending) {
+    @Since(value = 3, hint = true) @Nullable FieldChange pending,
+    @Since(value = 3, hint = true) @Nullable FieldChange lastStep) {
 
   public RegionSpec(
       long regionId,
@@ -45,13 +47,14 @@ public record RegionSpec(
       List<LogSpan> replay,
       @Nullable Address heir) {
     this(
-        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null);
+        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null,
+        null);
   }
 
   public RegionSpec with(TableSchema table) {
     return new RegionSpec(
         regionId, epoch, index, goal, range, table, mark, placement, manifest, replay, heir,
-        pending);
+        pending, lastStep);
   }
 
   /** What the node should do with the region. */

@@ -281,7 +281,8 @@ public final class ClusterState {
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
-        table.pending());
+        table.pending(),
+        region.tenure().confirmedAt() == 0 ? catalog.lastFieldChange(table.id()) : null);
   }
 
   public Route route(Region region) {

@@ -31,6 +31,11 @@ final class HeirNamer {
   private final Cures cures;
   private int rounds;
 
+  /**
+   * A review goes on in each round for as long as it replaces heirs that are in the wrong place.
+   */
+  private boolean reviewing;
+
   HeirNamer(Workspace workspace, Cures cures) {
     this.cures = cures;
     this.workspace = workspace;
@@ -43,10 +48,11 @@ final class HeirNamer {
 
   private void round() {
     List<Long> unfit = state.regions().heirs().stream().filter(heir -> !stays(heir)).toList();
-    boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0;
+    boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing;
     if (cures.free() == 0 || (unfit.isEmpty() && !review)) {
       return;
     }
+    reviewing = false;
     var chooser =
         new HeirChooser(
             workspace.context().domains(),
@@ -98,6 +104,9 @@ final class HeirNamer {
       for (Region region : due) {
         Long heir = circle.choose(region.group());
         if (heir != null && heir != region.heir() && cures.admits(heir)) {
+          reviewing |=
+              stays(region.heir())
+                  && !chooser.fits(state.leases().get(owner), state.leases().get(region.heir()));
           cures.take(heir);
           workspace.change(new Change.HeirNamed(region.id(), heir));
         }

@@ -29,6 +29,8 @@ public final class StandInStorage {
   /** Writes are answered once this is complete. */
   public volatile CompletableFuture<Void> gate = completedFuture(null);
 
+  public volatile CompletableFuture<?> lastReply;
+
   public StandInStorage(Network network) {
     network.serve(
         new PeerService(
@@ -36,7 +38,8 @@ public final class StandInStorage {
             request -> {
               if (request instanceof StorageRequest.Write write) {
                 List<Outcome> outcomes = write.batches().stream().map(this::take).toList();
-                return gate.thenApply(_ -> new StorageRequest.Written(outcomes));
+                lastReply = gate.thenApply(_ -> new StorageRequest.Written(outcomes));
+                return lastReply;
               }
               return completedFuture(nextAnswer());
             }));

@@ -40,6 +40,19 @@ class RouterTest {
   }
 
   @Test
+  void aWriteWhoseClientHasGoneIsCancelledAtItsOwner() {
+    cluster.owner.gate = new CompletableFuture<>();
+    Job job = Job.unmetered(cluster.router.loop(), "north");
+    cluster.send(job, "m v=1 1");
+    cluster.world.runFor(MOMENT);
+
+    job.close();
+    cluster.world.runFor(MOMENT);
+
+    assertThat(cluster.owner.lastReply).isCancelled();
+  }
+
+  @Test
   void aWriteLeavesABusyOwnerAlone() {
     cluster.owner.answers.addAll(Collections.nCopies(100, Outcome.BUSY));
 

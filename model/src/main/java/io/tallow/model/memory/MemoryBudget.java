@@ -1,12 +1,19 @@
 package io.tallow.model.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +37,21 @@ public final class MemoryBudget {
   private final ErrorCode pastLargest;
   private final Map<String, Long> heldByTenant = new HashMap<>();
   private final Map<String, Long> smallByTenant = new HashMap<>();
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final Map<String, NavigableSet<Waiter>> waitersByTenant = new TreeMap<>();
+  private long waits;
+  private long heldByWaiters;
   private long free;
   private long mostHeld;
 
   private record Waiter(
-      Reservation reservation, long bytes, boolean isLoan, CompletableFuture<Long> granted) {}
+      Reservation reservation,
+      long bytes,
+      long number,
+      boolean isLoan,
+      CompletableFuture<Long> granted) {
+    static final Comparator<Waiter> SMALLEST_FIRST =
+        Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::number);
+  }
 
   /**
    * Makes a budget.
@@ -87,22 +103,53 @@ public final class MemoryBudget {
   private void wakeWaiters() {
     List<Runnable> answers = new ArrayList<>(0);
     synchronized (this) {
-      if (waiters.isEmpty()) {
+      if (waitersByTenant.isEmpty()) {
         return;
       }
-      // The tenant that holds least goes first, and within a tenant the longest wait.
-      waiters.sort(Comparator.comparingLong(waiter -> heldBy(waiter.reservation.tenant)));
-      waiters.removeIf(waiter -> answer(waiter, answers));
-      if (answers.isEmpty() && onlyWaitersHold()) {
-        Waiter largest =
-            waiters.stream()
-                .max(Comparator.comparingLong(waiter -> waiter.reservation.amount))
-                .orElseThrow();
-        waiters.remove(largest);
-        answers.add(() -> largest.granted.completeExceptionally(full()));
+      // If a tenant's smallest does not fit, its others need no look.
+      for (String tenant :
+          waitersByTenant.keySet().stream()
+              .sorted(Comparator.comparingLong(this::heldBy))
+              .toList()) {
+        NavigableSet<Waiter> line = requireNonNull(waitersByTenant.get(tenant));
+        while (!line.isEmpty() && answer(line.first(), answers)) {
+          forget(line.first());
+        }
+      }
+      if (answers.isEmpty() && heldByWaiters == capacity - free) {
+        endDeadlock(answers);
       }
     }
     answers.forEach(Runnable::run);
+  }
+
+  /** Only waiters hold memory, so one has to go on or to give up. Loans come back regardless. */
+  private void endDeadlock(List<Runnable> answers) {
+    List<Waiter> all = waitersByTenant.values().stream().flatMap(Set::stream).toList();
+    all.stream().filter(waiter -> answer(waiter, answers)).forEach(this::forget);
+    if (answers.isEmpty() && all.stream().allMatch(waiter -> waiter.reservation.borrowed == 0)) {
+      Waiter largest =
+          Collections.max(all, Comparator.comparingLong(waiter -> waiter.reservation.amount));
+      forget(largest);
+      answers.add(() -> largest.granted.completeExceptionally(full()));
+    }
+  }
+
+  private void enlist(Waiter waiter) {
+    Reservation owner = waiter.reservation;
+    waitersByTenant
+        .computeIfAbsent(owner.tenant, _ -> new TreeSet<>(Waiter.SMALLEST_FIRST))
+        .add(waiter);
+    heldByWaiters += owner.waiters.isEmpty() ? owner.amount : 0;
+    owner.waiters.add(waiter);
+  }
+
+  private void forget(Waiter waiter) {
+    Reservation owner = waiter.reservation;
+    waitersByTenant.computeIfPresent(
+        owner.tenant, (_, line) -> line.remove(waiter) && line.isEmpty() ? null : line);
+    owner.waiters.remove(waiter);
+    heldByWaiters -= owner.waiters.isEmpty() ? owner.amount : 0;
   }
 
   private boolean answer(Waiter waiter, List<Runnable> answers) {
@@ -114,16 +161,10 @@ public final class MemoryBudget {
     }
   }
 
-  /** Then they wait for each other, and one of them has to give up. Loans come back regardless. */
-  private boolean onlyWaitersHold() {
-    return waiters.stream().allMatch(waiter -> waiter.reservation.borrowed == 0)
-        && waiters.stream().map(Waiter::reservation).distinct().mapToLong(each -> each.amount).sum()
-            == capacity - free;
-  }
-
   /** What one piece of work holds. Whoever opens it closes it, once that work has ended. */
   public final class Reservation implements AutoCloseable {
     private final String tenant;
+    private final List<Waiter> waiters = new ArrayList<>(0);
     private long amount;
     private long borrowed;
     private volatile @Nullable TallowException stopped;
@@ -171,22 +212,22 @@ public final class MemoryBudget {
     }
 
     private CompletableFuture<Long> await(long bytes, boolean isLoan) {
-      Waiter waiter = new Waiter(this, bytes, isLoan, new CompletableFuture<>());
+      CompletableFuture<Long> granted = new CompletableFuture<>();
       List<Runnable> answers = new ArrayList<>(1);
       synchronized (MemoryBudget.this) {
+        Waiter waiter = new Waiter(this, bytes, waits++, isLoan, granted);
         if (!answer(waiter, answers)) {
-          waiters.add(waiter);
+          enlist(waiter);
           answers.add(MemoryBudget.this::wakeWaiters);
         }
       }
       answers.forEach(Runnable::run);
-      return waiter.granted;
+      return granted;
     }
 
     private boolean tryGrant(long bytes, boolean isLoan) {
       check();
       boolean fitsOnceRepaid = bytes > largest() - amount && bytes <= largest() - amount + borrowed;
-
       boolean granted =
           !fitsOnceRepaid && tryTake(bytes, Math.max(bytes / 2, capacity / KEPT_BY_WAITERS));
       borrowed += granted && isLoan ? bytes : 0;
@@ -222,6 +263,7 @@ public final class MemoryBudget {
       if (bytes != 0) {
         count(smallByTenant, ifSmall(amount + bytes) - ifSmall(amount));
         amount += bytes;
+        heldByWaiters += waiters.isEmpty() ? 0 : bytes;
         free -= bytes;
         mostHeld = Math.max(mostHeld, capacity - free);
         count(heldByTenant, bytes);
@@ -256,10 +298,14 @@ public final class MemoryBudget {
 
     /** Ends the work from any thread: its waits, charges and checks fail with the first reason. */
     public void stop(TallowException reason) {
+      List<Runnable> answers = new ArrayList<>(0);
       synchronized (MemoryBudget.this) {
         stopped = stopped == null ? reason : stopped;
+        while (!waiters.isEmpty() && answer(waiters.getFirst(), answers)) {
+          forget(waiters.getFirst());
+        }
       }
-      wakeWaiters();
+      answers.forEach(Runnable::run);
     }
 
     /** Throws if the work was stopped. It is cheap enough for each row. */

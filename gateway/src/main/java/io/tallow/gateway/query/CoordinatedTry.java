@@ -54,7 +54,18 @@ final class CoordinatedTry implements KeyedTry {
         .exceptionally(_ -> begun);
   }
 
+  /** A gateway that has just started does not know the cluster's version until it has heard. */
   private CompletableFuture<StatementTry> send(StatementTry attempt, Duration limit) {
+    if (router.isVersionOn(3)) {
+      return sendIfSupported(attempt, limit);
+    }
+    Deadline deadline = Deadline.after(router.loop(), limit);
+    return deadline
+        .bound(router.mirror().confirmed(), "no coordinator answered in time")
+        .thenCompose(_ -> sendIfSupported(attempt, deadline.remaining()));
+  }
+
+  private CompletableFuture<StatementTry> sendIfSupported(StatementTry attempt, Duration limit) {
     return router.isVersionOn(3)
         ? router.ask(new CoordinatorRequest.NoteTry(database, key, attempt, repeatable), limit)
         : failedFuture(

@@ -78,9 +78,11 @@ final class Scans {
         timer.cancel();
         job.stop(unwanted());
       });
+      // All of its work on the loop is in turns, so that writes and probes pass any number of
+      // scans.
       regions
           .opened(request.targets())
-          .thenCompose(_ -> pinAndRead())
+          .thenComposeAsync(_ -> pinAndRead(), loop.of(job))
           .whenComplete((scanned, failure) -> {
             running--;
             var _ =
@@ -123,13 +125,16 @@ final class Scans {
       CompletableFuture<Boolean> stillOwner =
           log.confirmOpen().handle((_, failure) -> confirmed = failure == null); // S13
       checked = Outcome.BUSY;
-      return checkVersion(targets)
-          .thenCompose(outcome -> {
-            checked = outcome;
-            return outcome == Outcome.DONE
-                ? read(targets.getFirst(), snapshots, now)
-                : refusal(outcome);
-          })
+      CompletableFuture<Outcome> version = checkVersion(targets);
+      return version
+          .thenComposeAsync(
+              outcome -> {
+                checked = outcome;
+                return outcome == Outcome.DONE
+                    ? read(targets.getFirst(), snapshots, now)
+                    : refusal(outcome);
+              },
+              version.isDone() ? Runnable::run : loop.of(job))
           .whenComplete((_, _) -> snapshots.forEach(RegionStore.Snapshot::close))
           .thenCompose(scanned ->
               job.failOnStop(stillOwner)
@@ -167,7 +172,7 @@ final class Scans {
                     job.check();
                     return services.engine().scan(plan, snapshots, workers, job.memory());
                   },
-                  loop.isFree() ? loop.of(job) : workers);
+                  loop.isInDemand() ? workers : Runnable::run);
       // Encoding a large reply is work for the loop too.
       Executor replying = task -> services.loop().execute(() -> loop.of(job).execute(task));
       return (result.isDone() ? result : result.whenCompleteAsync((_, _) -> {}, replying))

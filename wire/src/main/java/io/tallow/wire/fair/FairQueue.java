@@ -150,6 +150,10 @@ final class FairQueue {
     return best;
   }
 
+  synchronized boolean hasWaiters() {
+    return !contenders.isEmpty();
+  }
+
   private boolean fits(Turn turn) {
     long left = free - turn.amount;
     return left >= 0 && (turn.tenant.held == 0 || turn.tenant.held + turn.amount <= left);

@@ -33,8 +33,12 @@ public final class SharedLoop {
     this.lastEnd = loop.nanoTime();
   }
 
-  /** Whether a task would run at once. */
-  public boolean isFree() {
+  /** Whether other requests wait for a turn. */
+  public boolean isInDemand() {
+    return queue.hasWaiters();
+  }
+
+  private boolean isFree() {
     return !running && !resting;
   }
 

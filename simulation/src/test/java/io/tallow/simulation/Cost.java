@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
  * wake-ups and messages are charged by the simulated process itself.
  */
 enum Cost {
-  TLS_HANDSHAKE(600),
+  NEW_CONNECTION(60),
   HTTP_REQUEST(80),
   HTTP_REPLY(60),
   /** A row stands for what a collector gathers in a second. */
@@ -23,6 +23,9 @@ enum Cost {
   SUMMARIZE_REGION(10_000),
   OPEN_REGION(10_000),
   REWRITE_REGION(10_000);
+
+  /** BoringSSL does it, so it is never cold. */
+  static final long TLS_HANDSHAKE_NANOS = 300_000;
 
   private static final long PIECE_NANOS = 500_000;
 

@@ -114,7 +114,8 @@ final class HttpPort {
     }
 
     private void accept() {
-      Cost.TLS_HANDSHAKE.spend(world, 1);
+      Cost.NEW_CONNECTION.spend(world, 1);
+      world.spend(World.NATIVE_CODE, Cost.TLS_HANDSHAKE_NANOS);
       channel = new EmbeddedChannel();
       channel.freezeTime();
       channel.config().setAllocator(HEAP);

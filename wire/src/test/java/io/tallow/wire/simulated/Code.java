@@ -20,7 +20,7 @@ final class Code {
 
   /** Returns how many times its warm cost this run takes. */
   double run(Object kind) {
-    if (warm) {
+    if (warm || kind.equals(World.NATIVE_CODE)) {
       return 1;
     }
     double[] extra = extraCosts.computeIfAbsent(kind, _ -> new double[] {COLDEST - 1});

@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
 
 /** A seeded clock and event queue that runs any number of machines on the calling thread. */
 public final class World {
+  /** The kind of work that needs no warming. */
+  public static final Object NATIVE_CODE = new Object();
+
   private static final long WALL_START =
       Instant.parse("2027-01-01T00:00:00Z").getEpochSecond() * 1_000_000_000L;
 

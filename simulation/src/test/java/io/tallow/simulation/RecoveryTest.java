@@ -56,6 +56,24 @@ final class RecoveryTest {
   }
 
   @Test
+  void afterABlackoutTheFirstNodeIsNotGivenEverythingForHavingBeenLate() {
+    stage = Stage.onSevenHosts(2);
+    List<String> before = stage.owners();
+    Machine first = stage.world.machine("storage-1");
+
+    blackOutAndStartAllButStorage();
+    stage.cluster.bootIfDown(first);
+    stage.world.runFor(Duration.ofSeconds(2));
+    first.pause();
+    stage.world.runFor(Duration.ofSeconds(1));
+    first.resume();
+    stage.world.runFor(Duration.ofSeconds(2));
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+
+    assertNothingMovedFrom(before);
+  }
+
+  @Test
   void afterABlackoutANodeThatStaysAwayLosesItsRegions() {
     stage = Stage.onSevenHosts(3);
 

@@ -282,9 +282,10 @@ public final class Liveness {
   private void followBlackout() {
     if (state.leases().all().stream()
         .noneMatch(lease -> lease.isLive() && isUp(lease.node().name()))) {
+      // Nodes that have returned may all be late at once, which makes none of them a survivor.
+      survivorsBelow = returned == null ? state.nextId() : survivorsBelow;
       returned = new HashSet<>();
       returnedAt = health.now;
-      survivorsBelow = state.nextId();
     } else if (health.now - returnedAt > BLACKOUT_QUIET || returnedAreAllServing()) {
       returned = null;
     }

@@ -123,7 +123,7 @@ final class Backstop {
       CompletableFuture<Boolean> dead) {
     // At once, since the region's next owner may be ready before the death is certain.
     statement.job().stop(new TallowException(ErrorCode.UNAVAILABLE, cause));
-    dead.thenCompose(died -> died ? hostLives(last) : completedFuture(false))
+    dead.thenCompose(died -> died ? diedAlone(last) : completedFuture(false))
         .thenAccept(guilty -> {
           if (guilty) {
             LOG.error(
@@ -134,6 +134,11 @@ final class Backstop {
             convict.accept(new RefuseQuery(statement.origin().hash(), cause));
           }
         });
+  }
+
+  /** The answer may come so late that the whole host is back, and the node then is too. */
+  private CompletableFuture<Boolean> diedAlone(NodeIdentity node) {
+    return hostLives(node).thenCompose(lives -> lives ? isDead(node, 1) : completedFuture(false));
   }
 
   /**

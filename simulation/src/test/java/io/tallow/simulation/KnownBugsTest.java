@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Scenarios that have broken HBase, GreptimeDB, IoTDB or YugabyteDB. Every answer to the background
@@ -33,17 +35,22 @@ final class KnownBugsTest {
   private final String other = stage.bystander;
 
   /** HBASE-20634. */
-  @Test
-  void workThatStartsJustAfterItsNodeIsDeclaredDeadFinishes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workThatStartsJustAfterItsNodeIsDeclaredDeadFinishes(boolean killed) {
     List<CompletableFuture<?>> started = new ArrayList<>();
     stage.atCommit(
-        () -> stage.running("failover") != null,
+        () -> stage.state().leases().findLive(region.lease()) == null,
         () -> {
           started.add(stage.start(new Operation.MoveRegion(region.id(), other)));
           started.add(stage.change(new SchemaChange.DropTable(DATABASE, "other", false)));
         });
-    // A process that is known to be gone is never seen dead with its regions still unassigned.
-    owner.pause();
+    // Only a silent node is ever seen dead with its regions still unassigned.
+    if (killed) {
+      owner.kill();
+    } else {
+      owner.pause();
+    }
 
     stage.until("both start", () -> !started.isEmpty());
     started.forEach(stage::await);

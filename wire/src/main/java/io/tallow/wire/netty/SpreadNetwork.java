@@ -2,10 +2,8 @@ package io.tallow.wire.netty;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.Request;
-import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,49 +18,46 @@ public final class SpreadNetwork implements Network {
   /** A small cluster's calls cross no thread. */
   static final int PEERS_ON_OWN_LOOP = 64;
 
-  private record Helper(NettyNetwork network, Handover there, Handover back) {}
-
   private final NettyNetwork own;
-  private final List<Helper> helpers;
+  private final List<NettyNetwork> helpers;
   private final Map<Address, Integer> peerNumbers = new HashMap<>();
 
   /** Each helper has a loop of its own. */
   public SpreadNetwork(NettyNetwork own, List<NettyNetwork> helpers) {
     this.own = own;
-    this.helpers =
-        helpers.stream()
-            .map(other ->
-                new Helper(
-                    other,
-                    new Handover(own.loop(), other.loop()),
-                    new Handover(other.loop(), own.loop())))
-            .toList();
+    this.helpers = helpers;
   }
 
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-    Helper helper = helperFor(to);
+    NettyNetwork helper = helperFor(to);
     if (helper == null || request.cancellable()) {
       return own.call(to, request, timeout);
     }
     CompletableFuture<R> reply = new CompletableFuture<>();
-    helper.there.add(() -> {
-      CompletableFuture<R> call = helper.network.call(to, request, timeout);
-      call.whenComplete((value, failure) ->
-          helper.back.add(() -> {
-            var _ = failure == null ? reply.complete(value) : reply.completeExceptionally(failure);
-          }));
-    });
+    helper
+        .loop()
+        .execute(() -> {
+          CompletableFuture<R> call = helper.call(to, request, timeout);
+          call.whenComplete((value, failure) ->
+              own.loop()
+                  .execute(() -> {
+                    var _ =
+                        failure == null
+                            ? reply.complete(value)
+                            : reply.completeExceptionally(failure);
+                  }));
+        });
     return reply;
   }
 
   @Override
   public void connect(Address to) {
-    Helper helper = helperFor(to);
+    NettyNetwork helper = helperFor(to);
     if (helper == null) {
       own.connect(to);
     } else {
-      helper.there.add(() -> helper.network.connect(to));
+      helper.loop().execute(() -> helper.connect(to));
     }
   }
 
@@ -71,35 +66,10 @@ public final class SpreadNetwork implements Network {
     own.serve(handler);
   }
 
-  private @Nullable Helper helperFor(Address peer) {
+  private @Nullable NettyNetwork helperFor(Address peer) {
     int number = peerNumbers.computeIfAbsent(peer, _ -> peerNumbers.size());
     return number < PEERS_ON_OWN_LOOP || helpers.isEmpty()
         ? null
         : helpers.get(number % helpers.size());
-  }
-
-  /** Passes the tasks of one turn together, since waking a thread costs as much as a send. */
-  private static final class Handover {
-    private final Loop from;
-    private final Loop to;
-    private List<Runnable> waiting = new ArrayList<>();
-
-    Handover(Loop from, Loop to) {
-      this.from = from;
-      this.to = to;
-    }
-
-    void add(Runnable task) {
-      if (waiting.isEmpty()) {
-        from.execute(this::pass);
-      }
-      waiting.add(task);
-    }
-
-    private void pass() {
-      List<Runnable> tasks = waiting;
-      waiting = new ArrayList<>();
-      to.execute(() -> tasks.forEach(NettyLoop::runLogged));
-    }
   }
 }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Rules S10, S11 and S13, as a writer keeps them. */
@@ -297,6 +298,22 @@ class LogWriterTest {
     }
 
     assertThat(appends).hasSizeBetween(200, 225);
+  }
+
+  @Test
+  void smallAppendsThatQueueShareAnEntry() {
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).slowDisk(Duration.ofMillis(30));
+    }
+    List<String> payloads = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
+
+    for (String payload : payloads) {
+      append(writer, payload);
+      cluster.run(1);
+    }
+
+    assertThat(cluster.world.await(append(writer, "last"))).isLessThan(20);
+    assertThat(cluster.sealAndReplay().subList(0, 200)).isEqualTo(payloads);
   }
 
   private List<Object> watch(Class<?> type) {

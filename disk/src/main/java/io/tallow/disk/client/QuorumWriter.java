@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private static final int ENTRY_BYTES = 512 << 10;
 
+  /** Fewer bytes than these cost less than their messages and their sync. */
+  private static final int FEW_BYTES = 64 << 10;
+
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
 
   /** However busy the disks are, one that fails silently holds a request up for no longer. */
@@ -46,6 +49,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private final List<LogRecord> gathered = new ArrayList<>();
   private long gatheredBytes;
   private boolean gathering;
+  private boolean sendDue;
   private long acknowledgedEnd;
   private long latestRound;
 
@@ -89,15 +93,28 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
       gathered.add(record);
       gatheredBytes += record.payload().length;
     }
-    boolean first = !gathering;
     gathering = true;
     if (gatheredBytes >= ENTRY_BYTES) {
       sendGathered();
-    } else if (first) {
-      // Appends that arrive in the same turn of the loop share an entry.
-      loop.execute(this::sendGathered);
+    } else {
+      sendAfterThisTurn();
     }
     return append.result();
+  }
+
+  /**
+   * Appends that arrive in the same turn of the loop share an entry. So do small ones that arrive
+   * while an entry is under way, which would otherwise queue for the next sync on the disks.
+   */
+  private void sendAfterThisTurn() {
+    boolean underWay = acknowledgedEnd < backlog.endEntry();
+    if (gathering && !sendDue && (!underWay || gatheredBytes >= FEW_BYTES)) {
+      sendDue = true;
+      loop.execute(() -> {
+        sendDue = false;
+        sendGathered();
+      });
+    }
   }
 
   private void sendGathered() {
@@ -169,6 +186,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
       rounds.remove().result().complete(Done.DONE);
     }
     if (answered) {
+      sendAfterThisTurn();
       third.answered();
       awaitOldest();
     }

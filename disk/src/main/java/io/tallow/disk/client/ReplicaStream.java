@@ -47,6 +47,9 @@ final class ReplicaStream {
   /** A replica that answers within this time is much better off than one that times out. */
   private static final long PROMPT_NANOS = TIMEOUT.toNanos() / 4;
 
+  /** One quick answer among slow ones is luck. */
+  private static final long SLOW_MEMORY_NANOS = TIMEOUT.toNanos() * 4;
+
   private final Loop loop;
   private final Network network;
   private final Owner owner;
@@ -75,8 +78,10 @@ final class ReplicaStream {
   private int timeouts;
   private int refusals;
 
-  /** When the last request left that it answered promptly, with nothing older unanswered. */
-  private long promptAt;
+  /** When the last request left that it answered with nothing older unanswered. */
+  private long progressAt;
+
+  private long slowUntil;
 
   /** Whether it has let a request time out while another replica was prompt. */
   private boolean outrun;
@@ -101,7 +106,8 @@ final class ReplicaStream {
     this.runStart = segment.firstEntry();
     this.syncedEnd = runStart;
     this.sentEnd = runStart;
-    this.promptAt = loop.nanoTime() - 1;
+    this.slowUntil = loop.nanoTime();
+    this.progressAt = slowUntil - 1;
   }
 
   NodeIdentity replica() {
@@ -127,7 +133,7 @@ final class ReplicaStream {
   }
 
   boolean wasPromptSince(long time) {
-    return timeouts == 0 && promptAt - time >= 0;
+    return progressAt - time >= 0 && loop.nanoTime() - slowUntil >= 0;
   }
 
   /** Whether another disk would do better. This one may yet recover. */
@@ -221,6 +227,9 @@ final class ReplicaStream {
           if (abandoned) {
             return;
           }
+          if (loop.nanoTime() - sentAt > PROMPT_NANOS) {
+            slowUntil = loop.nanoTime() + SLOW_MEMORY_NANOS;
+          }
           boolean current = sentInAttempt == attempt;
           if (current) {
             whenOver.run();
@@ -239,10 +248,7 @@ final class ReplicaStream {
       case ACCEPTED, ACCEPTED_LEAVING -> {
         // A node whose disk hangs still confirms, so only progress clears it of suspicion.
         if (endEntry > syncedEnd || syncedEnd == backlog.endEntry()) {
-          // A repeated request may find its work done.
-          if (timeouts == 0 && loop.nanoTime() - sentAt < PROMPT_NANOS) {
-            promptAt = sentAt;
-          }
+          progressAt = sentAt;
           outrun = false;
           failures = 0;
           timeouts = 0;

@@ -316,6 +316,19 @@ class LogWriterTest {
     assertThat(cluster.sealAndReplay().subList(0, 200)).isEqualTo(payloads);
   }
 
+  @Test
+  void anUnusedLogSendsLittleAndStillLeavesASilentReplica() {
+    cluster.run(20_000);
+    List<Object> checks = watch(DiskRequest.ConfirmOpen.class);
+    cluster.run(10_000);
+    assertThat(checks).hasSizeBetween(20, 30);
+
+    cluster.disk(1).pause();
+    cluster.run(3000);
+
+    assertThat(cluster.openReplicas()).containsExactlyInAnyOrder("disk-0", "disk-2", "disk-3");
+  }
+
   private List<Object> watch(Class<?> type) {
     List<Object> messages = new ArrayList<>();
     cluster

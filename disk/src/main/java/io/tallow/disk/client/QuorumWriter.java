@@ -24,6 +24,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private static final int FEW_BYTES = 64 << 10;
 
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
+  private static final int CHECKS_UNTIL_UNUSED = 25;
 
   /** However busy the disks are, one that fails silently holds a request up for no longer. */
   private static final Duration LONGEST_WAIT_FOR_TWO = Duration.ofMillis(400);
@@ -52,6 +53,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private boolean sendDue;
   private long acknowledgedEnd;
   private long latestRound;
+  private long idleChecks;
 
   QuorumWriter(
       Loop loop, Network network, CoordinatorClient coordinator, long lease, long mostLagBytes) {
@@ -76,9 +78,20 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   void start() {
     if (!ended.isDone()) {
-      segments.streams().forEach(ReplicaStream::checkIfIdle);
+      checkReplicas();
       segments.rollIfNeeded();
       loop.schedule(IDLE_CHECK_PERIOD, this::start);
+    }
+  }
+
+  /** A log that nobody uses asks its replicas in turn, which is a third of the messages. */
+  private void checkReplicas() {
+    List<ReplicaStream> streams = segments.streams();
+    boolean inTurn = ++idleChecks > CHECKS_UNTIL_UNUSED;
+    for (int i = 0; i < streams.size(); i++) {
+      if (!inTurn || idleChecks % streams.size() == i || !streams.get(i).isWorking()) {
+        streams.get(i).checkIfIdle();
+      }
     }
   }
 
@@ -89,6 +102,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     }
     Append append = new Append(backlog.endEntry(), loop.nanoTime(), new CompletableFuture<>());
     appends.add(append);
+    idleChecks = 0;
     for (LogRecord record : records) {
       gathered.add(record);
       gatheredBytes += record.payload().length;
@@ -136,6 +150,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     }
     Round round = new Round(++latestRound, loop.nanoTime(), new CompletableFuture<>());
     rounds.add(round);
+    idleChecks = 0;
     segments.streams().forEach(ReplicaStream::sendRound);
     awaitOldest();
     return round.result();

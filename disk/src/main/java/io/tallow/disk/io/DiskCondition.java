@@ -60,7 +60,7 @@ public final class DiskCondition {
   public <T> CompletableFuture<T> writeJournal(Callable<T> work) {
     syncing = true;
     syncStartedAt = loop.nanoTime();
-    return (isSlow() ? write(work) : writeOnLoop(work))
+    return write(work)
         .whenComplete((_, failure) -> {
           if (syncIsLate()) {
             slowUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
@@ -76,16 +76,6 @@ public final class DiskCondition {
             failing = false;
           }
         });
-  }
-
-  private <T> CompletableFuture<T> writeOnLoop(Callable<T> work) {
-    try {
-      return CompletableFuture.completedFuture(work.call());
-    } catch (Exception failure) {
-      return write(() -> {
-        throw failure;
-      });
-    }
   }
 
   public void measureFreeSpace() {

@@ -38,6 +38,10 @@ final class JvmSizing {
   private static final List<String> LITTLE_INLINING =
       List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800");
 
+  /** Two of the JVM's threads that otherwise wake 14 times a second, with next to nothing to do. */
+  private static final List<String> FEW_WAKE_UPS =
+      List.of("-XX:-G1UseConcRefinement", "-XX:AsyncDeflationInterval=60000");
+
   private JvmSizing() {}
 
   static long machineMegabytes() {
@@ -75,6 +79,7 @@ final class JvmSizing {
     boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
+      flags.addAll(FEW_WAKE_UPS);
     } else if (kind != NodeKind.ALL) {
       flags.addAll(LITTLE_INLINING);
     }

@@ -41,8 +41,8 @@ final class MessageCountTest {
   @ParameterizedTest
   @CsvSource({
     "COORDINATOR, 40, 60, 3",
-    "STORAGE, 10, 47, 0.5",
-    "DISK, 2, 40, 4",
+    "STORAGE, 4, 40, 0.5",
+    "DISK, 2, 32, 4",
     "GATEWAY, 6, 35, 0.5"
   })
   void anIdleNodeEachSecond(Role role, double calls, double timers, double handOvers) {
@@ -52,7 +52,7 @@ final class MessageCountTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3.2, 3.3, 2.3", "50, 2.5, 3, 0.8"})
+  @CsvSource({"1, 3.2, 3.3, 2.3", "50, 1.9, 2.7, 0.8"})
   void aWrite(int atOnce, double calls, double timers, double handOvers) {
     Counts counts = beyondRest(() -> serve(atOnce, "/write", this::row));
 

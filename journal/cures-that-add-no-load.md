@@ -33,6 +33,20 @@ named. And one step was wrong, because the node's code is cold:
 
 On nine real hosts the first form left a host's regions blind for 1 to 2 s. On one machine, at 38% of its cores, it returned 336 regions in 3.4 s.
 
+Regions **still pile up** when restarts come faster than a returned host warms. It is then at 100% with a few regions, and rightly takes no more. Six of `PeakTest`'s
+worst rolling restarts (seeds 12, 39, 66, 210, 327, 543) have 77 regions on five hosts, 3 to 8 s apart:
+
+| | Most regions on one host | Runs that calmed down in time |
+|---|---|---|
+| As it is | 42 to 58 | 2 |
+| A failover passes over an heir that is far above its share | 41 to 47 | 3 |
+| Also, heirs are chosen among all sound nodes, and named once the chosen one is at ease | 33 to 52 | 3 |
+
+Neither is in. The gain is small, and with the second a region could wait without an heir for as long as one host is crowded.
+
+On one machine at 62% of its cores, eight hosts restarted 12 s apart did not calm down either (6200c89, before the growing batches). Processes took 10 s to start, on
+the cores that the others needed, and two coordinators were down at once. That run was not repeated.
+
 Probation stood in the way: 5 s and then a trial region. It is now 1 s after a first death, and the trial is gone. With 4 s after a spell of slowness, one
 simulated run had slow service again 30 s after the fault began, so that wait starts at 8 s.
 

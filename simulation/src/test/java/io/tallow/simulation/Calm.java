@@ -10,8 +10,8 @@ import java.util.Set;
 /** Judges, second by second, the service that clients get. */
 final class Calm {
   /**
-   * The 100 ms that the real cluster is held to, for cores that are four times as slow. Slow cores
-   * fill up with few requests, which keeps a seed cheap.
+   * The 100 ms that the real cluster is held to, for cores that are several times as slow. Slow
+   * cores fill up with few requests, which keeps a seed cheap.
    */
   private static final long PROMPT_NANOS = Duration.ofMillis(400).toNanos();
 

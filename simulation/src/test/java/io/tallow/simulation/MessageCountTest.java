@@ -40,7 +40,7 @@ final class MessageCountTest {
 
   @ParameterizedTest
   @CsvSource({
-    "COORDINATOR, 40, 60, 3",
+    "COORDINATOR, 40, 55, 3",
     "STORAGE, 4, 40, 0.5",
     "DISK, 2, 32, 4",
     "GATEWAY, 6, 35, 0.5"

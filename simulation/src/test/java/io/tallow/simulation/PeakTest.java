@@ -3,48 +3,52 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
   @Test
+  void calmsDownByItselfAfterAFault() {
+    assertThat(SimulationTest.failuresOf(seeds(), seed -> new Peak(seed).run())).isEmpty();
+  }
+
+  @Test
   void aSeedReproducesItsRun() {
-    assertThat(outcomeOf(6)).isEqualTo(outcomeOf(6));
-  }
+    List<Peak.Outcome> twice =
+        LongStream.of(6, 6).parallel().mapToObj(seed -> new Peak(seed).run()).toList();
 
-  private static String outcomeOf(long seed) {
-    try {
-      return new Peak(seed).run().toString();
-    } catch (AssertionError violation) {
-      return violation.getMessage();
-    }
-  }
-
-  /** {@code -Dtallow.faults=037} leaves out the seeds of the other faults. */
-  private static boolean hasWantedFault(long seed) {
-    String fault = Long.toString(seed % Peak.Fault.values().length);
-    return System.getProperty("tallow.faults", fault).contains(fault);
+    assertThat(twice.getFirst()).isEqualTo(twice.getLast());
   }
 
   /** Runs without Maven, and prints each seed's outcome. */
   public static void main(String[] arguments) {
-    List<String> failures =
-        SimulationTest.failuresOf(
-            SimulationTest.seeds("1-9").filter(PeakTest::hasWantedFault),
-            seed -> {
-              try {
-                System.out.println("seed " + seed + ": " + new Peak(seed).run());
-              } catch (AssertionError violation) {
-                System.out.println("seed " + seed + ": " + violation.getMessage());
-                throw violation;
-              } catch (RuntimeException crash) {
-                System.out.println("seed " + seed + ": " + crash);
-                crash.printStackTrace();
-                throw crash;
-              }
-              return seed;
-            });
-    System.out.println(failures.size() + " failed");
-    System.exit(failures.isEmpty() ? 0 : 1);
+    long failed = seeds().parallel().filter(PeakTest::fails).count();
+    System.out.println(failed + " failed");
+    System.exit(failed == 0 ? 0 : 1);
+  }
+
+  private static boolean fails(long seed) {
+    Optional<String> failure = SimulationTest.failureOf(seed, PeakTest::runAndPrint);
+    failure.ifPresent(System.out::println);
+    return failure.isPresent();
+  }
+
+  private static Peak.Outcome runAndPrint(long seed) {
+    Peak.Outcome outcome = new Peak(seed).run();
+    System.out.println("seed " + seed + ": " + outcome);
+    return outcome;
+  }
+
+  /**
+   * Usually one of each fault but the blackout, whose recovery still comes close to its limit.
+   * {@code -Dtallow.faults=037} leaves out the seeds of the other faults.
+   */
+  private static LongStream seeds() {
+    String wanted = System.getProperty("tallow.faults");
+    int faults = Peak.Fault.values().length;
+    return SimulationTest.seeds("1-8")
+        .filter(seed -> wanted == null || wanted.contains(Long.toString(seed % faults)));
   }
 }

@@ -68,7 +68,7 @@ final class SimulationTest {
         .toList();
   }
 
-  private static Optional<String> failureOf(long seed, LongFunction<?> run) {
+  static Optional<String> failureOf(long seed, LongFunction<?> run) {
     try {
       Object summary = run.apply(seed);
       LoggerFactory.getLogger(SimulationTest.class).info("{}", summary);

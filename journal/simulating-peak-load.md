@@ -65,10 +65,9 @@ full while nothing is served. Its other failures are a starved host that is neve
 
 61 of the 66 failures are on hosts with one core of their own, where one full host is enough to end the calm. The traces that were read show three causes.
 
-- **Regions pile up** on the last host of a quick rolling restart, and [return slowly](cures-that-add-no-load.md).
+- **Regions pile up** on the last host of a quick rolling restart, and [return slowly](cures-that-add-no-load.md). The one needless
+  failover (seed 1200) is of a node that had been given 53 of the 77, and stopped answering.
 - **The balancer overshoots.** On a few seconds of rates it moves a fifth of a node's regions to a host that then stays full. A move's flush can
-  wait 50 s on a saturated host, so the move lands long after its reason has gone. Cold starts fail more often than in 0.2.0, and this was the cause in the four that were read.
+  wait 50 s on a saturated host, so the move lands long after its reason has gone. Cold starts fail more often than in 0.2.0, and all four that were read had such moves.
 - **A cold gateway's loop falls over 5 s behind** after a blackout. Clients then time out before the door can refuse them, and each comes back on a new
   connection. Nothing is served for 20 s or more, while handshakes, flushes of just-opened regions and pings take up to half of the cores.
-
-Seed 1200's needless failover has not been traced.

@@ -16,8 +16,9 @@ These options were weighed by reasoning, and only the last was built.
 
 No time-out frees a key: a try that has not reported may still be writing. Only its own word that it stored nothing does.
 
-**Writes must go on without the coordinators,** and many clients put a key on every request. So a list of literals, which stores the same values each time, waits 400 ms
-for its key and then runs without it. The price is that such a repeat can undo a later correction during that outage, as a repeated write can.
+**A key is never dropped silently.** At first a list of literals, which stores the same values each time, waited 400 ms for its key and then ran without it, so that
+it went on while the coordinators were away (b9cd5ebf still has this). But such a repeat could undo a later correction, which is just what the key is sent to prevent. Now it gets a 503,
+and a client that wants to write through such an outage leaves the key out. Only a cluster below version 3 ignores the key of such a list, since 0.2.0's client always sends one.
 
 **Our own client does not rely on the key.** During an upgrade its first try may reach a 0.2.0 gateway, which ignores the key, and nothing in a lost reply says so.
 It sends an INSERT without one, and repeats it only on a 503 that says `Tallow-Repeat: safe`. A mark for "unsafe" would have been missing in just those cases.

@@ -106,11 +106,13 @@ final class RepeatedInsertTest {
   }
 
   @Test
-  void onlyLiteralsGoOnWithoutTheCoordinators() {
+  void noKeyIsTakenOnTrustWhileTheCoordinatorsAreAway() {
     start(4);
     stage.cluster.machines(Role.COORDINATOR).forEach(each -> each.kill());
     assertThat(stage.await(send(INCREMENT)).status()).isEqualTo(503);
-    assertThat(stage.await(send(LITERAL)).status()).isEqualTo(200);
+    assertThat(stage.await(send(LITERAL)).status()).isEqualTo(503);
+    assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[0, 0]]");
+    run(LITERAL);
     assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[-5, 0]]");
   }
 

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Runs an INSERT that its client may send again. Under an idempotency key it takes effect once: a
  * later try gets the first one's success, or is refused with what is known of it.
  *
- * <p>A list of literals is repeatable, as a write is. So a later try may finish it, and it goes on
- * without its key while the coordinators are away.
+ * <p>A list of literals is repeatable, as a write is. So a later try may finish it, and a cluster
+ * that is too old to keep keys runs it without one.
  */
 final class Repeats {
   private static final Pattern MOVING_TIME =
@@ -59,10 +59,10 @@ final class Repeats {
       return attempt();
     }
     String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
-    KeyedTry own = session.backend().newTry(database, key, repeatable);
+    KeyedTry own = session.backend().newTry(database, key);
     return own.begin()
         .exceptionallyCompose(failure ->
-            repeatable
+            repeatable && TallowException.of(failure).code() == ErrorCode.NOT_SUPPORTED
                 ? completedFuture(Optional.empty())
                 // The key may have been taken all the same.
                 : own.end(Phase.HARMLESS, "").thenCompose(_ -> failedFuture(failure)))

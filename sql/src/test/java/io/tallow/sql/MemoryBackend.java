@@ -194,7 +194,7 @@ final class MemoryBackend implements Backend {
   }
 
   @Override
-  public KeyedTry newTry(String database, String idempotencyKey, boolean repeatable) {
+  public KeyedTry newTry(String database, String idempotencyKey) {
     throw new UnsupportedOperationException();
   }
 

@@ -169,12 +169,9 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /**
    * Notes a try at a statement that writes rows, and is answered with the try that then has the
    * key.
-   *
-   * @param repeatable whether it can do without its key, and so must leave room for those that
-   *     cannot
    */
   @Since(3)
-  record NoteTry(String database, String idempotencyKey, StatementTry attempt, boolean repeatable)
+  record NoteTry(String database, String idempotencyKey, StatementTry attempt)
       implements CoordinatorRequest<StatementTry> {}
 
   /** A catalog at {@code index} or later shows the change. */

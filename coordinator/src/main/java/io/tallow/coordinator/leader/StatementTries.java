@@ -60,9 +60,9 @@ final class StatementTries {
         "characters in an idempotency key",
         request.idempotencyKey().length(),
         CatalogLimits.NAME_LENGTH);
-    int share = request.repeatable() ? 2 : 1;
-    if (keys.countOf(request.database()) >= MOST_KEYS_OF_A_DATABASE / share
-        || keys.count() >= MOST_KEYS / share) {
+    
+    if (keys.countOf(request.database()) >= MOST_KEYS_OF_A_DATABASE
+        || keys.count() >= MOST_KEYS) {
       throw new TallowException(
           ErrorCode.OVERLOADED,
           "a database may have %d recent INSERTs with an Idempotency-Key, and the cluster %d; try again later"

@@ -201,8 +201,8 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
-  public KeyedTry newTry(String database, String idempotencyKey, boolean repeatable) {
-    return new CoordinatedTry(router, statement(), database, idempotencyKey, repeatable);
+  public KeyedTry newTry(String database, String idempotencyKey) {
+    return new CoordinatedTry(router, statement(), database, idempotencyKey);
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A try whose key the coordinators keep. */
 final class CoordinatedTry implements KeyedTry {
-  /** For what can go on without an answer, and must still reply within the gateway's patience. */
+  /** The reply need not wait for the end to be noted, and must come within the gateway's patience. */
   private static final Duration BRIEF_WAIT = Duration.ofMillis(400);
 
   /** An end is sent on after the reply, so that it outlasts an election. */
@@ -25,23 +25,23 @@ final class CoordinatedTry implements KeyedTry {
   private final RunningStatement statement;
   private final String database;
   private final String key;
-  private final boolean repeatable;
+  
   private final StatementTry begun;
 
   CoordinatedTry(
-      Router router, RunningStatement statement, String database, String key, boolean repeatable) {
+      Router router, RunningStatement statement, String database, String key) {
     this.router = router;
     this.statement = statement;
     this.database = database;
     this.key = key;
-    this.repeatable = repeatable;
+    
     begun = StatementTry.begun(router.loop().random().nextLong());
   }
 
   @Override
   public CompletableFuture<Optional<StatementTry>> begin() {
     return statement
-        .await(send(begun, repeatable ? BRIEF_WAIT : Router.PATIENCE))
+        .await(send(begun, Router.PATIENCE))
         .thenApply(holder -> Optional.of(holder).filter(other -> !other.equals(begun)));
   }
 
@@ -56,8 +56,7 @@ final class CoordinatedTry implements KeyedTry {
 
   /** A gateway that has just started does not know the cluster's version until it has heard. */
   private CompletableFuture<StatementTry> send(StatementTry attempt, Duration limit) {
-    if (router.isVersionOn(3)) {
-      return sendIfSupported(attempt, limit);
+    if (router.isVersionOn(3) || router.mirror().isLoaded()) { return sendIfSupported(attempt, limit);
     }
     Deadline deadline = Deadline.after(router.loop(), limit);
     return deadline
@@ -67,7 +66,7 @@ final class CoordinatedTry implements KeyedTry {
 
   private CompletableFuture<StatementTry> sendIfSupported(StatementTry attempt, Duration limit) {
     return router.isVersionOn(3)
-        ? router.ask(new CoordinatorRequest.NoteTry(database, key, attempt, repeatable), limit)
+        ? router.ask(new CoordinatorRequest.NoteTry(database, key, attempt), limit)
         : failedFuture(
             new TallowException(
                 ErrorCode.NOT_SUPPORTED,

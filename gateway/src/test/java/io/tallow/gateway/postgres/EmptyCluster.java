@@ -39,7 +39,7 @@ final class EmptyCluster implements Backend {
   }
 
   @Override
-  public KeyedTry newTry(String database, String idempotencyKey, boolean repeatable) {
+  public KeyedTry newTry(String database, String idempotencyKey) {
     throw new UnsupportedOperationException();
   }
 

@@ -74,10 +74,9 @@ public interface Backend {
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
 
   /**
-   * The record of one try at a statement that writes rows. A repeatable one waits only briefly for
-   * it.
+   * The record of one try at a statement that writes rows.
    */
-  KeyedTry newTry(String database, String idempotencyKey, boolean repeatable);
+  KeyedTry newTry(String database, String idempotencyKey);
 
   /** What the client may see of {@code system.NAME}. Fails with UNKNOWN_TABLE for other names. */
   CompletableFuture<SystemTable> systemTable(String name);

@@ -112,7 +112,7 @@ final class RepeatedInsertTest {
     assertThat(stage.await(send(INCREMENT)).status()).isEqualTo(503);
     assertThat(stage.await(send(LITERAL)).status()).isEqualTo(503);
     assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[0, 0]]");
-    run(LITERAL);
+    assertThat(stage.await(client.sql(DATABASE, LITERAL)).status()).isEqualTo(200);
     assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[-5, 0]]");
   }
 

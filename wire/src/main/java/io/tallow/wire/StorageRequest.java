@@ -179,7 +179,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
     /** A whole table's answer can be large, and must not hold up writes. */
     @Override
     public boolean bulk() {
-      return plan.tagFilters().isEmpty();
+      return plan.readsEverySeries();
     }
   }
 

@@ -60,9 +60,8 @@ final class StatementTries {
         "characters in an idempotency key",
         request.idempotencyKey().length(),
         CatalogLimits.NAME_LENGTH);
-    
-    if (keys.countOf(request.database()) >= MOST_KEYS_OF_A_DATABASE
-        || keys.count() >= MOST_KEYS) {
+
+    if (keys.countOf(request.database()) >= MOST_KEYS_OF_A_DATABASE || keys.count() >= MOST_KEYS) {
       throw new TallowException(
           ErrorCode.OVERLOADED,
           "a database may have %d recent INSERTs with an Idempotency-Key, and the cluster %d; try again later"

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * changes lanes if it turns out to be wide. Its later pages are not held back.
  */
 final class Admission {
-  /** A scan of more regions keeps many nodes busy at once. */
-  private static final int MOST_REGIONS_OF_SMALL = 8;
 
   private final Door door;
   private final Job job;
@@ -39,9 +37,9 @@ final class Admission {
     return admit(Kind.QUERY);
   }
 
-  <T> CompletableFuture<T> scan(int regions, Supplier<CompletableFuture<T>> scan) {
+  <T> CompletableFuture<T> scan(boolean isWide, Supplier<CompletableFuture<T>> scan) {
     scanned = true;
-    if (regions <= MOST_REGIONS_OF_SMALL || !entered || ended) {
+    if (!isWide || !entered || ended) {
       return scan.get();
     }
     if (widened == null) {

@@ -15,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A try whose key the coordinators keep. */
 final class CoordinatedTry implements KeyedTry {
-  /** The reply need not wait for the end to be noted, and must come within the gateway's patience. */
+  /**
+   * The reply need not wait for the end to be noted, and must come within the gateway's patience.
+   */
   private static final Duration BRIEF_WAIT = Duration.ofMillis(400);
 
   /** An end is sent on after the reply, so that it outlasts an election. */
@@ -25,16 +27,15 @@ final class CoordinatedTry implements KeyedTry {
   private final RunningStatement statement;
   private final String database;
   private final String key;
-  
+
   private final StatementTry begun;
 
-  CoordinatedTry(
-      Router router, RunningStatement statement, String database, String key) {
+  CoordinatedTry(Router router, RunningStatement statement, String database, String key) {
     this.router = router;
     this.statement = statement;
     this.database = database;
     this.key = key;
-    
+
     begun = StatementTry.begun(router.loop().random().nextLong());
   }
 
@@ -56,7 +57,8 @@ final class CoordinatedTry implements KeyedTry {
 
   /** A gateway that has just started does not know the cluster's version until it has heard. */
   private CompletableFuture<StatementTry> send(StatementTry attempt, Duration limit) {
-    if (router.isVersionOn(3) || router.mirror().isLoaded()) { return sendIfSupported(attempt, limit);
+    if (router.isVersionOn(3) || router.mirror().isLoaded()) {
+      return sendIfSupported(attempt, limit);
     }
     Deadline deadline = Deadline.after(router.loop(), limit);
     return deadline

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class StatementScan {
   private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
 
+  /** Reading all of more regions keeps many nodes busy at once. */
+  private static final int MOST_REGIONS_OF_SMALL = 8;
+
   private final Backends shared;
   private final Router router;
   private final RunningStatement statement;
@@ -77,12 +80,13 @@ final class StatementScan {
     statement.limitTo(Duration.ofNanos(database.options().statementTimeoutNanos()));
     shared.statements.backstop().check(statement);
     values = 0;
+    boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
     Supplier<CompletableFuture<Optional<List<ScanResult>>>> scan =
         () ->
             statement
                 .admission()
                 .scan(
-                    regions.size(),
+                    isWide,
                     () -> router.scan(table, regions, plan, use, statement.errand(this::sent)));
     return statement
         .resume(shared.quotas.run(database, statement, scan))

@@ -158,6 +158,10 @@ public record ScanPlan(
     return within(Math.max(minTime, oldestLiveTime), maxTime);
   }
 
+  public boolean readsEverySeries() {
+    return tagFilters.isEmpty();
+  }
+
   public ScanPlan giving(Output other) {
     return new ScanPlan(
         table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, other, resume);

@@ -73,9 +73,7 @@ public interface Backend {
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
 
-  /**
-   * The record of one try at a statement that writes rows.
-   */
+  /** The record of one try at a statement that writes rows. */
   KeyedTry newTry(String database, String idempotencyKey);
 
   /** What the client may see of {@code system.NAME}. Fails with UNKNOWN_TABLE for other names. */

@@ -1,5 +1,7 @@
 # One principle for overload
 
+These are the rules of 0.2.0. Its shedding was replaced by [one door](one-door.md).
+
 ## Problem
 
 0.1.0 met each overload with its own rule: [two at the gateway and a lane for backlogs](gateway-overload.md), [two gates and a share of the thread](overload-that-feeds-itself.md),

@@ -115,7 +115,8 @@ public final class ColumnarEngine implements Engine {
                 .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
     return runs.thenApply(all -> {
       long number = regionsOpened.getAndIncrement();
-      ColumnarRegion region = new ColumnarRegion(resources, number, range, objects, manifest, all);
+      ColumnarRegion region =
+          new ColumnarRegion(resources, scanner, number, range, objects, manifest, all);
       region.prefetchIndexes();
       return region;
     });

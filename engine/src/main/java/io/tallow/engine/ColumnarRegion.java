@@ -7,9 +7,12 @@ import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
+import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.AskedMinutes;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Scanner;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
@@ -41,6 +44,7 @@ final class ColumnarRegion implements RegionStore {
   private final List<Memtable> frozen = new ArrayList<>();
   private final MemtableMemory.Share memory;
   private final MemtableReaders readers;
+  private final MinuteKeeper minutes;
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
@@ -52,6 +56,7 @@ final class ColumnarRegion implements RegionStore {
 
   ColumnarRegion(
       ColumnarEngine.Resources resources,
+      Scanner scanner,
       long number,
       KeyRange range,
       RegionObjects folder,
@@ -62,6 +67,7 @@ final class ColumnarRegion implements RegionStore {
     this.range = range;
     memory = resources.memtables().new Share();
     readers = new MemtableReaders(resources.memtables());
+    minutes = new MinuteKeeper(resources, scanner, folder);
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
@@ -79,6 +85,9 @@ final class ColumnarRegion implements RegionStore {
     long newest = objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(0);
     objects.reversed().stream()
         .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
+        .limit(MOST_EARLY_INDEXES)
+        .forEach(StoredObject::index);
+    versions.current().manifest.objectsOfMinutes().stream()
         .limit(MOST_EARLY_INDEXES)
         .forEach(StoredObject::index);
   }
@@ -100,9 +109,14 @@ final class ColumnarRegion implements RegionStore {
     if (!active.isEmpty()) {
       memtables.add(active);
     }
-    var stamp = new RegionView.Stamp(number, version.number, active.position(), flushes);
-    var view = new RegionView(range, stamp, version.manifest, viewsOf(memtables));
-    return new Pin(version, readers.open(memtables), view);
+    return new Pin(version, readers.open(memtables), viewWith(memtables));
+  }
+
+  private RegionView viewWith(List<Memtable> memtables) {
+    Versions.Version version = versions.current();
+    var stamp =
+        new RegionView.Stamp(number, version.number, active.position(), flushes, minutes.asked);
+    return new RegionView(range, stamp, version.manifest, viewsOf(memtables));
   }
 
   @Override
@@ -145,6 +159,7 @@ final class ColumnarRegion implements RegionStore {
   public void forgetSummaries() {
     // Summaries are filed under the number. Its low half alone tells the regions apart.
     number += 1L << Integer.SIZE;
+    minutes.summariesAreForgotten();
   }
 
   @Override
@@ -163,7 +178,7 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public Rewrite flush(TableSchema schema, long nowNanos) {
+  public Rewrite flush(TableSchema schema, long nowNanos, boolean withMinutes) {
     if (!active.isEmpty()) {
       frozen.add(active);
       replaceActive();
@@ -173,7 +188,7 @@ final class ColumnarRegion implements RegionStore {
     RewritePlan plan =
         new RewritePlan(
             RewritePlan.Kind.FLUSH, range, contents, end, end, viewsOf(frozen), schema, nowNanos);
-    return new Replacement(plan);
+    return new Replacement(plan, withMinutes ? viewWith(frozen) : null);
   }
 
   @Override
@@ -185,7 +200,7 @@ final class ColumnarRegion implements RegionStore {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
     }
-    return plan == null ? null : new Replacement(plan);
+    return plan == null ? null : new Replacement(plan, null);
   }
 
   private void replaceActive() {
@@ -205,11 +220,11 @@ final class ColumnarRegion implements RegionStore {
     long minTime = nowNanos - CompactionPolicy.HOT_NANOS;
     BooleanSupplier wanted = () -> !closed && !resources.cache().isNearlyFull();
     CompletableFuture<Boolean> previous = completedFuture(true);
-    for (StoredObject object : hotObjects(minTime)) {
+    for (Hot hot : hotObjects(minTime, fields)) {
       previous =
           previous.thenCompose(_ ->
               wanted.getAsBoolean()
-                  ? object.warm(minTime, fields, wanted)
+                  ? hot.object.warm(minTime, hot.fields, wanted)
                   : completedFuture(false));
     }
     return previous;
@@ -220,19 +235,25 @@ final class ColumnarRegion implements RegionStore {
     long minTime = nowNanos - CompactionPolicy.HOT_NANOS;
     CompletableFuture<Stream<ObjectPart>> all =
         completedFuture(Stream.ofNullable(manifest).map(ObjectPart::whole));
-    for (StoredObject object : hotObjects(minTime)) {
+    for (Hot hot : hotObjects(minTime, fields)) {
       all =
           all.thenCombine(
-              object.index(),
+              hot.object.index(),
               (newer, index) ->
-                  Stream.concat(newer, object.partsFor(index, minTime, fields).stream()));
+                  Stream.concat(newer, hot.object.partsFor(index, minTime, hot.fields).stream()));
     }
     return all.thenApply(Stream::toList);
   }
 
-  private List<StoredObject> hotObjects(long minTime) {
-    return versions.current().manifest.objects().reversed().stream()
-        .filter(object -> object.extent().maxTime() >= minTime)
+  private record Hot(StoredObject object, BitSet fields) {}
+
+  private List<Hot> hotObjects(long minTime, BitSet fields) {
+    Manifest contents = versions.current().manifest;
+    return Stream.concat(
+            contents.objectsOfMinutes().stream()
+                .map(each -> new Hot(each, AskedMinutes.allFields())),
+            contents.objects().reversed().stream().map(each -> new Hot(each, fields)))
+        .filter(hot -> hot.object.extent().maxTime() >= minTime)
         .limit(MOST_HOT_OBJECTS)
         .toList();
   }
@@ -290,21 +311,34 @@ final class ColumnarRegion implements RegionStore {
   private final class Replacement implements Rewrite {
     private final RewritePlan plan;
     private final RunRewriter work;
+    private final @Nullable RegionView withMinutes;
+    private volatile List<StoredMinutes> storedMinutes = List.of();
     private volatile @Nullable Written written;
 
     private record Written(ObjectName manifest, Manifest contents) {}
 
-    Replacement(RewritePlan plan) {
+    Replacement(RewritePlan plan, @Nullable RegionView withMinutes) {
+      this.withMinutes = withMinutes;
+      minutes.mayDeleteBefore(plan.schema().oldestLiveTime(plan.nowNanos()));
       this.plan = plan;
-      work = new RunRewriter(resources, folder, plan);
+      work = RunRewriter.of(resources, folder, plan);
       rewriter = work;
     }
 
     @Override
     public CompletableFuture<ObjectName> write() {
-      return work.run()
+      // The minutes come first, since each later scan takes those in memory further from this
+      // flush.
+      CompletableFuture<?> first =
+          withMinutes == null
+              ? completedFuture(true)
+              : minutes
+                  .store(withMinutes, plan.nowNanos())
+                  .thenAccept(stored -> storedMinutes = stored);
+      return first
+          .thenCompose(_ -> work.run(plan))
           .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
-          .thenApply(plan::manifestWith)
+          .thenApply(output -> plan.manifestWith(output, storedMinutes))
           .thenCompose(this::writeManifest);
     }
 
@@ -342,6 +376,7 @@ final class ColumnarRegion implements RegionStore {
     public void abandon() {
       rewriter = null;
       work.evictOutput();
+      storedMinutes.forEach(each -> each.objects().forEach(StoredObject::evict));
     }
   }
 }

@@ -59,8 +59,13 @@ public interface RegionStore {
   /** Returns about how many series have been written lately. A flush has a cost for each. */
   int activeSeries();
 
-  /** Starts to flush exactly the batches applied so far. */
-  Rewrite flush(TableSchema schema, long nowNanos);
+  /**
+   * Starts to flush exactly the batches applied so far.
+   *
+   * @param withMinutes also stores the per-minute aggregates that scans have made, so that the next
+   *     owner need not make them again. Only builds of cluster version 3 can open such a region.
+   */
+  Rewrite flush(TableSchema schema, long nowNanos, boolean withMinutes);
 
   /** Starts a compaction or an expiry, if one is worth it or {@code full} asks for one. */
   @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full);

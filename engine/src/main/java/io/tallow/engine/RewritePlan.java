@@ -3,6 +3,7 @@ package io.tallow.engine;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
+import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Tile;
@@ -60,12 +61,18 @@ record RewritePlan(
   }
 
   /** Returns the region's manifest once these objects have been written. */
-  Manifest manifestWith(List<StoredObject> output) {
+  Manifest manifestWith(List<StoredObject> output, List<StoredMinutes> minutes) {
     Manifest next =
         kind == Kind.DIGEST
             ? manifest.withDigest(output, end)
             : manifest.replacing(start, end, new Run(output, firstFlush(), lastFlush()));
-    return next.keeping(extent -> extent.maxTime() >= schema.oldestLiveTime(nowNanos));
+    long oldestLive = schema.oldestLiveTime(nowNanos);
+    long earliestFlushed =
+        memtables.stream().mapToLong(each -> each.extent().minTime()).min().orElse(Long.MAX_VALUE);
+    return next.withMinutesWithin(
+            oldestLive, earliestFlushed, nowNanos - CompactionPolicy.HOT_NANOS)
+        .withMinutes(minutes)
+        .keeping(extent -> extent.maxTime() >= oldestLive);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.Cutter;
 import io.tallow.engine.scan.Futures;
+import io.tallow.engine.scan.MinutesToStore;
 import io.tallow.engine.scan.Slice;
 import io.tallow.engine.scan.SliceWalk;
 import io.tallow.engine.scan.Tile;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -43,23 +46,54 @@ final class RunRewriter {
 
   private final ColumnarEngine.Resources resources;
   private final RegionObjects folder;
-  private final RewritePlan plan;
+  private final Effort effort;
+  private final boolean isHot;
   private final Reservation memory;
   private final Queue<StoredObject> output = new ConcurrentLinkedQueue<>();
 
-  RunRewriter(ColumnarEngine.Resources resources, RegionObjects folder, RewritePlan plan) {
+  private RunRewriter(
+      ColumnarEngine.Resources resources,
+      RegionObjects folder,
+      RewritePlan.Kind kind,
+      boolean isHot) {
     this.resources = resources;
     this.folder = folder;
-    this.plan = plan;
-    memory = resources.rewriteMemory().open(plan.kind().name());
+    this.isHot = isHot;
+    effort = kind == RewritePlan.Kind.FLUSH ? Effort.QUICK : Effort.THOROUGH;
+    memory = resources.rewriteMemory().open(kind.name());
   }
 
-  CompletableFuture<List<StoredObject>> run() {
+  static RunRewriter of(
+      ColumnarEngine.Resources resources, RegionObjects folder, RewritePlan plan) {
+    // Rows that arrived lately are the ones that queries ask for.
+    boolean isHot = plan.lastFlush() >= plan.nowNanos() - CompactionPolicy.HOT_NANOS;
+    return new RunRewriter(resources, folder, plan.kind(), isHot);
+  }
+
+  static RunRewriter ofMinutes(ColumnarEngine.Resources resources, RegionObjects folder) {
+    return new RunRewriter(resources, folder, RewritePlan.Kind.FLUSH, true);
+  }
+
+  CompletableFuture<List<StoredObject>> run(RewritePlan plan) {
+    return run(
+        () -> storedFields(plan).thenApply(plan::tiles),
+        series ->
+            plan.kind() == RewritePlan.Kind.DIGEST
+                ? new SeriesMerger(series.selection(), List.of(new LastValues(series)))
+                : series);
+  }
+
+  CompletableFuture<List<StoredObject>> run(MinutesToStore minutes) {
+    return run(() -> completedFuture(List.of(minutes.tile())), minutes::rowsOf);
+  }
+
+  private CompletableFuture<List<StoredObject>> run(
+      Supplier<CompletableFuture<List<Tile>>> input, UnaryOperator<SeriesMerger> rowsOf) {
     long outputBytes = (long) COPIES_OF_OUTPUT * resources.objectBytes();
     return memory
         .chargeWhenFree(outputBytes)
-        .thenCompose(_ -> storedFields())
-        .thenComposeAsync(fields -> merge(plan.tiles(fields), outputBytes), resources.workers())
+        .thenCompose(_ -> input.get())
+        .thenComposeAsync(tiles -> merge(tiles, rowsOf, outputBytes), resources.workers())
         .whenComplete((_, failure) -> {
           memory.close();
           if (failure != null) {
@@ -73,7 +107,7 @@ final class RunRewriter {
     memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the region was closed"));
   }
 
-  private CompletableFuture<BitSet> storedFields() {
+  private static CompletableFuture<BitSet> storedFields(RewritePlan plan) {
     BitSet stored = new BitSet();
     plan.memtables().forEach(memtable -> memtable.collectFields(stored));
     CompletableFuture<?> read = completedFuture(true);
@@ -86,11 +120,12 @@ final class RunRewriter {
     return read.thenApply(_ -> stored);
   }
 
-  private CompletableFuture<?> merge(List<Tile> tiles, long outputBytes) {
+  private CompletableFuture<?> merge(
+      List<Tile> tiles, UnaryOperator<SeriesMerger> rowsOf, long outputBytes) {
     long sliceBytes =
         Math.min(
             OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
-    Merge merge = new Merge(tiles.getFirst().selection().fields(), sliceBytes);
+    Merge merge = new Merge(tiles.getFirst().selection().fields(), rowsOf, sliceBytes);
     return SliceWalk.rewrite(tiles, resources.allot(resources.workers(), memory), merge)
         .thenCompose(_ -> {
           merge.writer.finish();
@@ -101,11 +136,12 @@ final class RunRewriter {
   private final class Merge implements SliceWalk.Visitor {
     final RunWriter writer;
     private final Cutter cutter;
+    private final UnaryOperator<SeriesMerger> rowsOf;
     private @Nullable Selection previous;
     private @Nullable SeriesMerger current;
 
-    Merge(int[] fields, long sliceBytes) {
-      Effort effort = plan.kind() == RewritePlan.Kind.FLUSH ? Effort.QUICK : Effort.THOROUGH;
+    Merge(int[] fields, UnaryOperator<SeriesMerger> rowsOf, long sliceBytes) {
+      this.rowsOf = rowsOf;
       writer = new RunWriter(fields, resources.objectBytes(), effort);
       cutter = new Cutter(sliceBytes, Cutter.Order.BY_KEY);
     }
@@ -140,20 +176,16 @@ final class RunRewriter {
         writer.finish();
       }
       previous = next;
-      return plan.kind() == RewritePlan.Kind.DIGEST
-          ? new SeriesMerger(next, List.of(new LastValues(series)))
-          : series;
+      return rowsOf.apply(series);
     }
 
     @Override
     public CompletableFuture<?> resumable() {
-      // Rows that arrived lately are the ones that queries ask for.
-      boolean keep = plan.lastFlush() >= plan.nowNanos() - CompactionPolicy.HOT_NANOS;
       CompletableFuture<?> stored = completedFuture(true);
       for (ObjectBuilder.Built built : writer.takeFinished()) {
         stored =
             stored
-                .thenCompose(_ -> StoredObject.store(built, folder, resources.cache(), keep))
+                .thenCompose(_ -> StoredObject.store(built, folder, resources.cache(), isHot))
                 .thenApply(output::add);
       }
       return stored;

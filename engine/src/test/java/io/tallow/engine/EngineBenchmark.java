@@ -58,6 +58,7 @@ final class EngineBenchmark {
   private long samples;
 
   private EngineBenchmark(int[] arguments) {
+    region.storesMinutes = !Boolean.getBoolean("tallow.withoutMinutes");
     series = arguments[0];
     fastFields = arguments[1];
     fields = fastFields + arguments[2];
@@ -108,16 +109,16 @@ final class EngineBenchmark {
     System.out.printf(
         "  between writes, in microseconds (median, mean, longest): farm %s, fleet %s%n",
         spread(farmNanos), spread(fleetNanos));
+    reopen();
     compareWithSummaries();
     query("as written");
-    reopen();
     region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
     region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
     query("compacted to %.3f bytes a sample".formatted(perSample(region.folder.storedBytes())));
   }
 
   /** Asks for the last 50 minutes, so each query meets new rows and a new start. */
-  private void queryBetweenWrites(long now) {
+  private static ScanPlan totalsOfTheFleet(long now) {
     Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
     var totals =
         new ScanPlan.Groups(
@@ -125,9 +126,14 @@ final class EngineBenchmark {
             List.of(
                 Turbines.aggregate(Function.COUNT, value), Turbines.aggregate(Function.AVG, value)),
             1 << 22);
-    ScanPlan fleet = Turbines.plan(totals).within(now - 2950 * SECOND, now);
+    return Turbines.plan(totals).within(now - 2950 * SECOND, now);
+  }
+
+  private void queryBetweenWrites(long now) {
+    ScanPlan fleet = totalsOfTheFleet(now);
     List<ScanPlan.TagFilter> one = List.of(new ScanPlan.TagFilter(FARM.id(), List.of("farm0")));
-    ScanPlan farm = ScanPlan.of(Turbines.SCHEMA, fleet.minTime(), now, one, null, null, totals);
+    ScanPlan farm =
+        ScanPlan.of(Turbines.SCHEMA, fleet.minTime(), now, one, null, null, fleet.output());
     farmNanos.add(time(() -> scan(farm)));
     fleetNanos.add(time(() -> scan(fleet)));
   }
@@ -210,12 +216,18 @@ final class EngineBenchmark {
     long opening = time(() -> region.reopen(KeyRange.ALL));
     region.folder.bytesRead.set(0);
     Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
-    long first = time(() -> scan(Turbines.plan(groups(List.of(FARM), Function.AVG, value))));
+    ScanPlan totals = totalsOfTheFleet(START + 3600 * SECOND);
+    long first = time(() -> scan(totals));
+    long second = time(() -> scan(totals));
+    ScanPlan latest = Turbines.plan(groups(List.of(TURBINE), Function.LAST, value));
+    long firstLatest = time(() -> scan(latest));
     System.out.printf(
-        "  reopened, in microseconds: replay %d, first answer for the fleet %d, from %d%% of the"
+        "  reopened, in microseconds: replay %d, fleet %d and then %d, last %d, from %d%% of the"
             + " stored bytes%n",
         opening / 1000,
         first / 1000,
+        second / 1000,
+        firstLatest / 1000,
         region.folder.bytesRead.get() * 100 / region.folder.storedBytes());
   }
 

@@ -3,8 +3,11 @@ package io.tallow.engine;
 import static io.tallow.model.scan.MinuteStates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -18,7 +21,9 @@ class MinuteSummariesTest {
   private static final long TICK = MINUTE / 12;
 
   private final ReferenceTable reference = new ReferenceTable();
-  private final TestRegion region = new TestRegion();
+  private TestRegion region = new TestRegion();
+  private KeyRange range = KeyRange.ALL;
+  private TableSchema schema = Turbines.SCHEMA;
   private final List<Postponed> postponed = new ArrayList<>();
   private Random random = new Random(1);
   private long now;
@@ -36,17 +41,22 @@ class MinuteSummariesTest {
   void answersAsTheReferenceDoes(int seed) {
     random = new Random(seed * 104_729L);
     now = seed % 2 == 0 ? -20 * MINUTE : 1000 * MINUTE;
+    // Tiny objects cut a series' minutes apart, and without a cache only the stored ones last.
+    region =
+        new TestRegion(Runnable::run, seed % 5 == 0 ? 0 : 256 << 20, seed % 3 == 0 ? 300 : 8 << 20);
     for (int step = 0; step < 300; step++) {
-      switch (random.nextInt(20)) {
-        case 0 -> region.flush(Turbines.SCHEMA, now);
-        case 1 -> region.flush(Turbines.SCHEMA, now, this::writeAndCheck);
-        case 2 -> region.compact(Turbines.SCHEMA, now, random.nextBoolean());
+      switch (random.nextInt(24)) {
+        case 0 -> region.flush(schema, now);
+        case 1 -> region.flush(schema, now, this::writeAndCheck);
+        case 2 -> region.compact(schema, now, random.nextBoolean());
         case 3 -> flushOften();
         case 4, 5 -> postpone();
         case 6, 7 -> runPostponed();
         case 8 -> writeLateRow(random.nextInt(40));
         case 9, 10 -> write();
         case 11 -> writeAtStartOfWindow();
+        case 12, 13 -> reopen();
+        case 14 -> changeRarely();
         default -> writeAndCheck();
       }
     }
@@ -58,23 +68,152 @@ class MinuteSummariesTest {
     for (; now < 30 * MINUTE; now += TICK) {
       apply(List.<Object[]>of(row(now, 0)));
     }
-    region.flush(Turbines.SCHEMA, now);
+    region.flush(schema, now);
     // With 12 rows a minute, the second scan makes the summaries.
     assertThat(region.rowsRead(plan)).isEqualTo(360);
     assertThat(region.rowsRead(plan)).isEqualTo(360);
     apply(List.<Object[]>of(row(now, 0)));
     assertThat(region.rowsRead(plan)).isEqualTo(1);
     apply(List.<Object[]>of(row(now + TICK, 0)));
-    region.flush(Turbines.SCHEMA, now);
-    region.compact(Turbines.SCHEMA, now, true);
+    region.flush(schema, now);
+    region.compact(schema, now, true);
     assertThat(region.rowsRead(plan)).isEqualTo(2);
+  }
+
+  @Test
+  void theFirstQueryAfterAReopeningReadsOnlyTheLastMinutes() {
+    ScanPlan plan = askForAnHour();
+    region.flush(schema, now);
+    region.compact(schema, now, true);
+    region.reopen(range);
+    assertThat(region.rowsRead(plan)).isEqualTo(60);
+
+    // They last through a flush that nobody asked before, up to its earliest row.
+    region.reopen(range);
+    apply(List.<Object[]>of(row(now - 5 * MINUTE, 0)));
+    region.flush(schema, now);
+    region.reopen(range);
+    assertThat(region.rowsRead(plan)).isEqualTo(5 * 60);
+    check(plan);
+  }
+
+  @Test
+  void noMinutesAreStoredUntilTheyMayBe() {
+    ScanPlan plan = askForAnHour();
+    region.storesMinutes = false;
+    region.flush(schema, now);
+    region.reopen(range);
+
+    assertThat(region.folder.objects.values()).hasSize(2).allMatch(object -> object[0] == 1);
+    assertThat(region.rowsRead(plan)).isEqualTo(3600);
+  }
+
+  @Test
+  void minutesThatCannotBeReadCostOnlyTime() {
+    ScanPlan plan = askForAnHour();
+    region.flush(schema, now);
+    region.folder.objects.get(Collections.min(region.store.liveObjects()))[5] ^= 1;
+    region.reopen(range);
+    assertThat(region.rowsRead(plan)).isEqualTo(3600);
+    check(plan);
+
+    write();
+    region.flush(schema, now + 20 * MINUTE);
+    check(plan);
+  }
+
+  @Test
+  void queriesThatWaitedTogetherMakeASummaryOnceInAnyOrder() {
+    ScanPlan plan = askForAnHour();
+    region.storesMinutes = false;
+    region.flush(schema, now);
+    region.reopen(range);
+    List<RegionStore.Snapshot> waiting = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      apply(List.<Object[]>of(row(now + second * MINUTE / 60, 0)));
+      waiting.add(region.store.pin());
+    }
+    long rows = 0;
+    for (RegionStore.Snapshot snapshot : waiting.reversed()) {
+      rows += region.engine.scan(plan, List.of(snapshot)).join().statistics().rows();
+    }
+    assertThat(rows).isBetween(3600L, 3700L);
+  }
+
+  private ScanPlan askForAnHour() {
+    for (; now < 60 * MINUTE; now += MINUTE / 60) {
+      apply(List.<Object[]>of(row(now, 0)));
+    }
+    ScanPlan plan = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
+    assertThat(region.rowsRead(plan)).isEqualTo(3600);
+    return plan;
+  }
+
+  private void reopen() {
+    while (!postponed.isEmpty()) {
+      runPostponed();
+    }
+    region.reopen(range);
+  }
+
+  private void changeRarely() {
+    switch (random.nextInt(8)) {
+      case 0 -> split();
+      case 1 -> schema = Turbines.schema(Turbines.ALL.subList(0, Turbines.PITCH.id()), 0);
+      case 2, 3 -> flushBehindQueries();
+      default -> expireAndRaiseTheTtl();
+    }
+  }
+
+  /** All series have one farm, so the cut goes between two of their keys. */
+  private void split() {
+    long key = Turbines.encode(row(0, random.nextInt(3))).key(Turbines.FARM.id());
+    if (range.equals(KeyRange.ALL)) {
+      range =
+          random.nextBoolean() ? new KeyRange(range.first(), key) : new KeyRange(key, range.last());
+      reopen();
+      reference.keepOnly(range);
+    }
+  }
+
+  /** The summaries in memory count rows that the flush does not hold. */
+  private void flushBehindQueries() {
+    region.flushAfter(
+        schema,
+        now,
+        () -> {
+          for (int left = random.nextInt(1, 4); left > 0; left--) {
+            writeLateRow(random.nextInt(10));
+            writeAndCheck();
+          }
+        });
+  }
+
+  private void expireAndRaiseTheTtl() {
+    while (!postponed.isEmpty()) {
+      runPostponed();
+    }
+    check(plan());
+    TableSchema brief = Turbines.schema(Turbines.ALL, random.nextLong(4 * MINUTE, 14 * MINUTE));
+    long oldestLive = brief.oldestLiveTime(now);
+    region.flush(brief, now);
+    region.compact(brief, now, true);
+    reference.deleteBefore(oldestLive);
+    if (random.nextBoolean()) {
+      // By a clock that is behind, the deleted rows are still live.
+      region.query(plan().notBefore(oldestLive));
+      write();
+      region.flush(brief, now - 20 * MINUTE);
+    }
+    region.store.forgetSummaries();
+    check(plan());
   }
 
   /** More flushes between two queries than a region remembers, the first with a late row. */
   private void flushOften() {
     writeLateRow(10);
     for (int left = random.nextInt(4) == 0 ? 10 : 2; left > 0; left--) {
-      region.flush(Turbines.SCHEMA, now);
+      region.flush(schema, now);
       write();
     }
   }
@@ -144,7 +283,9 @@ class MinuteSummariesTest {
   }
 
   private void apply(List<Object[]> rows) {
-    rows.forEach(reference::write);
+    rows.stream()
+        .filter(row -> range.contains(Turbines.encode(row).key(Turbines.FARM.id())))
+        .forEach(reference::write);
     region.apply(Turbines.batch(rows));
   }
 }

@@ -34,6 +34,10 @@ final class ReferenceTable {
     rows.values().removeIf(row -> !range.contains(Turbines.encode(row).key(Turbines.FARM.id())));
   }
 
+  void deleteBefore(long time) {
+    rows.values().removeIf(row -> (Long) row[Turbines.TIME.id()] < time);
+  }
+
   /** Answers a plan, ignoring its order and limit. */
   List<List<Object>> query(ScanPlan plan) {
     List<Object[]> matching = rows.values().stream().filter(row -> matches(plan, row)).toList();

@@ -113,7 +113,7 @@ class RegionModelTest {
   }
 
   private void abandonFlush() {
-    RegionStore.Rewrite flush = region.store.flush(schema(), now);
+    RegionStore.Rewrite flush = region.store.flush(schema(), now, true);
     flush.write().join();
     flush.abandon();
   }

@@ -21,6 +21,7 @@ final class TestRegion {
   final MemoryFolder folder;
   final ColumnarEngine engine;
   RegionStore store;
+  boolean storesMinutes = true;
 
   private final List<byte[]> log = new ArrayList<>();
   private ObjectName manifest;
@@ -61,7 +62,16 @@ final class TestRegion {
 
   void flush(TableSchema schema, long now, Runnable meanwhile) {
     int flushed = log.size();
-    run(store.flush(schema, now), meanwhile);
+    run(store.flush(schema, now, storesMinutes), meanwhile);
+    log.subList(0, flushed).clear();
+  }
+
+  /** Lets something happen between the start of a flush and its first step. */
+  void flushAfter(TableSchema schema, long now, Runnable first) {
+    int flushed = log.size();
+    RegionStore.Rewrite flush = store.flush(schema, now, storesMinutes);
+    first.run();
+    run(flush, () -> {});
     log.subList(0, flushed).clear();
   }
 

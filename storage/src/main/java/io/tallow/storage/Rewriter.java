@@ -19,6 +19,9 @@ final class Rewriter {
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
   private static final Duration COMMIT_PAUSE = Duration.ofMillis(200);
 
+  /** A region with this share of a full flush is summarized in less time than an object is read. */
+  private static final int FLUSHES_TOO_SMALL_FOR_MINUTES = 512;
+
   private final Services services;
   private final long lease;
   private final Regions regions;
@@ -53,11 +56,18 @@ final class Rewriter {
     if (!region.tail().isDirty()) {
       return CompletableFuture.completedFuture(true);
     }
-    RegionStore.Rewrite flush = region.store().flush(region.schema(), expiryClock());
+    RegionStore.Rewrite flush =
+        region.store().flush(region.schema(), expiryClock(), storesMinutes());
     region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
         .whenComplete(
             (committed, failure) -> region.tail().flushEnded(failure == null && committed));
+  }
+
+  private boolean storesMinutes() {
+    return services.coordinator().isVersionOn(3)
+        && region.unflushedBytes()
+            >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
   }
 
   CompletableFuture<Boolean> compactFully() {

@@ -66,6 +66,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   boolean vouched;
   List<LogSpan> replay = List.of();
 
+  final CoordinatorClient coordinator;
+
   private static final long HEAP = 512 << 20;
 
   private final Address node = world.machine("storage").address();
@@ -81,6 +83,9 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     });
     Environment environment = world.machine("storage").boot();
     Loop loop = environment.loop();
+    coordinator =
+        new CoordinatorClient(
+            loop, environment.network(), List.of(world.machine("coordinator").address()));
     new StorageNode(
             environment,
             new StorageConfig(
@@ -91,8 +96,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
                 32 << 20,
                 2,
                 10_000),
-            new CoordinatorClient(
-                loop, environment.network(), List.of(world.machine("coordinator").address())),
+            coordinator,
             this,
             this,
             new ColumnarEngine(loop.workers(), 1, HeapShare.ofEngine(HEAP), loop::nanoTime),

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HousekeepingTest {
   private static final int REGIONS = 5000;
@@ -56,11 +58,28 @@ class HousekeepingTest {
     assertThat(write(bench, regions, quiet, 1)).isEqualTo(Outcome.DONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 3"})
+  void aFlushStoresMinutesOnlyOnceEveryNodeCanReadThem(int version, int objects) {
+    Bench bench = new Bench(32 << 20);
+    bench.coordinator.learnVersion(version);
+    bench.serve(10);
+    write(bench, Bench.REGION, Bench.schema(1), 3600, -1_000_000_000);
+    assertThat(bench.world.await(bench.scan(1))).isEqualTo(Outcome.DONE);
+
+    assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    assertThat(bench.objects).hasSize(objects);
+  }
+
   private static Outcome write(Bench bench, long region, TableSchema table, int count) {
+    return write(bench, region, table, count, 1);
+  }
+
+  private static Outcome write(Bench bench, long region, TableSchema table, int count, long step) {
     RowBuilder row = new RowBuilder();
     row.integerField(1, 1);
     RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
-    LongStream.range(0, count).forEach(i -> rows.append(row, bench.world.wallNanos() + i));
+    LongStream.range(0, count).forEach(i -> rows.append(row, bench.world.wallNanos() + i * step));
     var batch = new Batch(new Target(region, 1, table.id(), 1), rows.toBytes());
     return bench.world.await(bench.send(new Write(List.of(batch)))).outcomes().getFirst();
   }

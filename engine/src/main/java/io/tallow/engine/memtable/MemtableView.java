@@ -113,6 +113,11 @@ public final class MemtableView {
     return position;
   }
 
+  /** Returns the position before its first row. */
+  public long firstPosition() {
+    return position - lastAddress;
+  }
+
   /** Opens only the series that have a row after a mark, with all their rows. */
   public SeriesSource openWrittenSince(int mark, Selection selection) {
     return new MemtableCursor(this, series.order(), selection, mark, Scratch::charge);
@@ -144,7 +149,7 @@ public final class MemtableView {
     if (since >= position) {
       return Long.MAX_VALUE;
     }
-    if (since <= position - lastAddress) {
+    if (since <= firstPosition()) {
       return earliestTime(number);
     }
     long earliest = Long.MAX_VALUE;

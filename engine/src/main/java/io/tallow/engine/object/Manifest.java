@@ -1,5 +1,7 @@
 package io.tallow.engine.object;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.engine.series.Extent;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
@@ -10,23 +12,32 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * What a region has stored: runs, of which later ones win over earlier ones, and a digest.
+ * What a region has stored: runs, of which later ones win over earlier ones, a digest, and {@link
+ * StoredMinutes}.
  *
  * <p>The digest repeats the last row of each series in the oldest runs, and each field's last value
  * there. A scan for last values reads it in their place, and so finds a series that fell silent
  * years ago without reading those years. It may hold more of what was written than that.
  */
 public final class Manifest {
-  public static final Manifest EMPTY = new Manifest(List.of(), List.of(), 0);
+  public static final Manifest EMPTY = new Manifest(List.of(), List.of(), 0, List.of());
+
+  /** For how many lists of aggregates it keeps minutes. */
+  public static final int MOST_STORED_MINUTES = 3;
+
   private static final int VERSION_WITH_DIGEST = 2;
+  private static final int VERSION_WITH_MINUTES = 3;
 
   private final List<Run> runs;
   private final List<StoredObject> objects;
   private final List<StoredObject> digest;
   private final int digestedRuns;
+  private final List<StoredMinutes> minutes;
   private final long maxTime;
 
-  private Manifest(List<Run> runs, List<StoredObject> digest, int digestedRuns) {
+  private Manifest(
+      List<Run> runs, List<StoredObject> digest, int digestedRuns, List<StoredMinutes> minutes) {
+    this.minutes = minutes;
     this.runs = runs;
     this.objects = Run.objectsOf(runs);
     this.maxTime =
@@ -55,7 +66,41 @@ public final class Manifest {
   }
 
   public List<StoredObject> allObjects() {
-    return Stream.concat(digest.stream(), objects.stream()).toList();
+    return Stream.of(objectsOfMinutes(), digest, objects).flatMap(List::stream).toList();
+  }
+
+  public List<StoredObject> objectsOfMinutes() {
+    return minutes.stream().flatMap(each -> each.objects().stream()).toList();
+  }
+
+  /** Returns the minutes of some aggregates, which may have no objects. */
+  public StoredMinutes minutesOf(String name) {
+    for (StoredMinutes each : minutes) {
+      if (each.name().equals(name)) {
+        return each;
+      }
+    }
+    return new StoredMinutes(name, List.of(), Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
+  /** Notes that rows outside two times have changed, and drops minutes that end before a third. */
+  public Manifest withMinutesWithin(long from, long before, long leastEnd) {
+    return withOnly(
+        minutes.stream()
+            .map(each -> each.within(from, before))
+            .filter(each -> each.end() >= leastEnd));
+  }
+
+  /** Puts newer minutes in place of those of their names, or else of those stored longest ago. */
+  public Manifest withMinutes(List<StoredMinutes> newer) {
+    List<String> names = newer.stream().map(StoredMinutes::name).toList();
+    Stream<StoredMinutes> others = minutes.stream().filter(each -> !names.contains(each.name()));
+    return withOnly(Stream.concat(newer.stream(), others).limit(MOST_STORED_MINUTES));
+  }
+
+  private Manifest withOnly(Stream<StoredMinutes> kept) {
+    return new Manifest(
+        runs, digest, digestedRuns, kept.filter(each -> !each.objects().isEmpty()).toList());
   }
 
   /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
@@ -98,11 +143,14 @@ public final class Manifest {
     all.addAll(runs.subList(end, runs.size()));
     boolean isDigested = start < digestedRuns && end <= digestedRuns;
     return new Manifest(
-        all, digest, isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start));
+        all,
+        digest,
+        isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start),
+        minutes);
   }
 
   public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
-    return new Manifest(runs, lastValues, ofRuns);
+    return new Manifest(runs, lastValues, ofRuns, minutes);
   }
 
   /** Returns it with only some of its objects, and without the runs that have none left. */
@@ -120,7 +168,8 @@ public final class Manifest {
     List<StoredObject> lastValues = keeping(digest, wanted);
     // A digest that outlived deleted rows would bring them back if the TTL were raised.
     boolean outlives = minTimeOf(lastValues) < minTimeOf(Run.objectsOf(kept));
-    return new Manifest(kept, outlives ? List.of() : lastValues, keptDigested);
+    return new Manifest(kept, outlives ? List.of() : lastValues, keptDigested, List.of())
+        .withOnly(minutes.stream().map(each -> each.with(keeping(each.objects(), wanted))));
   }
 
   private static List<StoredObject> keeping(List<StoredObject> objects, Predicate<Extent> wanted) {
@@ -128,7 +177,10 @@ public final class Manifest {
   }
 
   public byte[] encode() {
-    int version = digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
+    int version =
+        !minutes.isEmpty()
+            ? VERSION_WITH_MINUTES
+            : digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
     ByteSink sink = Frames.open(new ByteSink(256), version);
     sink.putUnsigned(runs.size());
     for (Run run : runs) {
@@ -136,9 +188,19 @@ public final class Manifest {
       sink.putLong(run.lastFlush());
       write(run.objects(), sink);
     }
-    if (version == VERSION_WITH_DIGEST) {
+    if (version >= VERSION_WITH_DIGEST) {
       write(digest, sink);
       sink.putUnsigned(digestedRuns);
+    }
+    if (version >= VERSION_WITH_MINUTES) {
+      sink.putUnsigned(minutes.size());
+      for (StoredMinutes each : minutes) {
+        byte[] name = each.name().getBytes(UTF_8);
+        sink.putSized(name, 0, name.length);
+        write(each.objects(), sink);
+        sink.putLong(each.from());
+        sink.putLong(each.before());
+      }
     }
     return Frames.close(sink);
   }
@@ -155,16 +217,27 @@ public final class Manifest {
   public static Manifest decode(
       ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
     ByteSource source =
-        new ByteSource(Frames.checked(bytes, name, VERSION_WITH_DIGEST), Frames.CONTENTS);
+        new ByteSource(Frames.checked(bytes, name, VERSION_WITH_MINUTES), Frames.CONTENTS);
     List<Run> runs = new ArrayList<>();
     for (int runsLeft = source.getCount(); runsLeft > 0; runsLeft--) {
       long firstFlush = source.getLong();
       long lastFlush = source.getLong();
       runs.add(new Run(read(source, folder, cache), firstFlush, lastFlush));
     }
-    return bytes[0] == VERSION_WITH_DIGEST
-        ? new Manifest(runs, read(source, folder, cache), source.getCount())
-        : new Manifest(runs, List.of(), 0);
+    if (bytes[0] < VERSION_WITH_DIGEST) {
+      return new Manifest(runs, List.of(), 0, List.of());
+    }
+    List<StoredObject> digest = read(source, folder, cache);
+    int digestedRuns = source.getCount();
+    List<StoredMinutes> minutes = new ArrayList<>();
+    for (int left = bytes[0] < VERSION_WITH_MINUTES ? 0 : source.getCount(); left > 0; left--) {
+      int length = source.getCount();
+      String aggregates = new String(bytes, source.skip(length), length, UTF_8);
+      minutes.add(
+          new StoredMinutes(
+              aggregates, read(source, folder, cache), source.getLong(), source.getLong()));
+    }
+    return new Manifest(runs, digest, digestedRuns, minutes);
   }
 
   private static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {

@@ -16,6 +16,7 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.SeriesSink;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,9 @@ final class GroupCollector extends SeriesCollector {
 
   private final @Nullable String summaryName;
   private Aggregator aggregator;
-  private @Nullable RegionView view;
+  private @Nullable Slice slice;
+  private @Nullable StoredMinutesReader stored;
+  private @Nullable SeriesMinutes minutes;
   private MinuteSummaries.@Nullable Span summarized;
 
   GroupCollector(
@@ -51,19 +54,52 @@ final class GroupCollector extends SeriesCollector {
 
   @Override
   void startSlice(Slice slice) {
-    view = slice.view();
+    this.slice = slice;
+    RegionView view = slice.view();
     summarized = null;
+    if (stored != null) {
+      stored.close();
+      stored = null;
+    }
     if (summaryName != null && columns.spansAllTimes(slice)) {
       MinuteSummaries.Span span = MinuteSummaries.spanOf(view, slice.objects(), slice.selection());
       summarized = span != null && summaries.areDue(view, summaryName, span, memory) ? span : null;
+      if (summarized != null) {
+        view.stamp().asked().add(summaryName, aggregates);
+      }
     }
+  }
+
+  /** Stored minutes are read only once a series needs them, which is seldom. */
+  @Override
+  @Nullable CompletableFuture<?> prepare(SeriesMerger series) {
+    if (summarized == null) {
+      return null;
+    }
+    RegionView view = requireNonNull(slice).view();
+    String name = requireNonNull(summaryName);
+    SeriesMinutes found = summaries.of(view, series.series(), name, aggregates, summarized);
+    minutes = found;
+    synchronized (found) {
+      if (stored != null || !found.lacksStartOf(view, summarized)) {
+        return null;
+      }
+    }
+    stored =
+        new StoredMinutesReader(
+            slice,
+            view.manifest().minutesOf(name),
+            summarized,
+            MinuteStates.widthOf(aggregates),
+            memory);
+    return stored.opened().isDone() ? null : stored.opened();
   }
 
   @Override
   boolean startSeries(SeriesMerger series) {
     groups.key = SeriesGroups.UNKNOWN;
     if (summarized != null) {
-      addSummarized(series, summarized);
+      addSummarized(series, requireNonNull(minutes), summarized);
     }
     return true;
   }
@@ -80,13 +116,11 @@ final class GroupCollector extends SeriesCollector {
   }
 
   /** Leaves the merger with the rows that follow the summaries. */
-  private void addSummarized(SeriesMerger series, MinuteSummaries.Span span) {
-    SeriesMinutes minutes =
-        summaries.of(
-            requireNonNull(view), series.series(), requireNonNull(summaryName), aggregates, span);
+  private void addSummarized(
+      SeriesMerger series, SeriesMinutes minutes, MinuteSummaries.Span span) {
     long merged = span.last();
     synchronized (minutes) {
-      minutes.update(view, series, span, feeder);
+      minutes.update(requireNonNull(slice).view(), series, span, feeder, stored);
       if (minutes.leading.hasOverflowed()) {
         series.restrictTo(span.first(), span.start() - 1);
         feeder.feedWindows(series, groups);

@@ -77,12 +77,16 @@ final class MinuteSummaries {
     entries = room.newCache(capacity, SeriesMinutes::heapBytes);
   }
 
-  /** Aggregates of plain columns are the same if their functions and column ids are. */
+  /**
+   * Aggregates of plain columns are the same if their functions, column ids and types are.
+   * Manifests hold such names.
+   */
   static String nameOf(List<Aggregate> aggregates) {
     StringBuilder name = new StringBuilder();
     for (Aggregate aggregate : aggregates) {
       name.append(aggregate.function());
       name.append(aggregate.input() instanceof Expression.Column column ? column.id() : -1);
+      name.append(aggregate.inputType()).append(' ');
     }
     return name.toString();
   }
@@ -133,10 +137,25 @@ final class MinuteSummaries {
       RegionView view, SeriesSource series, String name, List<Aggregate> aggregates, Span span) {
     Key key = new Key(view.stamp().region(), series.key(), name);
     SeriesMinutes entry = entries.getIfPresent(key);
-    if (entry == null || !entry.isOf(series) || entry.states.minutes() < span.minutes()) {
-      entry = new SeriesMinutes(series.copyOfTags(), aggregates, span.minutes() + SPARE_MINUTES);
-      entries.put(key, entry);
+    if (entry != null && entry.suits(series, span)) {
+      return entry;
     }
-    return entry;
+    // Scans that come together get the same one, and only the first to lock it reads the rows.
+    return entries
+        .asMap()
+        .compute(
+            key,
+            (_, other) ->
+                other != null && other.suits(series, span)
+                    ? other
+                    : new SeriesMinutes(
+                        series.copyOfTags(), aggregates, span.minutes() + SPARE_MINUTES));
+  }
+
+  /** Looks without counting as a use. */
+  @Nullable SeriesMinutes find(RegionView view, SeriesSource series, String name) {
+    SeriesMinutes entry =
+        entries.policy().getIfPresentQuietly(new Key(view.stamp().region(), series.key(), name));
+    return entry != null && entry.isOf(series) ? entry : null;
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.engine.scan;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.KeyRange;
 import java.util.List;
 
@@ -16,16 +17,30 @@ public record RegionView(
    * @param version tells this list of objects from the region's other lists
    * @param position how far the region's writes had got
    */
-  public record Stamp(long region, long version, long position, FlushHistory flushes) {
+  public record Stamp(
+      long region, long version, long position, FlushHistory flushes, AskedMinutes asked) {
     /** For a view that no scan reads. */
-    public static final Stamp NONE = new Stamp(-1, -1, -1, FlushHistory.EMPTY);
+    public static final Stamp NONE = new Stamp(-1, -1, -1, FlushHistory.EMPTY, new AskedMinutes());
   }
 
-  /**
-   * Returns a time before which no row lies that came after a position, counting only rows that the
-   * memtable cursors of a selection cannot tell of.
-   */
-  long earliestWrittenElsewhere(long since, Selection selection) {
+  /** Returns the position after which all rows are in its memtables, and none in its objects. */
+  long flushedPosition() {
+    return memtables.isEmpty() ? stamp.position : memtables.getFirst().firstPosition();
+  }
+
+  /** Returns a time before which a merger's series has no row in the memtables. */
+  long earliestUnflushed(SeriesMerger series) {
+    return earliestWrittenSince(flushedPosition(), series);
+  }
+
+  /** Returns a time before which a merger's series has no row that came after a position. */
+  long earliestWrittenSince(long since, SeriesMerger series) {
+    return Math.min(
+        series.earliestWrittenSince(since), earliestWrittenElsewhere(since, series.selection()));
+  }
+
+  /** Counts only rows that the memtable cursors of a selection cannot tell of. */
+  private long earliestWrittenElsewhere(long since, Selection selection) {
     long earliest = stamp.flushes.earliestWrittenSince(since);
     for (int i = 0; i < memtables.size(); i++) {
       MemtableView memtable = memtables.get(i);

@@ -302,6 +302,15 @@ final class Scan {
     }
 
     @Override
+    public CompletableFuture<?> resumable() {
+      CompletableFuture<?> awaited = collector.awaited();
+      if (awaited == null && ofWholeSeries != null) {
+        awaited = ofWholeSeries.awaited();
+      }
+      return awaited == null ? SliceWalk.Visitor.super.resumable() : awaited;
+    }
+
+    @Override
     public SliceWalk.Progress visit(Slice slice, SeriesMerger series, Turn turn) {
       Collector chosen =
           ofWholeSeries != null && columns.spansAllTimes(slice) ? ofWholeSeries : collector;

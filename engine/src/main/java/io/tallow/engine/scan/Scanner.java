@@ -3,6 +3,7 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.object.CacheRoom;
+import io.tallow.engine.object.StoredMinutes;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
@@ -24,6 +25,12 @@ public final class Scanner {
 
   public static int[] fieldsOf(ScanPlan plan) {
     return new ScanColumns(plan).fields;
+  }
+
+  /** See {@link MinutesToStore}. */
+  public MinutesToStore minutesToStore(
+      RegionView view, StoredMinutes earlier, int width, long from, long leastEnd) {
+    return new MinutesToStore(summaries, view, earlier, width, from, leastEnd);
   }
 
   public CompletableFuture<ScanResult> scan(

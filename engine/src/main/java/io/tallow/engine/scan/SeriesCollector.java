@@ -12,6 +12,7 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ abstract sealed class SeriesCollector extends Collector
   final Samples[] buffers;
   private boolean isInSlice;
   private boolean isInSeries;
+  private @Nullable CompletableFuture<?> awaited;
   private int longestWindow;
   private @Nullable Consumer<ScanResult> wholeSeries;
 
@@ -62,6 +64,16 @@ abstract sealed class SeriesCollector extends Collector
 
   void startSlice(Slice slice) {}
 
+  /** Returns what must arrive before the merger's current series can start, if anything. */
+  @Nullable CompletableFuture<?> prepare(SeriesMerger series) {
+    return null;
+  }
+
+  @Override
+  final @Nullable CompletableFuture<?> awaited() {
+    return awaited;
+  }
+
   /** Narrows the merger's current series to the times that are wanted. Returns false for none. */
   abstract boolean startSeries(SeriesMerger series);
 
@@ -84,15 +96,22 @@ abstract sealed class SeriesCollector extends Collector
     long rowsBefore;
     do {
       rowsBefore = series.rowCount();
-      if (isInSeries && nextWindow(series)) {
+      if (awaited != null) {
+        awaited = null;
+        isInSeries = startSeries(series);
+      } else if (isInSeries && nextWindow(series)) {
         if (!addWindow(series)) {
           return SliceWalk.Progress.FULL;
         }
       } else if (series.nextSeries()) {
         handOn(BATCH_BYTES);
         tags.moveTo(series.series());
-        isInSeries =
-            (filter == null || Evaluator.select(filter, tags).length > 0) && startSeries(series);
+        boolean isWanted = filter == null || Evaluator.select(filter, tags).length > 0;
+        awaited = isWanted ? prepare(series) : null;
+        if (awaited != null) {
+          return SliceWalk.Progress.PAUSED;
+        }
+        isInSeries = isWanted && startSeries(series);
       } else {
         handOn(0);
         isInSeries = false;

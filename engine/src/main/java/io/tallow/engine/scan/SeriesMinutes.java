@@ -5,6 +5,7 @@ import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.MinuteStates;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One series' {@link MinuteStates}, which are exact as of one position in the region's writes.
@@ -27,6 +28,11 @@ final class SeriesMinutes {
 
   private long changedFrom;
 
+  /** The same further back, for a scan that has been overtaken by several. */
+  private long flushedPosition;
+
+  private long unflushedFrom;
+
   SeriesMinutes(byte[] tagSet, List<Aggregate> aggregates, int minutes) {
     this.tagSet = tagSet;
     states = new MinuteStates(aggregates, minutes);
@@ -37,13 +43,29 @@ final class SeriesMinutes {
     return series.compareSeries(series.key(), tagSet, 0, tagSet.length) == 0;
   }
 
+  boolean suits(SeriesSource series, MinuteSummaries.Span span) {
+    return isOf(series) && states.minutes() >= span.minutes();
+  }
+
   long heapBytes() {
     return OWN_BYTES + tagSet.length + states.heapBytes() + leading.heapBytes();
   }
 
+  /** Tells whether it would have to start a span from nothing. */
+  boolean lacksStartOf(RegionView view, MinuteSummaries.Span span) {
+    return position == UNKNOWN
+        || view.stamp().position() < flushedPosition
+        || !reaches(span.start())
+        || states.through() < span.start();
+  }
+
   /** Makes it hold a span of the merger's current series, exactly as a view has it. */
   void update(
-      RegionView view, SeriesMerger series, MinuteSummaries.Span span, SeriesFeeder feeder) {
+      RegionView view,
+      SeriesMerger series,
+      MinuteSummaries.Span span,
+      SeriesFeeder feeder,
+      @Nullable StoredMinutesReader stored) {
     forgetChanges(view, series);
     // If reading fails halfway, the next scan starts afresh.
     position = UNKNOWN;
@@ -53,6 +75,11 @@ final class SeriesMinutes {
       feeder.feedWindows(series, leading);
     }
     makeRoom(span);
+    if (stored != null && states.through() < span.start()) {
+      states.restartAt(span.start());
+      stored.fill(
+          series.series(), states, Math.min(view.earliestUnflushed(series), span.last() + 1));
+    }
     if (states.through() < span.last()) {
       series.restrictTo(states.through() + 1, span.last());
       feeder.feedWindows(series, states);
@@ -60,35 +87,46 @@ final class SeriesMinutes {
     position = view.stamp().position();
   }
 
-  private void forgetChanges(RegionView view, SeriesMerger series) {
+  /** Returns the time before which it counts just the rows that a view has of the series. */
+  long exactBefore(RegionView view, SeriesMerger series) {
     long wanted = view.stamp().position();
-    if (position == UNKNOWN || wanted < earlierPosition) {
-      forgetFrom(Long.MIN_VALUE);
-      earlierPosition = wanted;
-      changedFrom = Long.MAX_VALUE;
-    } else if (wanted < position) {
-      // A scan with a later snapshot has overtaken this one.
-      forgetFrom(changedFrom);
-    } else if (wanted > position) {
-      long earliest =
-          Math.min(
-              series.earliestWrittenSince(position),
-              view.earliestWrittenElsewhere(position, series.selection()));
-      if (earliest != Long.MAX_VALUE) {
-        forgetFrom(earliest);
-        earlierPosition = position;
-        changedFrom = earliest;
-      }
+    if (position == UNKNOWN) {
+      return Long.MIN_VALUE;
     }
+    if (wanted >= position) {
+      return wanted == position ? Long.MAX_VALUE : view.earliestWrittenSince(position, series);
+    }
+    // A scan with a later snapshot has overtaken this one.
+    return wanted >= earlierPosition
+        ? changedFrom
+        : wanted >= flushedPosition ? unflushedFrom : Long.MIN_VALUE;
   }
 
-  private void forgetFrom(long time) {
-    states.forgetFrom(time);
-    leading.forgetFrom(time);
+  private void forgetChanges(RegionView view, SeriesMerger series) {
+    long wanted = view.stamp().position();
+    if (wanted == position) {
+      return;
+    }
+    long exactBefore = exactBefore(view, series);
+    if (position == UNKNOWN || wanted < earlierPosition) {
+      earlierPosition = wanted;
+      changedFrom = Long.MAX_VALUE;
+    } else if (wanted > position && exactBefore != Long.MAX_VALUE) {
+      earlierPosition = position;
+      changedFrom = exactBefore;
+    }
+    states.forgetFrom(exactBefore);
+    leading.forgetFrom(exactBefore);
+    flushedPosition = view.flushedPosition();
+    unflushedFrom = view.earliestUnflushed(series);
+  }
+
+  private boolean reaches(long minute) {
+    return minute >= states.start() && minute - 1 <= states.through();
   }
 
   private void makeRoom(MinuteSummaries.Span span) {
-    if (span.start() < states.start() || span.start() - 1 > states.through()) {
+    if (!reaches(span.start())) {
       states.restartAt(span.start());
       return;
     }

@@ -4,14 +4,12 @@ import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 
 /** Of each of a merger's series, only the last row and each field's last sample. */
-public final class LastValues extends SeriesSource {
+public final class LastValues extends BufferedSource {
   private final SeriesMerger merger;
-  private final Samples[] fields;
-  private final Samples rowTimes = new Samples(Samples.Holds.ONLY_TIMES);
 
   public LastValues(SeriesMerger merger) {
+    super(new Samples[merger.selection().fields().length], new Samples(Samples.Holds.ONLY_TIMES));
     this.merger = merger;
-    fields = new Samples[merger.selection().fields().length];
     Arrays.setAll(fields, merger.selection()::newSamples);
   }
 
@@ -31,43 +29,5 @@ public final class LastValues extends SeriesSource {
     System.arraycopy(distinct, 0, rowTimes.times, 0, distinct.length);
     rowTimes.size = distinct.length;
     return true;
-  }
-
-  @Override
-  public boolean mayHold(long minTime, long maxTime) {
-    return true;
-  }
-
-  @Override
-  public long earliestWrittenSince(long since) {
-    return Long.MAX_VALUE;
-  }
-
-  @Override
-  public long windowEnd(long minTime, int rows) {
-    return Long.MAX_VALUE;
-  }
-
-  @Override
-  public void read(int field, long minTime, long maxTime, Samples into) {
-    Samples all = field == ROW_TIMES ? rowTimes : fields[field];
-    into.append(all, all.firstAtOrAfter(minTime), all.firstAfter(maxTime));
-  }
-
-  @Override
-  public void readLast(int field, long minTime, long maxTime, Samples into) {
-    Samples all = field == ROW_TIMES ? rowTimes : fields[field];
-    int end = all.firstAfter(maxTime);
-    into.append(all, Math.max(all.firstAtOrAfter(minTime), end - 1), end);
-  }
-
-  @Override
-  public boolean isStored() {
-    return true;
-  }
-
-  @Override
-  public int blocksOpened() {
-    return 0;
   }
 }

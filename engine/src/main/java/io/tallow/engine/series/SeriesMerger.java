@@ -181,6 +181,14 @@ public final class SeriesMerger {
     }
   }
 
+  /** Replaces a buffer's contents with a field's samples in objects that share none. No window. */
+  public void readStored(int field, Samples into) {
+    into.size = 0;
+    for (int i = 0; i < currentCount && current[i].isStored(); i++) {
+      current[i].read(field, selection.minTime(), selection.maxTime(), into);
+    }
+  }
+
   /** Replaces a buffer's contents with a field's last sample, or none. It needs no window. */
   public void readLast(int field, Samples into) {
     into.size = 0;

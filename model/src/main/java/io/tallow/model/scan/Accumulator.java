@@ -11,7 +11,10 @@ import io.tallow.model.expression.VectorBuilder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One aggregate's state for all groups: {@code width} cells each, of which the first counts. */
+/**
+ * One aggregate's state for all groups: {@code width} cells each, of which the first counts.
+ * Minutes are stored as their cells, so those must keep their meaning.
+ */
 abstract sealed class Accumulator
     permits CountAccumulator,
         DoubleSumAccumulator,
@@ -27,7 +30,7 @@ abstract sealed class Accumulator
   long[] cells = {};
   @Nullable String[] texts = {};
 
-  private final int width;
+  final int width;
   private final boolean keepsText;
 
   Accumulator(Aggregate aggregate, int width) {

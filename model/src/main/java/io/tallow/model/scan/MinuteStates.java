@@ -28,6 +28,40 @@ public final class MinuteStates implements SeriesSink {
     }
   }
 
+  /** Returns how many cells a minute has: whether it has rows, and those of each aggregate. */
+  public static int widthOf(List<Aggregate> aggregates) {
+    return 1 + aggregates.stream().mapToInt(each -> Accumulator.of(each).width).sum();
+  }
+
+  /** Copies one cell of each of the first minutes. */
+  public void copyCells(int cell, int minutes, long[] into, int offset) {
+    for (int minute = 0; cell == 0 && minute < minutes; minute++) {
+      into[offset + minute] = hasRows[minute] ? 1 : 0;
+    }
+    int own = cell - 1;
+    for (Accumulator each : accumulators) {
+      for (int minute = 0; own >= 0 && own < each.width && minute < minutes; minute++) {
+        into[offset + minute] = each.cells[minute * each.width + own];
+      }
+      own -= each.width;
+    }
+  }
+
+  /** Undoes {@link #copyCells}. Once it has been called for each cell, those minutes are whole. */
+  public void restoreCells(int cell, int minutes, long[] from) {
+    for (int minute = 0; cell == 0 && minute < minutes; minute++) {
+      hasRows[minute] = from[minute] != 0;
+    }
+    int own = cell - 1;
+    for (Accumulator each : accumulators) {
+      for (int minute = 0; own >= 0 && own < each.width && minute < minutes; minute++) {
+        each.cells[minute * each.width + own] = from[minute];
+      }
+      own -= each.width;
+    }
+    through = timeOf(minutes) - 1;
+  }
+
   public int minutes() {
     return hasRows.length;
   }

@@ -9,7 +9,6 @@ import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
-import io.tallow.engine.scan.AskedMinutes;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
@@ -21,6 +20,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +87,7 @@ final class ColumnarRegion implements RegionStore {
         .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
         .limit(MOST_EARLY_INDEXES)
         .forEach(StoredObject::index);
-    versions.current().manifest.objectsOfMinutes().stream()
+    versions.current().manifest.minutes().objects().stream()
         .limit(MOST_EARLY_INDEXES)
         .forEach(StoredObject::index);
   }
@@ -249,9 +249,10 @@ final class ColumnarRegion implements RegionStore {
 
   private List<Hot> hotObjects(long minTime, BitSet fields) {
     Manifest contents = versions.current().manifest;
+    BitSet cells = new BitSet();
+    Arrays.stream(StoredMinutes.fieldsOf(contents.minutes().parts())).forEach(cells::set);
     return Stream.concat(
-            contents.objectsOfMinutes().stream()
-                .map(each -> new Hot(each, AskedMinutes.allFields())),
+            contents.minutes().objects().stream().map(each -> new Hot(each, cells)),
             contents.objects().reversed().stream().map(each -> new Hot(each, fields)))
         .filter(hot -> hot.object.extent().maxTime() >= minTime)
         .limit(MOST_HOT_OBJECTS)
@@ -312,7 +313,7 @@ final class ColumnarRegion implements RegionStore {
     private final RewritePlan plan;
     private final RunRewriter work;
     private final @Nullable RegionView withMinutes;
-    private volatile List<StoredMinutes> storedMinutes = List.of();
+    private volatile @Nullable StoredMinutes storedMinutes;
     private volatile @Nullable Written written;
 
     private record Written(ObjectName manifest, Manifest contents) {}
@@ -376,7 +377,7 @@ final class ColumnarRegion implements RegionStore {
     public void abandon() {
       rewriter = null;
       work.evictOutput();
-      storedMinutes.forEach(each -> each.objects().forEach(StoredObject::evict));
+      Stream.ofNullable(storedMinutes).forEach(each -> each.objects().forEach(StoredObject::evict));
     }
   }
 }

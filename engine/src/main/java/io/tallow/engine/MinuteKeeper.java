@@ -6,10 +6,9 @@ import io.tallow.engine.scan.AskedMinutes;
 import io.tallow.engine.scan.MinutesToStore;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Has a region's flushes store the per-minute aggregates that its scans have asked for. */
 final class MinuteKeeper {
@@ -38,30 +37,21 @@ final class MinuteKeeper {
   }
 
   /**
-   * Writes the minutes that are due. It never fails, since a flush is whole without them.
+   * Writes the minutes if they are due, or else gives null. It never fails, since a flush is whole
+   * without them.
    *
    * @param view of the region as the flush begins
    */
-  CompletableFuture<List<StoredMinutes>> store(RegionView view, long nowNanos) {
-    long from = deletedBefore;
-    List<StoredMinutes> stored = new ArrayList<>();
-    CompletableFuture<?> written = CompletableFuture.completedFuture(true);
-    for (String name : asked.names()) {
-      StoredMinutes earlier = view.manifest().minutesOf(name);
-      if (isDue(earlier, view, nowNanos)) {
-        MinutesToStore minutes =
-            scanner.minutesToStore(
-                view, earlier, asked.take(name), from, nowNanos - CompactionPolicy.HOT_NANOS);
-        written =
-            written
-                .thenCompose(_ -> RunRewriter.ofMinutes(resources, folder).run(minutes))
-                .handle((objects, failure) ->
-                    failure == null
-                        && !objects.isEmpty()
-                        && stored.add(new StoredMinutes(name, objects, from, Long.MAX_VALUE)));
-      }
+  CompletableFuture<@Nullable StoredMinutes> store(RegionView view, long nowNanos) {
+    if (asked.isEmpty() || !isDue(view.manifest().minutes(), view, nowNanos)) {
+      return CompletableFuture.<@Nullable StoredMinutes>completedFuture(null);
     }
-    return written.thenApply(_ -> stored);
+    MinutesToStore minutes =
+        scanner.minutesToStore(view, deletedBefore, nowNanos - CompactionPolicy.HOT_NANOS);
+    return RunRewriter.ofMinutes(resources, folder)
+        .run(minutes)
+        .<@Nullable StoredMinutes>handle(
+            (objects, failure) -> failure == null ? minutes.storedIn(objects) : null);
   }
 
   /** Frequent flushes would otherwise write more minutes than rows. */

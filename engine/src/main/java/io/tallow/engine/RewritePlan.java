@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flush, a compaction or a new digest.
@@ -61,7 +62,7 @@ record RewritePlan(
   }
 
   /** Returns the region's manifest once these objects have been written. */
-  Manifest manifestWith(List<StoredObject> output, List<StoredMinutes> minutes) {
+  Manifest manifestWith(List<StoredObject> output, @Nullable StoredMinutes newMinutes) {
     Manifest next =
         kind == Kind.DIGEST
             ? manifest.withDigest(output, end)
@@ -69,9 +70,10 @@ record RewritePlan(
     long oldestLive = schema.oldestLiveTime(nowNanos);
     long earliestFlushed =
         memtables.stream().mapToLong(each -> each.extent().minTime()).min().orElse(Long.MAX_VALUE);
-    return next.withMinutesWithin(
-            oldestLive, earliestFlushed, nowNanos - CompactionPolicy.HOT_NANOS)
-        .withMinutes(minutes)
+    StoredMinutes minutes =
+        newMinutes != null ? newMinutes : manifest.minutes().within(oldestLive, earliestFlushed);
+    boolean isRecent = minutes.end() >= nowNanos - CompactionPolicy.HOT_NANOS;
+    return next.withMinutes(isRecent ? minutes : StoredMinutes.NONE)
         .keeping(extent -> extent.maxTime() >= oldestLive);
   }
 

@@ -125,7 +125,12 @@ final class RunRewriter {
     long sliceBytes =
         Math.min(
             OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
-    Merge merge = new Merge(tiles.getFirst().selection().fields(), rowsOf, sliceBytes);
+    int[] fields =
+        rowsOf
+            .apply(new SeriesMerger(tiles.getFirst().selection(), List.of()))
+            .selection()
+            .fields();
+    Merge merge = new Merge(fields, rowsOf, sliceBytes);
     return SliceWalk.rewrite(tiles, resources.allot(resources.workers(), memory), merge)
         .thenCompose(_ -> {
           merge.writer.finish();

@@ -81,6 +81,8 @@ final class EngineBenchmark {
   private void run() {
     long[] nanos = new long[3];
     long logBytes = 0;
+    long lastFlushNanos = 0;
+    long lastFlushBytes = 0;
     long mostUnflushed = 0;
     for (int tick = 0; tick * period < 3600 * SECOND; tick++) {
       byte[] batch = batch(tick);
@@ -89,7 +91,10 @@ final class EngineBenchmark {
       nanos[0] += time(() -> region.apply(batch));
       mostUnflushed = Math.max(mostUnflushed, region.store.unflushedBytes());
       if ((tick + ticksPerFlush / 2) % ticksPerFlush == 0 && tick > 0) {
-        nanos[1] += time(() -> region.flush(Turbines.SCHEMA, now));
+        long before = region.folder.bytesWritten.get();
+        lastFlushNanos = time(() -> region.flush(Turbines.SCHEMA, now));
+        lastFlushBytes = region.folder.bytesWritten.get() - before;
+        nanos[1] += lastFlushNanos;
         nanos[2] += time(() -> region.compact(Turbines.SCHEMA, now, false));
       }
       if (tick * period >= 3000 * SECOND) {
@@ -109,6 +114,8 @@ final class EngineBenchmark {
     System.out.printf(
         "  between writes, in microseconds (median, mean, longest): farm %s, fleet %s%n",
         spread(farmNanos), spread(fleetNanos));
+    System.out.printf(
+        "  last flush: %d ms, %d KB%n", lastFlushNanos / 1_000_000, lastFlushBytes >> 10);
     reopen();
     compareWithSummaries();
     query("as written");
@@ -117,9 +124,9 @@ final class EngineBenchmark {
     query("compacted to %.3f bytes a sample".formatted(perSample(region.folder.storedBytes())));
   }
 
-  /** Asks for the last 50 minutes, so each query meets new rows and a new start. */
-  private static ScanPlan totalsOfTheFleet(long now) {
-    Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
+  /** The last 50 minutes, so each query meets new rows and a new start. */
+  private static ScanPlan totalsOfTheFleet(int field, long now) {
+    Expression value = new Expression.Column(FIRST_FIELD + field, ValueType.DOUBLE);
     var totals =
         new ScanPlan.Groups(
             List.of(FARM, new Expression.Bucket(TIME, 300 * SECOND, 0)),
@@ -130,12 +137,14 @@ final class EngineBenchmark {
   }
 
   private void queryBetweenWrites(long now) {
-    ScanPlan fleet = totalsOfTheFleet(now);
+    ScanPlan fleet = totalsOfTheFleet(0, now);
     List<ScanPlan.TagFilter> one = List.of(new ScanPlan.TagFilter(FARM.id(), List.of("farm0")));
     ScanPlan farm =
         ScanPlan.of(Turbines.SCHEMA, fleet.minTime(), now, one, null, null, fleet.output());
     farmNanos.add(time(() -> scan(farm)));
     fleetNanos.add(time(() -> scan(fleet)));
+    // Every fast field is asked for now and then, so flushes store the minutes of them all.
+    scan(totalsOfTheFleet((int) (now / period % fastFields), now));
   }
 
   /** Leaves out the first, which finds nothing prepared. */
@@ -216,7 +225,7 @@ final class EngineBenchmark {
     long opening = time(() -> region.reopen(KeyRange.ALL));
     region.folder.bytesRead.set(0);
     Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
-    ScanPlan totals = totalsOfTheFleet(START + 3600 * SECOND);
+    ScanPlan totals = totalsOfTheFleet(0, START + 3600 * SECOND);
     long first = time(() -> scan(totals));
     long second = time(() -> scan(totals));
     ScanPlan latest = Turbines.plan(groups(List.of(TURBINE), Function.LAST, value));

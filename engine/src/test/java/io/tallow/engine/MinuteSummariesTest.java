@@ -98,6 +98,23 @@ class MinuteSummariesTest {
   }
 
   @Test
+  void aFlushWhoseClockIsBehindStoresNoMinutesOfDeletedRows() {
+    ScanPlan plan = askForAnHour();
+    TableSchema brief = Turbines.schema(Turbines.ALL, 10 * MINUTE);
+    region.storesMinutes = false;
+    region.flush(brief, now);
+    reference.deleteBefore(brief.oldestLiveTime(now));
+    apply(List.<Object[]>of(row(now, 0)));
+    region.storesMinutes = true;
+    region.flush(brief, now - 40 * MINUTE);
+
+    // The TTL is raised, and another series uses the old times again.
+    region.store.forgetSummaries();
+    apply(List.<Object[]>of(row(30 * MINUTE, 1)));
+    check(plan);
+  }
+
+  @Test
   void noMinutesAreStoredUntilTheyMayBe() {
     ScanPlan plan = askForAnHour();
     region.storesMinutes = false;
@@ -255,7 +272,14 @@ class MinuteSummariesTest {
   private ScanPlan plan() {
     long end = now - (random.nextInt(4) == 0 ? random.nextLong(8 * MINUTE) : 0);
     long start = end - (random.nextInt(10) == 0 ? 25 : 12) * MINUTE;
-    return new RandomPlans(random).dashboard(start, random.nextInt(4) == 0 ? Long.MAX_VALUE : end);
+    ScanPlan plan =
+        new RandomPlans(random).dashboard(start, random.nextInt(4) == 0 ? Long.MAX_VALUE : end);
+    // Three lists of aggregates, whose stored minutes come and go beside each other.
+    var all = (ScanPlan.Groups) plan.output();
+    int first = random.nextBoolean() ? 0 : random.nextInt(3);
+    return plan.giving(
+        new ScanPlan.Groups(
+            all.keys(), all.aggregates().subList(first, all.aggregates().size()), 1 << 20));
   }
 
   private void write() {

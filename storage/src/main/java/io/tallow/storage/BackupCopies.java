@@ -31,7 +31,11 @@ final class BackupCopies {
 
   BackupCopies(Services services) {
     this.services = services;
-    memory = new CopyMemory(services.loop(), HeapShare.BACKUPS.of(services.config().heap()));
+    memory =
+        new CopyMemory(
+            services.loop(),
+            HeapShare.BACKUPS.of(services.config().heap()),
+            services.engine()::displaceCaches);
   }
 
   CompletableFuture<RegionRequest.Exported> export(

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Lets only so many objects be on their way to or from backups as their share has room for. */
@@ -18,11 +19,13 @@ final class CopyMemory {
   private static final long UNREAD_BYTES = COPIES * Engine.MOST_OBJECT_BYTES;
 
   private final Loop loop;
+  private final LongConsumer displaceCaches;
   private final long capacity;
   private final Queue<CompletableFuture<Done>> waiting = new ArrayDeque<>();
   private long held;
 
-  CopyMemory(Loop loop, long capacity) {
+  CopyMemory(Loop loop, long capacity, LongConsumer displaceCaches) {
+    this.displaceCaches = displaceCaches;
     this.loop = loop;
     this.capacity = capacity;
   }
@@ -42,11 +45,13 @@ final class CopyMemory {
   }
 
   private void add(long bytes) {
+    long before = held;
     held += bytes;
     while (!waiting.isEmpty() && held + UNREAD_BYTES <= capacity) {
       held += UNREAD_BYTES;
       CompletableFuture<Done> room = waiting.remove();
       loop.execute(() -> room.complete(Done.DONE));
     }
+    displaceCaches.accept(held - before);
   }
 }

@@ -21,6 +21,7 @@ public enum HeapShare {
   WRITES(12, 5),
   /** Acknowledged entries that the log's slowest replica lacks. */
   LOG_LAG(8, 3),
+  /** Lent to the summaries while no object is being copied. */
   BACKUPS(16, 1);
 
   public static final long LEAST_HEAP = Arrays.stream(values()).mapToLong(each -> each.floor).sum();
@@ -52,7 +53,7 @@ public enum HeapShare {
         KEPT_SERIES.of(heap),
         SPARE_PAGES.of(heap),
         PAGES.of(heap),
-        SUMMARIES.of(heap),
+        SUMMARIES.of(heap) + BACKUPS.of(heap),
         LAST_VALUES.of(heap),
         SCANS.of(heap),
         REWRITES.of(heap));

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +41,9 @@ class MemorySharesTest {
 
   @Test
   void largeObjectsAreCopiedInTurnAndSmallOnesTogether() {
-    var memory = new CopyMemory(bench.world.machine("other").boot().loop(), 20 << 20);
+    AtomicLong displaced = new AtomicLong();
+    var memory =
+        new CopyMemory(bench.world.machine("other").boot().loop(), 20 << 20, displaced::addAndGet);
     List<CompletableFuture<Done>> sending = new ArrayList<>();
     for (int bytes : new int[] {10, 10, 8 << 20, 8 << 20, 10}) {
       memory.copy(
@@ -56,5 +59,6 @@ class MemorySharesTest {
     sending.get(2).completeExceptionally(new IllegalStateException("the folder is gone"));
     bench.world.runFor(Duration.ofSeconds(1));
     assertThat(sending).hasSize(4);
+    assertThat(displaced).hasValue(2 * (10 + 10 + (8 << 20)));
   }
 }

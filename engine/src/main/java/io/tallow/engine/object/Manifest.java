@@ -20,10 +20,7 @@ import java.util.stream.Stream;
  * years ago without reading those years. It may hold more of what was written than that.
  */
 public final class Manifest {
-  public static final Manifest EMPTY = new Manifest(List.of(), List.of(), 0, List.of());
-
-  /** For how many lists of aggregates it keeps minutes. */
-  public static final int MOST_STORED_MINUTES = 3;
+  public static final Manifest EMPTY = new Manifest(List.of(), List.of(), 0, StoredMinutes.NONE);
 
   private static final int VERSION_WITH_DIGEST = 2;
   private static final int VERSION_WITH_MINUTES = 3;
@@ -32,12 +29,12 @@ public final class Manifest {
   private final List<StoredObject> objects;
   private final List<StoredObject> digest;
   private final int digestedRuns;
-  private final List<StoredMinutes> minutes;
+  private final StoredMinutes minutes;
   private final long maxTime;
 
   private Manifest(
-      List<Run> runs, List<StoredObject> digest, int digestedRuns, List<StoredMinutes> minutes) {
-    this.minutes = minutes;
+      List<Run> runs, List<StoredObject> digest, int digestedRuns, StoredMinutes minutes) {
+    this.minutes = minutes.objects().isEmpty() ? StoredMinutes.NONE : minutes;
     this.runs = runs;
     this.objects = Run.objectsOf(runs);
     this.maxTime =
@@ -66,41 +63,15 @@ public final class Manifest {
   }
 
   public List<StoredObject> allObjects() {
-    return Stream.of(objectsOfMinutes(), digest, objects).flatMap(List::stream).toList();
+    return Stream.of(minutes.objects(), digest, objects).flatMap(List::stream).toList();
   }
 
-  public List<StoredObject> objectsOfMinutes() {
-    return minutes.stream().flatMap(each -> each.objects().stream()).toList();
+  public StoredMinutes minutes() {
+    return minutes;
   }
 
-  /** Returns the minutes of some aggregates, which may have no objects. */
-  public StoredMinutes minutesOf(String name) {
-    for (StoredMinutes each : minutes) {
-      if (each.name().equals(name)) {
-        return each;
-      }
-    }
-    return new StoredMinutes(name, List.of(), Long.MIN_VALUE, Long.MIN_VALUE);
-  }
-
-  /** Notes that rows outside two times have changed, and drops minutes that end before a third. */
-  public Manifest withMinutesWithin(long from, long before, long leastEnd) {
-    return withOnly(
-        minutes.stream()
-            .map(each -> each.within(from, before))
-            .filter(each -> each.end() >= leastEnd));
-  }
-
-  /** Puts newer minutes in place of those of their names, or else of those stored longest ago. */
-  public Manifest withMinutes(List<StoredMinutes> newer) {
-    List<String> names = newer.stream().map(StoredMinutes::name).toList();
-    Stream<StoredMinutes> others = minutes.stream().filter(each -> !names.contains(each.name()));
-    return withOnly(Stream.concat(newer.stream(), others).limit(MOST_STORED_MINUTES));
-  }
-
-  private Manifest withOnly(Stream<StoredMinutes> kept) {
-    return new Manifest(
-        runs, digest, digestedRuns, kept.filter(each -> !each.objects().isEmpty()).toList());
+  public Manifest withMinutes(StoredMinutes others) {
+    return new Manifest(runs, digest, digestedRuns, others);
   }
 
   /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
@@ -168,8 +139,11 @@ public final class Manifest {
     List<StoredObject> lastValues = keeping(digest, wanted);
     // A digest that outlived deleted rows would bring them back if the TTL were raised.
     boolean outlives = minTimeOf(lastValues) < minTimeOf(Run.objectsOf(kept));
-    return new Manifest(kept, outlives ? List.of() : lastValues, keptDigested, List.of())
-        .withOnly(minutes.stream().map(each -> each.with(keeping(each.objects(), wanted))));
+    return new Manifest(
+        kept,
+        outlives ? List.of() : lastValues,
+        keptDigested,
+        minutes.with(keeping(minutes.objects(), wanted)));
   }
 
   private static List<StoredObject> keeping(List<StoredObject> objects, Predicate<Extent> wanted) {
@@ -178,7 +152,7 @@ public final class Manifest {
 
   public byte[] encode() {
     int version =
-        !minutes.isEmpty()
+        !minutes.objects().isEmpty()
             ? VERSION_WITH_MINUTES
             : digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
     ByteSink sink = Frames.open(new ByteSink(256), version);
@@ -193,14 +167,16 @@ public final class Manifest {
       sink.putUnsigned(digestedRuns);
     }
     if (version >= VERSION_WITH_MINUTES) {
-      sink.putUnsigned(minutes.size());
-      for (StoredMinutes each : minutes) {
-        byte[] name = each.name().getBytes(UTF_8);
+      sink.putUnsigned(minutes.parts().size());
+      for (StoredMinutes.Part part : minutes.parts()) {
+        byte[] name = part.name().getBytes(UTF_8);
         sink.putSized(name, 0, name.length);
-        write(each.objects(), sink);
-        sink.putLong(each.from());
-        sink.putLong(each.before());
+        sink.putUnsigned(part.firstCell());
+        sink.putUnsigned(part.width());
       }
+      write(minutes.objects(), sink);
+      sink.putLong(minutes.from());
+      sink.putLong(minutes.before());
     }
     return Frames.close(sink);
   }
@@ -225,19 +201,27 @@ public final class Manifest {
       runs.add(new Run(read(source, folder, cache), firstFlush, lastFlush));
     }
     if (bytes[0] < VERSION_WITH_DIGEST) {
-      return new Manifest(runs, List.of(), 0, List.of());
+      return new Manifest(runs, List.of(), 0, StoredMinutes.NONE);
     }
     List<StoredObject> digest = read(source, folder, cache);
     int digestedRuns = source.getCount();
-    List<StoredMinutes> minutes = new ArrayList<>();
-    for (int left = bytes[0] < VERSION_WITH_MINUTES ? 0 : source.getCount(); left > 0; left--) {
+    return new Manifest(
+        runs,
+        digest,
+        digestedRuns,
+        bytes[0] < VERSION_WITH_MINUTES ? StoredMinutes.NONE : readMinutes(source, folder, cache));
+  }
+
+  private static StoredMinutes readMinutes(
+      ByteSource source, RegionObjects folder, PageCache cache) {
+    List<StoredMinutes.Part> parts = new ArrayList<>();
+    for (int left = source.getCount(); left > 0; left--) {
       int length = source.getCount();
-      String aggregates = new String(bytes, source.skip(length), length, UTF_8);
-      minutes.add(
-          new StoredMinutes(
-              aggregates, read(source, folder, cache), source.getLong(), source.getLong()));
+      String name = new String(source.array(), source.skip(length), length, UTF_8);
+      parts.add(new StoredMinutes.Part(name, source.getCount(), source.getCount()));
     }
-    return new Manifest(runs, digest, digestedRuns, minutes);
+    return new StoredMinutes(
+        parts, read(source, folder, cache), source.getLong(), source.getLong());
   }
 
   private static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {

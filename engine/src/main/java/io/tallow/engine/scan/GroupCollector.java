@@ -2,6 +2,7 @@ package io.tallow.engine.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -85,13 +86,11 @@ final class GroupCollector extends SeriesCollector {
         return null;
       }
     }
-    stored =
-        new StoredMinutesReader(
-            slice,
-            view.manifest().minutesOf(name),
-            summarized,
-            MinuteStates.widthOf(aggregates),
-            memory);
+    StoredMinutes.Part part = view.manifest().minutes().partOf(name);
+    if (part == null) {
+      return null;
+    }
+    stored = new StoredMinutesReader(slice, part, summarized, memory);
     return stored.opened().isDone() ? null : stored.opened();
   }
 

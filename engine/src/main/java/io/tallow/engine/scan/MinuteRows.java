@@ -4,11 +4,9 @@ import static io.tallow.model.scan.MinuteStates.MINUTE;
 
 import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.series.SeriesMerger;
-import io.tallow.model.batch.FieldKind;
 import io.tallow.model.scan.MinuteStates;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Consecutive whole minutes of one series, as they are stored: a row at the start of each, with an
@@ -22,32 +20,29 @@ final class MinuteRows {
     Arrays.setAll(columns, _ -> new Samples(Samples.Holds.NUMBERS));
   }
 
-  int[] fields() {
-    return fieldsOf(columns.length);
-  }
-
-  static int[] fieldsOf(int width) {
-    return IntStream.range(0, width).map(FieldKind.INTEGER::field).toArray();
+  void clear() {
+    for (Samples column : columns) {
+      column.size = 0;
+    }
   }
 
   int size() {
     return columns[0].size;
   }
 
-  /** It must not be empty. */
   long start() {
-    return columns[0].times[0];
+    return size() == 0 ? Long.MIN_VALUE : columns[0].times[0];
   }
 
   long end() {
-    return size() == 0 ? Long.MIN_VALUE : start() + size() * MINUTE;
+    return start() + size() * MINUTE;
   }
 
   /** Takes the minutes of a merger's series that are still exact and end by a time. */
-  void read(SeriesMerger series, StoredMinutes stored, long before) {
+  void read(SeriesMerger series, int firstField, StoredMinutes stored, long before) {
     boolean isWhole = true;
     for (int i = 0; i < columns.length; i++) {
-      series.readStored(i, columns[i]);
+      series.readStored(firstField + i, columns[i]);
       isWhole &= columns[i].size == size();
     }
     // A series can lie in two objects, of which one may be gone.

@@ -3,7 +3,6 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.object.CacheRoom;
-import io.tallow.engine.object.StoredMinutes;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
@@ -28,9 +27,8 @@ public final class Scanner {
   }
 
   /** See {@link MinutesToStore}. */
-  public MinutesToStore minutesToStore(
-      RegionView view, StoredMinutes earlier, int width, long from, long leastEnd) {
-    return new MinutesToStore(summaries, view, earlier, width, from, leastEnd);
+  public MinutesToStore minutesToStore(RegionView view, long from, long leastEnd) {
+    return new MinutesToStore(summaries, view, from, leastEnd);
   }
 
   public CompletableFuture<ScanResult> scan(

@@ -29,12 +29,13 @@ final class StoredMinutesReader {
   private @Nullable SeriesMerger merger;
 
   StoredMinutesReader(
-      Slice slice, StoredMinutes stored, MinuteSummaries.Span span, int width, Reservation memory) {
-    this.stored = stored;
+      Slice slice, StoredMinutes.Part part, MinuteSummaries.Span span, Reservation memory) {
+    stored = slice.view().manifest().minutes();
     this.memory = memory;
-    rows = new MinuteRows(width);
+    rows = new MinuteRows(part.width());
     Selection of = slice.selection();
-    var selection = new Selection(of.keys(), span.start(), span.last(), rows.fields(), of.tags());
+    int[] fields = StoredMinutes.fieldsOf(part.firstCell(), part.endCell());
+    var selection = new Selection(of.keys(), span.start(), span.last(), fields, of.tags());
     Tile tile = Tile.of(slice.view(), stored.objects(), selection);
     opened =
         completedFuture(tile.indexBytes())
@@ -74,7 +75,7 @@ final class StoredMinutesReader {
               .compareSeries(
                   series.key(), series.tagBytes(), series.tagOffset(), series.tagLength());
       if (order == 0) {
-        rows.read(merger, stored, before);
+        rows.read(merger, 0, stored, before);
         rows.fill(states);
       }
       if (order >= 0) {

@@ -11,6 +11,7 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.Placement;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.SimulatedVolume;
 import io.tallow.wire.simulated.World;
@@ -164,16 +165,18 @@ class DiskRepairTest {
     assertThat(simulation.summary().checkedAnswers()).isGreaterThan(before.checkedAnswers() + 30);
   }
 
-  @Test
-  void aFailoverWaitsForDisksThatCouldVouchUntilAnOperatorForcesIt() {
-    start(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aFailoverWaitsUntilItIsForcedAndLosesOnlyWhatTheLastDiskNeverHad(int seed) {
+    LogCopies copies = new LogCopies();
+    simulation = new Simulation(seed);
+    simulation.alsoObserveWith(copies);
+    start();
     long lease = state().regions().all().iterator().next().lease();
     assertThat(run(new Operation.ForceSeal(lease)).error()).contains("no failover is waiting");
 
-    // Forcing may lose what the third replica has yet to get, so it is given time to catch up.
-    simulation.calm();
-    world.runFor(Duration.ofSeconds(1));
-    List<NodeIdentity> replicas = state().leases().get(lease).lastSegment().replicas();
+    Segment open = state().leases().get(lease).lastSegment();
+    List<NodeIdentity> replicas = open.replicas();
     world.machine(state().leases().get(lease).node().name()).pause();
     world.runFor(Duration.ofMillis(100));
     world.machine(replicas.get(0).name()).kill();
@@ -181,6 +184,7 @@ class DiskRepairTest {
     world.runFor(Duration.ofSeconds(15));
     assertThat(state().regions().countOwnedBy(lease)).isPositive();
 
+    simulation.history.acceptLossOf(copies.batchesMissingOn(replicas.get(2), open));
     assertThat(run(new Operation.ForceSeal(lease)).state()).isEqualTo("succeeded");
     await("the failover", () -> state().regions().countOwnedBy(lease) == 0);
     simulation.finish();
@@ -188,6 +192,10 @@ class DiskRepairTest {
 
   private void start(long seed) {
     simulation = new Simulation(seed);
+    start();
+  }
+
+  private void start() {
     cluster = simulation.cluster;
     world = simulation.world;
     simulation.start();

@@ -67,7 +67,7 @@ final class RowClient {
     return router
         .write(
             Job.unmetered(router.loop(), ""),
-            batches(table, cells, write.value),
+            batches(table, cells, write),
             Deadline.after(router.loop(), Router.PATIENCE))
         .thenApply(delivered -> {
           if (!delivered.stale()) {
@@ -78,20 +78,27 @@ final class RowClient {
         .exceptionally(this::refused);
   }
 
-  private static List<RegionBatch> batches(TableView table, List<Cell> cells, long value) {
+  private static List<RegionBatch> batches(
+      TableView table, List<Cell> cells, RowHistory.Write write) {
     TableSchema schema = table.schema();
     Map<Long, RowBatchWriter> writers = new TreeMap<>();
+    Map<Long, List<Cell>> cellsOfRegions = new TreeMap<>();
     RowBuilder row = new RowBuilder();
     for (Cell cell : cells) {
       row.clear();
       row.tag(schema.firstTagId(), cell.farm());
-      row.integerField(cell.columnId(), value);
+      row.integerField(cell.columnId(), write.value);
       long regionId = table.routes().get(table.indexOf(row.key(schema.firstTagId()))).regionId();
       writers
           .computeIfAbsent(regionId, _ -> new RowBatchWriter(schema.firstTagId(), 64))
           .append(row, cell.time());
+      cellsOfRegions.computeIfAbsent(regionId, _ -> new ArrayList<>()).add(cell);
     }
-    return batches(schema, writers);
+    List<RegionBatch> batches = batches(schema, writers);
+    for (RegionBatch batch : batches) {
+      cellsOfRegions.get(batch.regionId()).forEach(cell -> write.batches.put(cell, batch.rows()));
+    }
+    return batches;
   }
 
   static List<RegionBatch> batches(TableSchema schema, Map<Long, RowBatchWriter> writers) {

@@ -30,6 +30,9 @@ final class RowHistory {
     final long start;
     long acknowledgedAt = NEVER;
 
+    /** The bytes in which each cell went to its region. */
+    final Map<Cell, byte[]> batches = new HashMap<>();
+
     Write(long value, long version, long start) {
       this.value = value;
       this.version = version;
@@ -46,13 +49,14 @@ final class RowHistory {
   private static final class Put {
     final Write write;
     long seenAt = NEVER;
+    boolean mayBeLost;
 
     Put(Write write) {
       this.write = write;
     }
 
     long visibleBy() {
-      return Math.min(seenAt, write.acknowledgedAt);
+      return mayBeLost ? seenAt : Math.min(seenAt, write.acknowledgedAt);
     }
   }
 
@@ -87,6 +91,20 @@ final class RowHistory {
           Invariant.ONE_WRITER,
           write.start <= catalog.endOfEpoch(target.regionId(), target.epoch()),
           () -> write + " was acknowledged by deposed " + target);
+    }
+  }
+
+  /** Lets queries miss the cells of these batches, until one has returned them again. */
+  void acceptLossOf(Predicate<byte[]> isLost) {
+    for (Map<Cell, List<Put>> cells : tables.values()) {
+      cells.forEach((cell, puts) -> {
+        for (Put put : puts) {
+          if (isLost.test(put.write.batches.get(cell))) {
+            put.mayBeLost = true;
+            put.seenAt = NEVER;
+          }
+        }
+      });
     }
   }
 

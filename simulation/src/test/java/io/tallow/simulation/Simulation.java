@@ -4,6 +4,7 @@ import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.simulated.Links;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
@@ -25,9 +26,11 @@ final class Simulation {
   private final Invariant.Violations violations;
   private final CommittedCatalog catalog;
   final SimulatedCluster cluster;
+  final RowHistory history;
   private final RowClient client;
   final Operator operator;
   final Faults faults;
+  private final ReplyChecks replyChecks;
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;
@@ -41,15 +44,27 @@ final class Simulation {
     catalog = new CommittedCatalog(world, violations);
     IdealConsensus consensus = new IdealConsensus(world, violations);
     cluster = new SimulatedCluster(world, consensus);
-    client = new RowClient(world, violations, new RowHistory(world, violations, catalog));
+    history = new RowHistory(world, violations, catalog);
+    client = new RowClient(world, violations, history);
     operator = new Operator(world, violations, catalog, cluster);
     faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
     consensus.afterEachCommit(() -> {
       catalog.apply(cluster.committedSince(catalog.index()));
       faults.afterCommit();
     });
-    world.links().observeWith(new ReplyChecks(violations));
+    replyChecks = new ReplyChecks(violations);
+    world.links().observeWith(replyChecks);
     world.afterEachEvent(violations::throwFirst);
+  }
+
+  /** Call this at most once. */
+  void alsoObserveWith(Links.Observer observer) {
+    world
+        .links()
+        .observeWith((node, request, reply, failure) -> {
+          replyChecks.answered(node, request, reply, failure);
+          observer.answered(node, request, reply, failure);
+        });
   }
 
   Summary run() {

@@ -14,12 +14,14 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Request;
 import io.tallow.wire.Route;
 import io.tallow.wire.Token;
@@ -152,6 +154,9 @@ public final class StandInCoordinator {
       return loop.sleep(Duration.ofMillis(10))
           .thenRun(() -> ensure((SchemaChange.EnsureTable) change.change()))
           .thenApply(_ -> new CoordinatorRequest.Changed(1, index));
+    }
+    if (request instanceof AdminRequest.ListNodes) {
+      return completedFuture(new Reports.Nodes(List.of(), null));
     }
     return completedFuture(Done.DONE);
   }

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tallow-simulation</artifactId>
   <description>The real control logic under a seeded network, disk and clock</description>
+  <properties>
+    <!-- A few long test classes take most of the time. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tallow</groupId>

@@ -1,7 +1,7 @@
 # From 68 hosts to 821
 
 **Problem.** The largest real run had 68 hosts and a quarter of the queries. A run on 1,000 could be afforded once, so what grows
-with the cluster had to be found by reading and arithmetic. The results are in [docs/scaling.md](../docs/scaling.md).
+with the cluster had to be found by reading and arithmetic. The results are [plotted](../docs/scaling.svg), and given in full by `git show b9cd5ebf:docs/scaling.md`.
 
 ## What would have grown
 
@@ -29,7 +29,7 @@ could then not serve a new tenant while the coordinators are away.
 | 70 | c1d9ff4 | The first with all queries. 9.0 cores; a host cut off 2.5 s, the leader's host 2.8 s. |
 | 70, with the start-up cache | 896119e | 16.3 cores, 6.5 of them compiling. It was measured 90 s after the load began and not 165 s, so the cache may be innocent. |
 | 78 | e554517 | 10.0 cores, 2.7 of them compiling |
-| 80, 25 and 821 | | As in the docs |
+| 80, 25 and 821 | | As in those results |
 
 Compilers took a third of all processor time at 821 hosts. A storage node with 25,000 samples/s reaches the compiler's thresholds
 slowly, so a short run measures warm-up as much as scaling.

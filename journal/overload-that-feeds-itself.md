@@ -21,7 +21,7 @@ Run 4 still failed. It took all 2 million samples/s, and small queries were answ
 every whole-tenant query was refused: it needs a place on some forty nodes at once, and the work on the others is wasted
 when one refuses. An earlier commit, without minute summaries and with 10 minutes stored, had held the same load on hosts
 of the same size, with a tenant p99 of 5 s. Whether the code or the hosts got slower in between is not known; the hypervisor
-took 13% of the time in the later runs. The figures are in [docs/scaling.md](../docs/scaling.md).
+took 13% of the time in the later runs. [From 68 hosts to 821](eight-hundred-hosts.md) has those runs.
 
 The brake has a price: a real failure soon after two others is detected late, after 7.9 s in one checked run.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.Segment;
 import java.io.IOException;
 import java.time.Duration;
@@ -298,6 +299,26 @@ class LogWriterTest {
     }
 
     assertThat(appends).hasSizeBetween(200, 225);
+  }
+
+  @Test
+  void manyReplaysOnSlowDisksAllEndAndNoneTimesOut() {
+    cluster.write(writer, "a");
+    cluster.world.await(cluster.startSeal());
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).slowDisk(Duration.ofMillis(30));
+    }
+    var span = new LogSpan(DiskCluster.EPOCH, 0, 1, List.copyOf(cluster.log().segments));
+    List<Object> reads = watch(DiskRequest.ReadRecords.class);
+
+    var pages =
+        IntStream.range(0, 2000)
+            .mapToObj(_ -> cluster.reader.read(DiskCluster.REGION, span, 1 << 20))
+            .toList();
+    cluster.run(30_000);
+
+    assertThat(reads.size()).isBetween(2000, 2200);
+    assertThat(pages).allMatch(page -> page.resultNow().payloads().size() == 1);
   }
 
   @Test

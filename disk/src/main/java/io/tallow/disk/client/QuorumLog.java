@@ -2,6 +2,7 @@ package io.tallow.disk.client;
 
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
+import io.tallow.disk.io.WorkLimit;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
@@ -23,10 +24,17 @@ public final class QuorumLog implements SharedLog {
 
   private static final long MOST_LAG_BYTES = 64 << 20;
 
+  /**
+   * After a blackout every region reads at once. Reads that queued on the disks would be hedged,
+   * time out and be repeated, so they queue here, where their time has not begun.
+   */
+  private static final int MOST_READS = 4;
+
   private final Loop loop;
   private final Network network;
   private final CoordinatorClient coordinator;
   private final HedgedReads reads;
+  private final WorkLimit turns;
   private final long mostLagBytes;
 
   public QuorumLog(Loop loop, Network network, CoordinatorClient coordinator) {
@@ -40,6 +48,7 @@ public final class QuorumLog implements SharedLog {
     this.network = network;
     this.coordinator = coordinator;
     this.reads = new HedgedReads(loop, network);
+    this.turns = new WorkLimit(loop, MOST_READS, Integer.MAX_VALUE);
   }
 
   @Override
@@ -59,8 +68,8 @@ public final class QuorumLog implements SharedLog {
       long end = Math.min(span.endEntry(), segment.endEntry());
       if (segment.firstEntry() <= first && first < end) {
         var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
-        return reads
-            .read(sourcesOf(segment, regionId), request, READ_TIMEOUT)
+        return turns
+            .run(() -> reads.read(sourcesOf(segment, regionId), request, READ_TIMEOUT))
             .thenApply(page -> new Page(page.items(), page.entries(), span.from(page.endEntry())));
       }
     }

@@ -32,6 +32,22 @@ In the simulator, blackouts that break the limit went [from 17 of 20 to 17 of 10
 **It did not get smaller.** The queues, windows, door and credit are 8 classes, 1,192 lines and 27 constants, where 0.2.0's queues and windows were 5, 599 and 12.
 That count leaves out the shedding that was removed from their callers.
 
+## Recovery needs its own door
+
+With the reference load's 80 storage nodes on 16 cores, a blackout still collapsed, and the door was not at fault. Thread dumps showed the disk nodes reading logs, with up to four cores,
+long after the start. Every region replayed at once, so reads queued on the disks. Each was then hedged to all three copies, timed out, and was repeated from the region's first page,
+while the disks still served the abandoned ones. Nine large hosts and the simulator have too few readers for each disk to show this.
+
+A node now has four log reads under way, and the rest wait at the reader, where their time has not begun. Other limits were not tried.
+
+| `--stored 180 --calm-under 250`, with other work on the machine | Regions that warned of failed reads | Outcome |
+|---|---|---|
+| Before (8a45707b) | over 1,000 | All collectors still behind after 88 s, when a disk node ran out of direct memory |
+| After (791a3f37) | 0 | Blind for 50 s, caught up after 59 s, calm after 68 s |
+
+The first 20 s go to starting 99 JVMs and their drills. The live lane then stays at its floor, and the last third of the collectors take another 25 s. A disk node still does not drop a read whose
+caller has gone, or bound the replies that it has yet to send.
+
 ## Wrong guesses
 
 - **"The quickest recent request shows the delay without queues."** That baseline crept up with the door's own queue, and the door stayed open. It now rises only while the door is at its narrowest.

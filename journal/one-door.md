@@ -29,6 +29,9 @@ The changes came in groups, so the table does not tell each one's share.
 The spread between equal builds is as large as the last steps' gains. The target of calm in 30 s is **missed**, but every run recovered.
 In the simulator, blackouts that break the limit went [from 17 of 20 to 17 of 100](simulating-peak-load.md).
 
+**It costs throughput on a full core.** `tallow check overload` puts every node on one core. Side by side, 0.2.0 held 0.76 million samples/s there and failed the check, and 791a3f37 held 0.30 million
+and passed. The cause was not traced. The backlog lane is the suspect, since it rests whenever live requests are late, and on one core they always are.
+
 **It did not get smaller.** The queues, windows, door and credit are 8 classes, 1,192 lines and 27 constants, where 0.2.0's queues and windows were 5, 599 and 12.
 That count leaves out the shedding that was removed from their callers.
 
@@ -38,7 +41,8 @@ With the reference load's 80 storage nodes on 16 cores, a blackout still collaps
 long after the start. Every region replayed at once, so reads queued on the disks. Each was then hedged to all three copies, timed out, and was repeated from the region's first page,
 while the disks still served the abandoned ones. Nine large hosts and the simulator have too few readers for each disk to show this.
 
-A node now has four log reads under way, and the rest wait at the reader, where their time has not begun. Other limits were not tried.
+A node now has four log reads under way, and the rest wait at the reader, where their time has not begun. Other limits were not tried. The price is that four reads of logs whose disks
+are all silent hold up that node's other replays for 3 s at a time.
 
 | `--stored 180 --calm-under 250`, with other work on the machine | Regions that warned of failed reads | Outcome |
 |---|---|---|

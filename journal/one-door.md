@@ -26,7 +26,7 @@ The changes came in groups, so the table does not tell each one's share.
 | The same, on a new cluster with a longer history, twice | 51 s and 41 s | 61 s and 47 s |
 | A scan is set up in its turn, and freed memory wakes only waiters that may fit (0243e55a) | about 36 s | about 52 s |
 
-The spread between equal builds is as large as the last steps' gains. The target of calm in 30 s is **missed**, but every run recovered.
+The spread between equal builds is as large as the last steps' gains. The target of calm in 30 s is **missed**, but every run on those hosts recovered.
 In the simulator, blackouts that break the limit went [from 17 of 20 to 17 of 100](simulating-peak-load.md).
 
 **It costs throughput on a full core.** `tallow check overload` puts every node on one core. Side by side, 0.2.0 held 0.76 million samples/s there and failed the check, and 791a3f37 held 0.30 million
@@ -48,8 +48,12 @@ are all silent hold up that node's other replays for 3 s at a time.
 |---|---|---|
 | Before (8a45707b) | over 1,000 | All collectors still behind after 88 s, when a disk node ran out of direct memory |
 | After (791a3f37) | 0 | Blind for 50 s, caught up after 59 s, calm after 68 s |
+| After, with another seed and much more outside work | 0 | Blind for 99 s. From 90 s on, 200 to 400 collectors stayed behind while the nodes used 10 to 13 of their 16 cores. Not calm in 150 s. |
 
-The first 20 s go to starting 99 JVMs and their drills. The live lane then stays at its floor, and the last third of the collectors take another 25 s. A disk node still does not drop a read whose
+With two minutes stored, [two earlier runs](../docs/performance.md#a-blackout) had come back without the limit, after 86 and 96 s. So it ends one collapse, and its gain in time is not established.
+
+The first 20 s go to starting 99 JVMs and their drills. The live lane then stays at its floor, and the last collectors catch up slowly or not at all. The door seems too narrow
+where waiting for a core alone makes every request late, and that is the next thing to test. A disk node still does not drop a read whose
 caller has gone, or bound the replies that it has yet to send.
 
 ## Wrong guesses

@@ -13,6 +13,8 @@ import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,10 +148,26 @@ class S3BackupTest {
   }
 
   @Test
-  void aWrongKeyIsNamed() throws IOException {
+  void aWrongKeyOrAddressIsNamed() throws IOException {
     expectRefusal(
         start("keyless", endpoint, ""), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
     expectRefusal(start("guessing", endpoint, "wrong"), "403");
+    // A server of this test that hangs up on every caller.
+    try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> hangUp(listener));
+      String deaf = "http://127.0.0.1:" + listener.getLocalPort();
+      expectRefusal(start("lost", deaf, SECRET), deaf + " cannot be used");
+    }
+  }
+
+  private static void hangUp(ServerSocket listener) {
+    try {
+      while (true) {
+        listener.accept().close();
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
   }
 
   @Test

@@ -38,6 +38,8 @@ No run lost a write or gave a wrong answer. The aim of 5,000 clean seeds is **mi
 
 The two columns differ in more than the system. 0.2.0 paid 0.6 ms for a handshake, and more while cold; BoringSSL is charged 0.36 ms, of which
 0.06 can be cold. The later runs also start on a cluster that is 25 s older, and in them a leader's proposals cannot cross a cut.
+That wait hid a weakness, and has been removed: no host is called starved in its first 30 s, and without the wait seed 16 was not calm in time. At 0dd38a80 it is calm after 49 s,
+but that rule is unchanged, so other seeds may fail as it did.
 
 0.2.0 collapses as it did on real hosts: nearly every failing run refuses work as "short of processor time", and in the worst all cores are
 full while nothing is served. Its other failures are a starved host that is never relieved, and regions that stay uneven after restarts.

@@ -102,8 +102,6 @@ final class Peak {
   Outcome run() {
     cluster.machines().forEach(Machine::warmUp);
     stage.atCommit(this::noteFailovers, () -> {});
-    // The leader makes allowances for nodes that have just started, and these are meant to be old.
-    world.runFor(Duration.ofSeconds(25));
     fleet.start();
     fillTheCores();
     logger.info("FAULT: {}", fault);

@@ -48,7 +48,7 @@ final class PeakTest {
   private static LongStream seeds() {
     String wanted = System.getProperty("tallow.faults");
     int faults = Peak.Fault.values().length;
-    return SimulationTest.seeds("1-8")
+    return SimulationTest.seeds("1-9")
         .filter(seed -> wanted == null || wanted.contains(Long.toString(seed % faults)));
   }
 }

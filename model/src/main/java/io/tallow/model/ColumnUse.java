@@ -29,6 +29,13 @@ public record ColumnUse(int[] names, long[] ids) {
     return new ColumnUse(new int[0], bits.toLongArray());
   }
 
+  public ColumnUse plusNames(ColumnUse other) {
+    int[] hashes = Arrays.copyOf(names, names.length + other.names.length);
+    System.arraycopy(other.names, 0, hashes, names.length, other.names.length);
+    Arrays.sort(hashes);
+    return new ColumnUse(hashes, ids);
+  }
+
   public static int bitOf(int columnId) {
     return columnId % ID_BITS;
   }

@@ -16,16 +16,13 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertSelect;
-import io.tallow.sql.bind.QueryBinder;
 import io.tallow.sql.bind.Relation;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
-import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.run.Execution;
-import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
@@ -51,39 +48,33 @@ final class Queries {
       @Nullable ColumnUse use) {}
 
   private final SqlLimits limits;
+  private final PlanCache plans;
 
   Queries(SqlLimits limits) {
     this.limits = limits;
+    this.plans = new PlanCache(limits);
   }
 
   /** Makes the rows of a statement from the tables of one attempt at it. */
   interface Binding {
     Relation bind(Context context, Tables tables, ColumnIds ids);
-
-    /** Null if any change to a table may affect the statement. */
-    default @Nullable ColumnUse use() {
-      return null;
-    }
-
-    static Binding of(Query query) {
-      return new OfQuery(query);
-    }
   }
 
-  private record OfQuery(Query query) implements Binding {
-    @Override
-    public Relation bind(Context context, Tables tables, ColumnIds ids) {
-      return QueryBinder.bind(context, tables, ids, query);
-    }
+  private interface Planning extends BiFunction<Context, Tables, PlanCache.Planned> {}
 
-    @Override
-    public @Nullable ColumnUse use() {
-      return NamesUsed.in(query);
-    }
+  private Planning planning(Query query) {
+    return (context, tables) -> plans.plan(context, tables, query);
+  }
+
+  private Planning planning(Binding binding) {
+    return (context, tables) -> {
+      ColumnIds ids = new ColumnIds();
+      return plans.plan(binding.bind(context, tables, ids), ids, null);
+    };
   }
 
   CompletableFuture<Result> run(Context context, Query query) {
-    return run(context, Binding.of(query));
+    return run(context, planning(query));
   }
 
   /**
@@ -97,7 +88,7 @@ final class Queries {
           latest.set(bound);
           return bound.rows();
         };
-    return run(context, binding)
+    return run(context, planning(binding))
         .thenCompose(rows -> {
           InsertSelect bound = requireNonNull(latest.get());
           return new Load(
@@ -107,10 +98,10 @@ final class Queries {
         .thenApply(count -> Result.done("INSERT 0 " + count));
   }
 
-  private CompletableFuture<Result> run(Context context, Binding binding) {
+  private CompletableFuture<Result> run(Context context, Planning planning) {
     return withExecution(
         context,
-        binding,
+        planning,
         (planned, execution) -> {
           Pages pages = execution::next;
           // Rows have left by then, so it is too late to start again.
@@ -131,23 +122,27 @@ final class Queries {
   }
 
   CompletableFuture<Description> describe(Context context, Query query) {
-    return describe(context, Binding.of(query));
+    return describe(context, planning(query));
   }
 
   CompletableFuture<Description> describe(Context context, Binding binding) {
+    return describe(context, planning(binding));
+  }
+
+  private CompletableFuture<Description> describe(Context context, Planning planning) {
     return withPlan(
         context,
-        binding,
+        planning,
         planned -> planned.tables().confirm(planned.context().description(planned.columns())));
   }
 
   CompletableFuture<Result> explain(Context context, Statement.Explain explain) {
     CompletableFuture<List<String>> text =
         explain.analyze()
-            ? withExecution(context, Binding.of(explain.query()), this::analyze)
+            ? withExecution(context, planning(explain.query()), this::analyze)
             : withPlan(
                 context,
-                Binding.of(explain.query()),
+                planning(explain.query()),
                 planned -> textOf(planned).thenCompose(planned.tables()::confirm));
     return text.thenApply(lines -> Result.of(SystemTable.ofText(PLAN_COLUMN, lines)));
   }
@@ -175,7 +170,9 @@ final class Queries {
 
   /** Starts again on workers if a step was too slow for the session's thread. */
   private <T> CompletableFuture<T> withExecution(
-      Context context, Binding binding, BiFunction<Planned, Execution, CompletableFuture<T>> use) {
+      Context context,
+      Planning planning,
+      BiFunction<Planned, Execution, CompletableFuture<T>> use) {
     Function<Planned, CompletableFuture<T>> onWorkers =
         planned -> {
           Execution execution = start(planned);
@@ -184,13 +181,13 @@ final class Queries {
         };
     return withPlan(
             context,
-            binding,
+            planning,
             planned ->
                 completedFuture(start(planned))
                     .thenCompose(execution -> use.apply(planned, execution)))
         .exceptionallyCompose(failure ->
             Scratch.isTooSlow(failure)
-                ? withPlan(context, binding, onWorkers)
+                ? withPlan(context, planning, onWorkers)
                 : CompletableFuture.failedFuture(failure));
   }
 
@@ -209,17 +206,14 @@ final class Queries {
   }
 
   private <T> CompletableFuture<T> withPlan(
-      Context first, Binding binding, Function<Planned, CompletableFuture<T>> use) {
+      Context first, Planning planning, Function<Planned, CompletableFuture<T>> use) {
     return Replanning.run(
         first.session(),
         tables -> {
           Context context = first.again();
-          ColumnIds ids = new ColumnIds();
-          Relation result = binding.bind(context, tables, ids);
-          Plan plan = new Staging(limits, ids).start(result.projection());
-          ColumnUse columns = tables.areAllStored() ? binding.use() : null;
+          PlanCache.Planned made = planning.apply(context, tables);
           return () ->
-              use.apply(new Planned(context, tables, plan, result.resultColumns(), columns));
+              use.apply(new Planned(context, tables, made.plan(), made.columns(), made.use()));
         });
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.model.ErrorCode;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.parse.Parser;
+import io.tallow.sql.syntax.Query;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,7 +72,12 @@ class GrammarTest {
           SELECT time, timestamp(3) with time zone 'x' OFFSET 1 ROW FETCH NEXT ROW ONLY @ SELECT time, 'x'::timestamptz(3) LIMIT 1 OFFSET 1
           """)
   void spellingsGiveOneTree(String one, String other) {
-    Parser parser = new Parser(SqlLimits.DEFAULT);
-    assertThat(parser.parse(one)).isEqualTo(parser.parse(other));
+    assertThat(treeOf(one)).isEqualTo(treeOf(other));
+  }
+
+  /** Without the text that it was written as. */
+  private static Query treeOf(String sql) {
+    Query query = (Query) SqlEngine.only(new Parser(SqlLimits.DEFAULT).parse(sql));
+    return query.outlined(new Query.Outline("", ""));
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
@@ -55,6 +56,7 @@ final class MemoryBackend implements Backend {
 
   final List<Database> databases = new ArrayList<>(List.of(NORTH));
   final List<ScanPlan> scans = new ArrayList<>();
+  final List<ColumnUse> uses = new ArrayList<>();
   final List<SchemaChange> changes = new ArrayList<>();
   final List<Long> writtenVersions = new ArrayList<>();
   final List<List<Object>> rows = new ArrayList<>();
@@ -67,6 +69,7 @@ final class MemoryBackend implements Backend {
   int refreshes;
   int rowsInPage = Integer.MAX_VALUE;
   long nanosPerScan;
+  long now = NOW;
 
   static TableSchema schema(String name, long version, long additiveSince, List<Column> columns) {
     long ttl = 30 * Timestamps.DAY;
@@ -93,6 +96,12 @@ final class MemoryBackend implements Backend {
       all = filter == null ? all : all.take(Evaluator.select(filter, all));
     }
     return completedFuture(List.of(answer(plan, all)));
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan, ColumnUse use) {
+    uses.add(use);
+    return scan(table, plan);
   }
 
   private static boolean inRange(List<Object> row, ScanPlan plan) {
@@ -216,7 +225,7 @@ final class MemoryBackend implements Backend {
 
   @Override
   public long wallNanos() {
-    return NOW;
+    return now;
   }
 
   @Override

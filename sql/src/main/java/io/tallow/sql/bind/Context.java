@@ -25,6 +25,8 @@ public final class Context {
   /** Each makes the plan deeper, and plans are walked by recursion. */
   private static final int MOST_STEPS = 400;
 
+  private static final long BYTES_PER_WORK = 32;
+
   private final Session session;
   private final List<Argument> arguments;
   private final boolean describing;
@@ -33,6 +35,7 @@ public final class Context {
   private final Set<Integer> arrayParameters = new HashSet<>();
   private long work;
   private int steps;
+  private int particularsRead;
   private @Nullable ViewBinder view;
 
   private Context(Session session, List<Argument> arguments, boolean describing, long now) {
@@ -68,7 +71,18 @@ public final class Context {
     return new Description(parameterTypes, arrayParameters, columns);
   }
 
+  /** How often the clock, the session or an argument was read. The zone does not count. */
+  public int particularsRead() {
+    return particularsRead;
+  }
+
+  /** At least the size of the expressions so far. */
+  public long bytesBound() {
+    return work * BYTES_PER_WORK;
+  }
+
   public Session session() {
+    particularsRead++;
     return session;
   }
 
@@ -77,10 +91,11 @@ public final class Context {
   }
 
   long now() {
+    particularsRead++;
     return now;
   }
 
-  ZoneId zone() {
+  public ZoneId zone() {
     return session.settings().zone();
   }
 
@@ -105,6 +120,7 @@ public final class Context {
   }
 
   Argument argument(int index) {
+    particularsRead++;
     if (index < arguments.size()) {
       return arguments.get(index);
     }

@@ -47,6 +47,12 @@ final class SelectBinder {
   }
 
   Relation bind(Query query) {
+    var _ = bindWhere();
+    return bindRest(query);
+  }
+
+  /** Returns the rows that pass. */
+  Node bindWhere() {
     scope.context().countStep();
     if (written.where() != null) {
       Clause where = new Clause(scope);
@@ -55,6 +61,10 @@ final class SelectBinder {
       node = where.subqueries().attach(node, List.of(condition));
       node = Nodes.where(node, Expressions.conjuncts(condition));
     }
+    return node;
+  }
+
+  Relation bindRest(Query query) {
     SelectList select = new SelectList(binder, scope, written.items());
     select.keepApart(written.groupingSets());
     for (List<Syntax> set : written.groupingSets()) {

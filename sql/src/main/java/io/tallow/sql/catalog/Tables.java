@@ -219,6 +219,10 @@ public final class Tables {
     return viewUses == 0 && listed.isEmpty() && snapshot == null;
   }
 
+  public boolean areOneStored() {
+    return named.size() == 1 && areAllStored();
+  }
+
   /** Gives an answer that needs no rows, once regions have confirmed every table's version. */
   public <T> CompletableFuture<T> confirm(T answer) {
     CompletableFuture<T> confirmed = completedFuture(answer);

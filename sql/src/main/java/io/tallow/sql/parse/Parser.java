@@ -69,7 +69,7 @@ public final class Parser {
     Token first = tokens.peek(0);
     Statement statement =
         switch (first.kind() == Token.Kind.WORD || first.is("(") ? first.text() : "") {
-          case "select", "with", "values", "table", "(" -> query(tokens);
+          case "select", "with", "values", "table", "(" -> queryParser(tokens).outlinedQuery();
           case "insert" -> new InsertParser(tokens).parse();
           case "copy" -> new CopyParser(tokens).parse();
           case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();
@@ -95,12 +95,16 @@ public final class Parser {
 
   /** A query that runs to the end of the statement, or to a closing parenthesis. */
   static Query query(Tokens tokens) {
+    return queryParser(tokens).query();
+  }
+
+  private static QueryParser queryParser(Tokens tokens) {
     if (tokens.remaining() > MOST_QUERY_TOKENS) {
       throw Errors.pastLimit(
           "a query has more than "
               + MOST_QUERY_TOKENS
               + " words, literals and symbols; pass a long list as = ANY('{a,b,...}')");
     }
-    return new QueryParser(tokens).query();
+    return new QueryParser(tokens);
   }
 }

@@ -36,7 +36,16 @@ final class Tokens {
 
   /** The rest of the statement, as it was written. */
   String rest() {
-    return atEnd() ? "" : text.substring(peek(0).start(), end).strip();
+    return text(position, tokens.size()).strip();
+  }
+
+  /** The text from one position up to another. */
+  String text(int from, int to) {
+    return text.substring(offsetOf(from), offsetOf(to));
+  }
+
+  private int offsetOf(int index) {
+    return index < tokens.size() ? tokens.get(index).start() : end;
   }
 
   boolean atEnd() {

@@ -32,14 +32,28 @@ final class ScanPlanner {
   Layout rows(Set<Column> columns, List<RowOrder> order, long reach) {
     List<Column> read = new ArrayList<>(columns.size());
     columns.forEach(column -> read.add((Column) table.inSchema(column)));
+    var rows =
+        new ScanPlan.RawRows(
+            read,
+            Expressions.mapKeys(order, table::inSchema),
+            Math.max(1, reach),
+            pageRows(read.size()));
+    return new Layout(pushdown.scan(rows), List.copyOf(columns));
+  }
+
+  private int pageRows(int columns) {
     // Each value of the first tag is in one region, unless that was split.
     int regions =
         Math.clamp(pushdown.valuesOf(table.schema().firstTagId()), 1, Math.max(1, table.regions()));
-    int pageRows = Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (read.size() + 1) / regions);
-    var rows =
-        new ScanPlan.RawRows(
-            read, Expressions.mapKeys(order, table::inSchema), Math.max(1, reach), pageRows);
-    return new Layout(pushdown.scan(rows), List.copyOf(columns));
+    return Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (columns + 1) / regions);
+  }
+
+  /** A scan that gives what was planned under other conditions. */
+  Plan giving(ScanPlan.Output output) {
+    return pushdown.scan(
+        output instanceof ScanPlan.RawRows(var columns, var order, long limit, _)
+            ? new ScanPlan.RawRows(columns, order, limit, pageRows(columns.size()))
+            : output);
   }
 
   Layout allRows(Set<Column> columns) {

@@ -31,12 +31,16 @@ public final class NamesUsed {
 
   private NamesUsed() {}
 
-  /** Returns null if the query also takes columns without naming them. */
-  public static @Nullable ColumnUse in(Query query) {
+  /** Returns null if the syntax, less one part, also takes columns without naming them. */
+  @SuppressWarnings("ReferenceEquality") // An equal part elsewhere counts.
+  public static @Nullable ColumnUse in(@Nullable Object syntax, @Nullable Syntax without) {
     Set<String> names = new HashSet<>();
-    Deque<Object> left = new ArrayDeque<>(List.of(query));
+    Deque<Object> left = new ArrayDeque<>(syntax == null ? List.of() : List.of(syntax));
     while (!left.isEmpty()) {
       Object part = left.pop();
+      if (part == without) {
+        continue;
+      }
       if (takesUnnamedColumns(part)) {
         return null;
       }

@@ -3,15 +3,37 @@ package io.tallow.sql.syntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A whole query: its WITH clause, its body, and the order and number of its rows. */
+/**
+ * A whole query: its WITH clause, its body, and the order and number of its rows.
+ *
+ * @param outline null unless it is the whole of a statement, as that was written
+ */
 public record Query(
     List<With> with,
     Body body,
     List<Order> orderBy,
     @Nullable Syntax limit,
     boolean withTies,
-    @Nullable Syntax offset)
+    @Nullable Syntax offset,
+    @Nullable Outline outline)
     implements Statement, Body {
+
+  public Query(
+      List<With> with,
+      Body body,
+      List<Order> orderBy,
+      @Nullable Syntax limit,
+      boolean withTies,
+      @Nullable Syntax offset) {
+    this(with, body, orderBy, limit, withTies, offset, null);
+  }
+
+  /** The text before and after the condition of the outermost WHERE. */
+  public record Outline(String before, String after) {}
+
+  public Query outlined(Outline text) {
+    return new Query(with, body, orderBy, limit, withTies, offset, text);
+  }
 
   public static Query of(Body body) {
     return body instanceof Query query

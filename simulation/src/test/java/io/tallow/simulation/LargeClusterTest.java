@@ -26,12 +26,12 @@ final class LargeClusterTest {
     growTo(100);
     stage.await(stage.change(Stage.createTable("wide", 200)));
     List<Long> owners = owners();
-    assertThat(owners).hasSize(64);
+    assertThat(owners).hasSize(60);
 
     stage.owner(stage.regions("wide").getFirst()).kill();
     stage.world.runFor(Duration.ofMillis(500));
 
-    assertThat(owners()).hasSize(63).isSubsetOf(owners);
+    assertThat(owners()).hasSize(59).isSubsetOf(owners);
   }
 
   @Test
@@ -62,7 +62,7 @@ final class LargeClusterTest {
 
   @Test
   void anOwnerHasFewHeirsAndAHostsRegionsHaveMany() {
-    growTo(60);
+    growTo(57);
     for (int i = 1; i <= 3; i++) {
       stage.cluster.addNode("neighbour-" + i, Role.STORAGE, "host-1");
     }

@@ -63,9 +63,15 @@ public record Probe(
    * @param running its loop ran
    * @param waiting its loop was ready, and had no core
    * @param used its process used all the cores that it may use
+   * @param lagMillis how late its loop came to its timers, on average, as it did to any request
    */
-  public record Cores(int running, int waiting, int used) {
-    public static final Cores UNKNOWN = new Cores(0, 0, 0);
+  public record Cores(int running, int waiting, int used, int lagMillis) {
+    public static final Cores UNKNOWN = new Cores(0, 0, 0, 0);
+
+    /** The share of the time in which its loop had work to do. */
+    public int occupied() {
+      return running + waiting;
+    }
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.tallow.coordinator.balance;
 
+import io.tallow.coordinator.balance.MovePlanner.Carrier;
+import io.tallow.coordinator.balance.MovePlanner.Item;
+import io.tallow.coordinator.balance.MovePlanner.Move;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.TenantSpread;
@@ -12,15 +15,18 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.Database;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 
-/** Every few seconds, splits the regions that are too much for a node, or else evens nodes out. */
+/**
+ * Every few seconds, splits the regions that are too much for a node, or else takes work off nodes
+ * that have too much, or else evens out the numbers of regions. Uneven work that harms nobody is
+ * left alone, since rates waver and every move has a cost.
+ */
 public final class Balancer {
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
@@ -32,11 +38,10 @@ public final class Balancer {
   /** A new leader knows no rates until it has asked every node twice. */
   private static final int ROUNDS_TO_LEARN = 2;
 
-  private static final double PRESENCE = 0.25;
   private static final double GROWTH = 1.05;
 
-  /** Below this much work for an average node, in bytes a second, only region counts matter. */
-  private static final double NEGLIGIBLE_RATE = 32 << 10;
+  /** A node with more load gets regions only from one that is saturated. */
+  private static final int ROOMY = 50;
 
   private static final double HOT_RATE = 512 << 10;
   private static final long LARGE_BYTES = 4L << 30;
@@ -120,33 +125,55 @@ public final class Balancer {
   }
 
   private void move(List<Lease> leases, double totalRate) {
-    // Part of a region's weight is its mere presence: memory, flushes and work at a failover.
-    boolean busy = totalRate > NEGLIGIBLE_RATE * leases.size();
-    double presence = busy ? PRESENCE : 1;
-    double perRate = busy ? (1 - PRESENCE) * state.regions().countOwned() / totalRate : 0;
-    Function<Region, MovePlanner.Item> weigh =
-        r ->
-            new MovePlanner.Item(
-                r.id(), r.group(), presence + perRate * survey.rate(r), isMovable(r));
-    List<MovePlanner.Carrier> carriers = new ArrayList<>();
-    for (Lease lease : leases) {
-      LoadSurvey.Summary load = survey.of(lease);
-      carriers.add(
-          new MovePlanner.Carrier(
-              lease.id(),
-              state.cellOf(lease.node().name()),
-              cures.admits(lease.id()),
-              presence * load.regions() + perRate * load.rate(),
-              () -> state.regions().ownedBy(lease.id()).stream().map(weigh).toList()));
-    }
-    int most = cures.free();
+    // Work can also be too much for a node's workers and disks, which its loop does not show.
+    double tooMuch = Math.max(HOT_RATE, 2 * totalRate / leases.size());
+    ToDoubleFunction<Lease> load =
+        lease ->
+            Math.max(
+                liveness.load(lease.node().name()),
+                Liveness.SATURATED * survey.of(lease).rate() / tooMuch);
     TenantSpread spread = new TenantSpread(state.regions());
-    List<Long> tenants = state.catalog().databases().stream().map(Database::id).toList();
-    for (MovePlanner.Move move :
-        MovePlanner.plan(carriers, most, spread, tenants, cellsBeingLevelled)) {
+    List<Carrier> byWork = leases.stream().map(l -> byWork(l, load.applyAsDouble(l))).toList();
+    List<Move> moves = MovePlanner.plan(byWork, cures.free(), spread, List.of(), new HashSet<>());
+    if (moves.isEmpty()) {
+      List<Carrier> byCount = leases.stream().map(l -> byCount(l, load.applyAsDouble(l))).toList();
+      List<Long> tenants = state.catalog().databases().stream().map(Database::id).toList();
+      moves = MovePlanner.plan(byCount, cures.free(), spread, tenants, cellsBeingLevelled);
+    }
+    for (Move move : moves) {
       String target = state.leases().get(move.target()).node().name();
       begin(move.regionId(), move.target(), MoveRegion.of(move.regionId(), target));
     }
+  }
+
+  /** Delay grows faster than work, so a region counts for twice its share of the load. */
+  private Carrier byWork(Lease lease, double load) {
+    double rate = survey.of(lease).rate();
+    boolean gives = load > Liveness.SATURATED && rate > 0;
+    return carrier(
+        lease,
+        cures.admits(lease.id()),
+        load,
+        region -> gives ? 2 * load * survey.rate(region) / rate : 0);
+  }
+
+  private Carrier byCount(Lease lease, double load) {
+    int regions = state.regions().countOwnedBy(lease.id());
+    return carrier(lease, cures.admits(lease.id()) && load < ROOMY, regions, _ -> 1);
+  }
+
+  private Carrier carrier(
+      Lease lease, boolean mayReceive, double weight, ToDoubleFunction<Region> weigh) {
+    return new Carrier(
+        lease.id(),
+        state.cellOf(lease.node().name()),
+        mayReceive,
+        weight,
+        () ->
+            state.regions().ownedBy(lease.id()).stream()
+                .map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))
+                .filter(item -> item.weight() > 0)
+                .toList());
   }
 
   private boolean isMovable(Region region) {

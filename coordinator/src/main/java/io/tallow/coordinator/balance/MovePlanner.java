@@ -29,7 +29,7 @@ final class MovePlanner {
   private static final int MOVES_PER_NODE = 16;
   private static final int RECEIVERS_TRIED = 8;
 
-  /** A region, weighed so that the average one weighs 1. */
+  /** A region, and what it adds to the weight of its node. */
   record Item(long regionId, Region.Group group, double weight, boolean movable) {
     long tenant() {
       return group.databaseId();

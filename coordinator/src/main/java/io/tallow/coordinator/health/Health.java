@@ -91,7 +91,8 @@ final class Health {
     node.dueAt = dueAt;
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
-    host.coldAt = uptime;
+    host.startedAt = uptime;
+    node.load = 0;
   }
 
   /** The host may have failed with the last leader, which was last heard this long ago. */

@@ -19,8 +19,8 @@ final class HostWatch {
   /** From when all its nodes count as silent. */
   long silentFrom = Health.NEVER;
 
-  /** When one of its nodes last started, with code that has yet to be compiled. */
-  long coldAt;
+  /** When one of its nodes last started. */
+  long startedAt;
 
   /** Whether its cores are full, or much harder to get than other hosts'. */
   boolean isCrowded;

@@ -29,6 +29,9 @@ public final class Liveness {
   /** Signalled when a node may have become usable. */
   public static final Object CAPACITY = "capacity";
 
+  /** The {@link #load} from which requests queue on a node. */
+  public static final int SATURATED = 80;
+
   private static final Finding UNKNOWN = new Finding(Verdict.SUSPECT, "it has not been heard yet");
 
   /** After a blackout, nodes are waited for until none has returned for so long. */
@@ -103,6 +106,12 @@ public final class Liveness {
   public boolean isBehind(String node) {
     NodeWatch watch = health.find(node);
     return health.strained || (watch != null && health.isBehind(watch));
+  }
+
+  /** In percent, how much of the last few seconds the node's loop ran or waited for a core. */
+  public double load(String node) {
+    NodeWatch watch = health.find(node);
+    return watch == null ? 0 : watch.load;
   }
 
   /** Whether a lease could take on more work than it must. */

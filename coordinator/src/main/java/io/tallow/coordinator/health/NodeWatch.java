@@ -31,6 +31,9 @@ final class NodeWatch {
   /** When a witness began a try that got no answer. */
   long missedAt = NEVER;
 
+  /** In percent, how much of the last few seconds its loop had work to do. */
+  double load;
+
   /** When its loop last had more work than time. */
   long behindAt = NEVER;
 

@@ -2,6 +2,7 @@ package io.tallow.coordinator.health;
 
 import static io.tallow.coordinator.health.Health.NEVER;
 import static io.tallow.coordinator.health.Health.SECOND;
+import static io.tallow.coordinator.health.Liveness.SATURATED;
 
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -20,11 +21,14 @@ final class Review {
   static final long LONGEST_WAIT = 30 * SECOND;
 
   private static final int TIMES_THE_USUAL = 4;
+  private static final int REVIEWS_AVERAGED = 60;
 
   /** In percent of the time: a loop's wait for a core that shows a host to be short of them. */
   private static final int WAITING = 20;
 
-  private static final int SATURATED = 80;
+  /** A loop that lags by this much on average may be the cause of some late answers. */
+  private static final int LAG_MILLIS = 10;
+
   private static final int FULL = 95;
 
   private final Health health;
@@ -82,13 +86,14 @@ final class Review {
 
   private void noteLoad(NodeWatch node) {
     Probe.Cores cores = node.cores();
-    if (cores.running() + cores.waiting() > SATURATED
+    node.load += (cores.occupied() - node.load) / REVIEWS_AVERAGED;
+    if (cores.occupied() > SATURATED
         || cores.waiting() > Math.max(WAITING, 2 * cores.running())
         || (node.reply != null && node.reply.busy())) {
       node.behindAt = now;
       node.busyAt = now;
     }
-    if (cores.waiting() > WAITING) {
+    if (cores.waiting() > WAITING && cores.lagMillis() >= LAG_MILLIS) {
       health.hostOf(node).nodes.forEach(neighbour -> neighbour.busyAt = now);
     }
   }
@@ -113,7 +118,7 @@ final class Review {
         : served;
   }
 
-  /** Its nodes wait for cores that they do not use themselves, and other hosts' nodes do not. */
+  /** Requests are late for want of cores that its nodes do not use, and other hosts' are not. */
   private Finding judgeCores(HostWatch host) {
     boolean waitsMore =
         waitForEachRun(host) >= 100 && unexplainedWait(host) >= TIMES_THE_USUAL * usualWait;
@@ -121,8 +126,8 @@ final class Review {
     host.isCrowded = waitsMore || used > FULL;
     if (!waitsMore
         || used > SATURATED
-        || isCold(host)
-        || host.nodes.stream().noneMatch(node -> node.cores().waiting() > WAITING)) {
+        || isStarting(host)
+        || host.nodes.stream().map(NodeWatch::cores).noneMatch(Review::keepsRequestsWaiting)) {
       host.fedAt = health.uptime;
     }
     return health.uptime - host.fedAt > 3 * SECOND
@@ -174,8 +179,15 @@ final class Review {
     return hasWork && node.reply != null && !node.isDead() ? 4 * health.patience : health.patience;
   }
 
-  private boolean isCold(HostWatch host) {
-    return health.uptime - host.coldAt < LONGEST_WAIT;
+  /** A process that is starting uses cores, and cannot yet say so. */
+  private boolean isStarting(HostWatch host) {
+    return health.uptime - host.startedAt < LONGEST_WAIT
+        && host.nodes.stream().anyMatch(node -> node.gone);
+  }
+
+  private static boolean keepsRequestsWaiting(Probe.Cores cores) {
+    return cores.waiting() > WAITING
+        && (cores.occupied() > SATURATED || cores.lagMillis() >= TIMES_THE_USUAL * LAG_MILLIS);
   }
 
   private boolean hasSlowDisk(NodeWatch node) {

@@ -103,7 +103,7 @@ final class HeirNamer {
       HeirChooser.Circle circle = chooser.circleOf(state.leases().get(owner), this::stays);
       for (Region region : due) {
         Long heir = circle.choose(region.group());
-        if (heir != null && heir != region.heir() && cures.admits(heir)) {
+        if (heir != null && heir != region.heir()) {
           reviewing |=
               stays(region.heir())
                   && !chooser.fits(state.leases().get(owner), state.leases().get(region.heir()));

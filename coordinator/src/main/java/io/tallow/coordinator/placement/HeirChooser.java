@@ -47,7 +47,7 @@ public final class HeirChooser {
   private final Map<Integer, List<Lease>> candidatesByCell;
   private final Map<Long, Distance> bestByOwner = new HashMap<>();
   private final List<Lease> candidates;
-  private final Map<Long, Lease> candidatesById = new HashMap<>();
+  private final Predicate<Lease> able;
   private final Map<String, List<Lease>> leasesByHost;
   private final RandomGenerator random;
   private final Map<String, Map<Long, Integer>> sharesByHost = new HashMap<>();
@@ -59,8 +59,8 @@ public final class HeirChooser {
     regions = state.regions();
     spread = new TenantSpread(regions);
     this.random = random;
+    this.able = able;
     candidates = state.leases().all().stream().filter(able).toList();
-    candidates.forEach(lease -> candidatesById.put(lease.id(), lease));
     candidatesByCell = candidates.stream().collect(Collectors.groupingBy(this::cellOf));
     leasesByHost =
         state.leases().all().stream()
@@ -139,8 +139,8 @@ public final class HeirChooser {
     }
 
     private boolean suits(long lease) {
-      Lease candidate = candidatesById.get(lease);
-      return candidate != null && fits(owner, candidate);
+      Lease candidate = state.leases().get(lease);
+      return able.test(candidate) && fits(owner, candidate);
     }
 
     private int burden(long lease) {

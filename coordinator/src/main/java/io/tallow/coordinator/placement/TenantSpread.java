@@ -12,7 +12,8 @@ import java.util.TreeSet;
  * takes more only when those that it has are full.
  */
 public final class TenantSpread {
-  public static final int USUAL_MOST_NODES = 64;
+  /** The bound is 64. While a node's regions move, a tenant is on both the old and the new. */
+  public static final int USUAL_MOST_NODES = 60;
 
   private final Regions regions;
   private final Map<Long, Set<Long>> leasesByDatabase = new HashMap<>();

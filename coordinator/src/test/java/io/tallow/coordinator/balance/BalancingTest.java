@@ -67,7 +67,7 @@ class BalancingTest {
 
   @Test
   void aTenantAtItsLimitTakesAnotherNodeOnlyIfItFillsOne() {
-    putTenantOn(64);
+    putTenantOn(TenantSpread.USUAL_MOST_NODES);
     Carrier empty = carrier(NEW, true, List.of());
     Item resting = new Item(2, new Region.Group(2, 2), 1, false);
 
@@ -82,7 +82,7 @@ class BalancingTest {
 
   @Test
   void aTenantOnTooManyNodesLeavesItsSmallestShare() {
-    putTenantOn(65);
+    putTenantOn(TenantSpread.USUAL_MOST_NODES + 1);
 
     assertThat(
             plan(

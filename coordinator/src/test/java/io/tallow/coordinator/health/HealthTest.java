@@ -225,29 +225,55 @@ class HealthTest {
   }
 
   @Test
-  void aHostThatWaitsForCoresThatItDoesNotUseIsStarvedOnceItIsWarm() {
-    names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30)));
-    cores.put("s2", new Probe.Cores(15, 70, 25));
-    cores.put("d2", new Probe.Cores(15, 30, 25));
+  void aHostThatWaitsForCoresThatItDoesNotUseIsStarved() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30, 3)));
+    cores.put("s2", new Probe.Cores(15, 70, 25, 150));
+    cores.put("d2", new Probe.Cores(15, 30, 25, 3));
 
-    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(30_000, 33_000);
+    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(3000, 3100);
     assertThat(names).filteredOn(name -> verdict(name) != Verdict.HEALTHY).hasSize(2);
   }
 
   @Test
-  void aHostIsStarvedAlsoAmongHostsThatWaitForTheirOwnWork() {
-    names.forEach(name -> cores.put(name, new Probe.Cores(20, 26, 38)));
-    cores.put("s2", new Probe.Cores(15, 70, 25));
-    cores.put("d2", new Probe.Cores(15, 50, 25));
+  void aHostThatWaitsForCoresAndStillServesPromptlyIsLeftAlone() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(10, 3, 10, 0)));
+    cores.put("s2", new Probe.Cores(20, 35, 15, 8));
+    cores.put("d2", new Probe.Cores(8, 12, 6, 8));
+    run(60_000);
 
-    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(30_000, 33_000);
+    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+  }
+
+  @Test
+  void aProcessThatIsStillStartingExplainsWhereItsHostsCoresGo() {
+    cores.put("s2", new Probe.Cores(15, 70, 25, 150));
+    silent.add("d2");
+    health.gone("d2");
+
+    assertThat(millisUntil("s2", Verdict.STARVED)).isBetween(30_000, 33_000);
+  }
+
+  @Test
+  void shortWaitsForACoreDoNotExplainLateAnswers() {
+    cores.put("s2", new Probe.Cores(20, 25, 30, 3));
+    findSlow("s2", "d2");
+
+    assertThat(verdict("s2")).isEqualTo(Verdict.SLOW);
+  }
+
+  @Test
+  void aHostIsStarvedAlsoAmongHostsThatWaitForTheirOwnWork() {
+    names.forEach(name -> cores.put(name, new Probe.Cores(20, 26, 38, 3)));
+    cores.put("s2", new Probe.Cores(15, 70, 25, 150));
+    cores.put("d2", new Probe.Cores(15, 50, 25, 20));
+
+    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(3000, 3100);
   }
 
   @Test
   void aLeaderThatSeldomGetsACoreStillSeesThatItsHostIsStarved() {
-    names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30)));
-    run(31_000);
-    cores.put("s1", new Probe.Cores(5, 90, 10));
+    names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30, 3)));
+    cores.put("s1", new Probe.Cores(5, 90, 10, 500));
     for (int second = 0; second < 4; second++) {
       health.advance(Health.SECOND);
       run(STEP_MILLIS);
@@ -258,8 +284,8 @@ class HealthTest {
 
   @Test
   void aHostThatWaitsForItsOwnWorkIsNeitherStarvedNorSlowNorCutOff() {
-    cores.put("s2", new Probe.Cores(15, 50, 75));
-    cores.put("d2", new Probe.Cores(5, 10, 20));
+    cores.put("s2", new Probe.Cores(15, 50, 75, 20));
+    cores.put("d2", new Probe.Cores(5, 10, 20, 3));
     findSlow("s2", "d2");
     complain("s3", true, "d2");
     complain("s4", true, "d2");
@@ -270,7 +296,7 @@ class HealthTest {
 
   @Test
   void whenAllWaitForCoresNobodyIsStarved() {
-    names.forEach(name -> cores.put(name, new Probe.Cores(10, 40, 10)));
+    names.forEach(name -> cores.put(name, new Probe.Cores(10, 40, 10, 60)));
     run(60_000);
 
     assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);

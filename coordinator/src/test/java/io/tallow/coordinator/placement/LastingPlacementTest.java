@@ -52,6 +52,45 @@ class LastingPlacementTest {
   }
 
   @Test
+  void unevenWorkThatHarmsNobodyMovesNothing() {
+    start(200, 75);
+    long moves = moves();
+    fleet.run(90);
+
+    assertThat(moves() - moves).isLessThanOrEqualTo(state().regions().all().size() / 100);
+  }
+
+  @Test
+  void aSaturatedNodeGivesUpWorkAndIsNotRefilled() {
+    start(20, 75);
+    fleet.run(30);
+    long lease = state().node("STORAGE-3").lease();
+    int before = state().regions().countOwnedBy(lease);
+
+    fleet.setRegionsThatSaturate(3, before * 3 / 4);
+    fleet.run(60);
+    long moves = moves();
+    fleet.run(400);
+
+    assertThat(state().regions().countOwnedBy(lease)).isBetween(before / 3, before * 3 / 5);
+    assertThat(moves()).isEqualTo(moves);
+  }
+
+  @Test
+  void aTenantKeepsItsBoundWhileItsRegionsGoBack() {
+    start(200, 75);
+    for (int victim : fleet.world.random().ints(6, 0, 200).toArray()) {
+      fleet.silence(victim);
+      fleet.run(2);
+      fleet.restart(victim);
+      for (int twentieth = 0; twentieth < 60; twentieth++) {
+        fleet.world.runFor(Duration.ofMillis(50));
+        assertThat(nodesOfTenants().max().orElseThrow()).isLessThanOrEqualTo(64);
+      }
+    }
+  }
+
+  @Test
   void aThousandHostsKeepTheirBounds() {
     start(1000, 25);
     failAndDrain(1000, AGE);

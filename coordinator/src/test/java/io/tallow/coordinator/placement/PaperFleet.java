@@ -66,6 +66,7 @@ final class PaperFleet implements Network {
     long lease;
     long surveyedAt;
     boolean silent;
+    int regionsThatSaturate = Integer.MAX_VALUE;
     @Nullable String rack;
     List<DiskDuties.LogDuty> logs = List.of();
 
@@ -154,6 +155,10 @@ final class PaperFleet implements Network {
     hosts.get(host).silent = true;
   }
 
+  void setRegionsThatSaturate(int host, int regions) {
+    hosts.get(host).regionsThatSaturate = regions;
+  }
+
   void restart(int number) {
     Host host = hosts.get(number);
     host.silent = false;
@@ -216,7 +221,7 @@ final class PaperFleet implements Network {
       case Probe _ ->
           to.host().equals("DISK")
               ? new Probe.Reply(host.bootId, 0, true, List.of(), SOUND)
-              : new Probe.Reply(host.bootId, host.lease, true, List.of());
+              : new Probe.Reply(host.bootId, host.lease, true, List.of()).at(0, cores(host));
       case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
               new byte[0], hostAt(relay.to()).silent ? CallFailure.Kind.TIMED_OUT : null);
@@ -227,6 +232,12 @@ final class PaperFleet implements Network {
       case RegionRequest.ReportLoad _ -> load(host);
       default -> Done.DONE;
     };
+  }
+
+  private Probe.Cores cores(Host host) {
+    int regions = state().regions().countOwnedBy(host.lease);
+    int running = Math.min(100, 100 * regions / host.regionsThatSaturate);
+    return new Probe.Cores(running, 0, running / 4, 0);
   }
 
   private static StorageRequest.RegionStatus obey(RegionSpec spec) {

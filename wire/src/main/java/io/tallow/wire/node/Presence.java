@@ -6,6 +6,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class Presence {
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
   private CoreTimes coreTimes = CoreTimes.UNKNOWN;
   private long coresReadAt;
+  private LongSummaryStatistics lags = new LongSummaryStatistics();
 
   public Presence(Loop loop, CoordinatorClient coordinator, Supplier<Probe.Reply> state) {
     this.loop = loop;
@@ -71,11 +73,13 @@ public final class Presence {
     if (rackToReport != null && probe.version() >= NodeIdentity.RACKS_SINCE) {
       reportRack(rackToReport);
     }
-    return loop.sleep(Duration.ofMillis(probe.holdMillis()))
-        .thenApply(_ -> state.get().at(loop.wallNanos(), cores()));
+    Duration hold = Duration.ofMillis(probe.holdMillis());
+    long dueAt = loop.nanoTime() + hold.toNanos();
+    return loop.sleep(hold).thenApply(_ -> state.get().at(loop.wallNanos(), cores(dueAt)));
   }
 
-  private Probe.Cores cores() {
+  private Probe.Cores cores(long dueAt) {
+    lags.accept(loop.nanoTime() - dueAt);
     long elapsed = loop.nanoTime() - coresReadAt;
     if (elapsed >= CHECK_PERIOD.toNanos()) {
       CoreTimes total = loop.coreTimes();
@@ -86,7 +90,9 @@ public final class Presence {
           new Probe.Cores(
               percent(spent.ranNanos(), elapsed),
               percent(spent.waitedNanos(), elapsed),
-              percent(spent.usedNanos(), elapsed));
+              percent(spent.usedNanos(), elapsed),
+              (int) (lags.getAverage() / 1e6));
+      lags = new LongSummaryStatistics();
     }
     return cores;
   }

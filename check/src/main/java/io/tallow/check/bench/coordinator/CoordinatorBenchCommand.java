@@ -112,6 +112,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       traffic.start(changesAMinute);
       measureSteadyState(coordinators, fleet, traffic);
       measureFailures(fleet);
+      measureLeadersStall(coordinators, fleet);
       measureTakeover(coordinators, fleet, traffic);
       traffic.finish();
       verify(coordinators, fleet, traffic);
@@ -159,6 +160,18 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     figures.add(
         "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",
         secondsToReassign(fleet, hosts / 2, hosts / 10));
+  }
+
+  private void measureLeadersStall(Coordinators coordinators, StandInFleet fleet)
+      throws IOException {
+    say("stalling the leader's host");
+    Pause.sleep(Duration.ofSeconds(2));
+    int host = coordinators.leadersHost();
+    coordinators.signal(host, "STOP");
+    fleet.cutPowerOfDisk(host);
+    fleet.cutPowerOfGateway(host);
+    figures.add("the leader's host silent until reassigned, s", secondsToReassign(fleet, host, 1));
+    coordinators.signal(host, "CONT");
   }
 
   /** Until every region that they had is open elsewhere, and every gateway knows where. */

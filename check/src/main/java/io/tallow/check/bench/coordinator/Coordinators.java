@@ -28,6 +28,9 @@ final class Coordinators implements AutoCloseable {
   /** Each coordinator has a second port for Raft. */
   static final int PORTS = 6;
 
+  /** They share hosts with stand-ins, but not with the gateway whose routes are watched. */
+  private static final int FIRST_HOST = 1;
+
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
   private final List<Address> addresses;
@@ -60,6 +63,7 @@ final class Coordinators implements AutoCloseable {
               "--role=coordinator",
               "--dir=" + own,
               "--port=" + address.port(),
+              "--host=" + Loopback.labelOf(FIRST_HOST + processes.size()),
               "--coordinators=" + all);
       var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
       process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
@@ -90,9 +94,19 @@ final class Coordinators implements AutoCloseable {
   }
 
   Process leader() {
+    return processes.get(leadersHost() - FIRST_HOST);
+  }
+
+  /** Signals the coordinator on a host. */
+  void signal(int host, String signal) throws IOException {
+    long pid = processes.get(host - FIRST_HOST).pid();
+    Programs.run(List.of("sh", "-c", "kill -" + signal + " " + pid));
+  }
+
+  int leadersHost() {
     Address leader =
         nodes().stream().filter(Reports.Node::isLeader).findAny().orElseThrow().address();
-    return processes.get(addresses.indexOf(leader));
+    return FIRST_HOST + addresses.indexOf(leader);
   }
 
   @Override

@@ -46,7 +46,11 @@ record Loopback(
 
   NodeIdentity identity(Role role, int host, int slot) {
     return new NodeIdentity(
-        nameOf(role, host, slot), role, "host-" + host, addressOf(host, slot), 1);
+        nameOf(role, host, slot), role, labelOf(host), addressOf(host, slot), 1);
+  }
+
+  static String labelOf(int host) {
+    return "host-" + host;
   }
 
   CoordinatorClient clientOf(int host, NettyLoop loop) {

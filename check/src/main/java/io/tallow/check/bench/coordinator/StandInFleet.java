@@ -149,6 +149,13 @@ final class StandInFleet implements AutoCloseable {
     cutPower(host, Loopback.DISK_SLOT);
   }
 
+  void cutPowerOfGateway(int host) throws IOException {
+    if (host < gateways.size()) {
+      gateways.get(host).losePower();
+      cutPower(host, Loopback.GATEWAY_SLOT);
+    }
+  }
+
   /** Gives the regions that the host's storage nodes had. */
   List<Long> cutPowerOfStorage(int host) throws IOException {
     List<Long> lost = new ArrayList<>();
@@ -178,7 +185,9 @@ final class StandInFleet implements AutoCloseable {
 
   /** Whether every gateway has seen this index. */
   boolean gatewaysHaveReached(long index) {
-    return gateways.stream().allMatch(gateway -> gateway.index() >= index);
+    return gateways.stream()
+        .filter(StandIn::isPowered)
+        .allMatch(gateway -> gateway.index() >= index);
   }
 
   @Override

@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All of a cluster's gateways, used as a client would: it retries, and avoids silent ones. */
@@ -153,15 +152,17 @@ public final class Gateways implements AutoCloseable {
   }
 
   private Gateway choose(int lane) {
-    return IntStream.range(0, gateways.size())
-        .mapToObj(step -> gateways.get(Math.floorMod(lane + step, gateways.size())))
-        .filter(Gateway::isUsable)
-        .findFirst()
-        .orElse(gateways.get(Math.floorMod(lane, gateways.size())));
+    Gateway preferred = gateways.get(Math.floorMod(lane, gateways.size()));
+    List<Gateway> others =
+        preferred.isUsable() ? List.of() : gateways.stream().filter(Gateway::isUsable).toList();
+    // The next in the list would get the whole share of a host's gateways on top of its own.
+    return others.isEmpty()
+        ? preferred
+        : others.get(Math.floorMod(lane / gateways.size(), others.size()));
   }
 
   private int randomLane() {
-    return ThreadLocalRandom.current().nextInt(gateways.size());
+    return ThreadLocalRandom.current().nextInt(1 << 30);
   }
 
   /** One that has failed, or may be stopping, is avoided until it passes its health check. */

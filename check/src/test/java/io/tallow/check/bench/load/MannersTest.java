@@ -12,7 +12,10 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class MannersTest {
@@ -50,6 +53,38 @@ class MannersTest {
       assertThatThrownBy(() -> gateways.send(large, new Manners(SECOND / 5, 0, 0)))
           .isInstanceOf(GaveUpException.class)
           .hasMessageContaining("timed out");
+    }
+  }
+
+  @Test
+  void theShareOfAGatewayThatIsGoneIsSpreadOverTheOthers() throws IOException {
+    List<HttpServer> servers = new ArrayList<>();
+    Map<Integer, Integer> served = new ConcurrentHashMap<>();
+    for (int i = 0; i < 4; i++) {
+      var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server.createContext(
+          "/",
+          exchange -> {
+            served.merge(server.getAddress().getPort(), 1, Integer::sum);
+            exchange.sendResponseHeaders(204, -1);
+            exchange.close();
+          });
+      server.start();
+      servers.add(server);
+    }
+    try (var gateways =
+        new Gateways(
+            servers.stream()
+                .map(server -> endpoint(server.getAddress().getPort(), Duration.ofMinutes(1)))
+                .toList())) {
+      servers.getFirst().stop(0);
+      for (int lane = 0; lane < 120; lane++) {
+        gateways.send(lane, QUERY, Manners.PROBE);
+      }
+
+      assertThat(served.values()).hasSize(3).allMatch(count -> Math.abs(count - 40) <= 1);
+    } finally {
+      servers.forEach(server -> server.stop(0));
     }
   }
 

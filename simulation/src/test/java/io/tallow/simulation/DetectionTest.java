@@ -10,6 +10,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,30 @@ final class DetectionTest {
       paused.forEach(Machine::resume);
       stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(300, 4000)));
     }
+
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void aSilentLeadersHostIsJudgedDuringTheElection() {
+    List<Machine> host = besideTheLeader();
+    int live = liveLeases();
+    List<Machine> followers = new ArrayList<>(stage.cluster.machines(Role.COORDINATOR));
+    followers.removeAll(host);
+
+    host.forEach(Machine::pause);
+    stage.world.runFor(Duration.ofMillis(600));
+    stage.until("a follower leads", () -> followers.contains(stage.leader()));
+    stage.world.runFor(Duration.ofMillis(50));
+
+    assertThat(liveLeases()).isLessThan(live);
+  }
+
+  @Test
+  void aLeaderThatStallsAloneTakesNoNeighbourWithIt() {
+    besideTheLeader();
+    stage.leader().pause();
+    stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stage.results("failover")).isEmpty();
   }
@@ -244,6 +269,15 @@ final class DetectionTest {
     assertThat(stage.ownerName(stage.now(region))).isNotEqualTo(stage.bystander);
     assertThat(stage.now(region).tenure().isConfirmed()).isTrue();
     assertThat(stage.results("failover")).isEmpty();
+  }
+
+  /** The machines of the leader's host, with a storage node among them. */
+  private List<Machine> besideTheLeader() {
+    String host =
+        stage.state().findNode(stage.consensus.leaderName().orElseThrow()).identity().host();
+    stage.cluster.addNode("storage-5", Role.STORAGE, host);
+    stage.world.runFor(Duration.ofSeconds(2));
+    return stage.cluster.onHost(host);
   }
 
   private int liveLeases() {

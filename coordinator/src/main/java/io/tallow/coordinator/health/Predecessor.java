@@ -1,11 +1,12 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.wire.Address;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The last that a coordinator heard of the previous leader. If that leader's host has failed, its
+ * What a follower knows of the previous leader's host. If that has failed with the leader, its
  * other nodes have been silent for as long, and need not be given a whole new period.
  *
- * @param heardAt by this coordinator's monotonic clock
+ * @param silentFrom by this coordinator's monotonic clock
+ * @param missed completes when a witness has tried all of the host's nodes in vain
  */
-public record Predecessor(Address address, long heardAt) {}
+public record Predecessor(String host, long silentFrom, CompletableFuture<?> missed) {}

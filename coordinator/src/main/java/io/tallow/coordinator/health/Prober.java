@@ -4,7 +4,6 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
-import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -79,14 +78,14 @@ public final class Prober {
 
   /** Every node gets a full period, except those that may have failed with the last leader. */
   public void start(@Nullable Predecessor predecessor) {
-    String formerHost = predecessor == null ? null : otherHostOf(predecessor.address());
     long now = health.now;
     Deque<Runnable> firstProbes = new ArrayDeque<>();
     for (Node node : committed.nodes()) {
       Line line = new Line(node.name());
       lines.put(node.name(), line);
-      if (node.identity().host().equals(formerHost)) {
+      if (predecessor != null && node.identity().host().equals(predecessor.host())) {
         health.expect(node.identity(), now);
+        predecessor.missed().thenRun(() -> health.missed(node.name(), now));
         firstProbes.addFirst(() -> probe(line, 0));
       } else {
         // Silence means nothing until the node has been asked.
@@ -99,8 +98,8 @@ public final class Prober {
         });
       }
     }
-    if (predecessor != null && formerHost != null) {
-      health.silentFor(formerHost, term.nanoTime() - predecessor.heardAt());
+    if (predecessor != null) {
+      health.silentFor(predecessor.host(), term.nanoTime() - predecessor.silentFrom());
     }
     connectGradually(firstProbes);
     term.every(ADVICE_PERIOD, advisor::refresh);
@@ -114,17 +113,6 @@ public final class Prober {
     if (!firstProbes.isEmpty()) {
       term.schedule(CONNECTION_PAUSE, () -> connectGradually(firstProbes));
     }
-  }
-
-  /** A coordinator's host, unless that is this one's, which has evidently not failed. */
-  private @Nullable String otherHostOf(Address coordinator) {
-    return committed.nodes(Role.COORDINATOR).stream()
-        .map(Node::identity)
-        .filter(peer -> peer.address().equals(coordinator))
-        .map(NodeIdentity::host)
-        .filter(host -> !host.equals(config.self().host()))
-        .findFirst()
-        .orElse(null);
   }
 
   /** Starts afresh with a node whose new life or lease has just been committed. */
@@ -194,6 +182,10 @@ public final class Prober {
 
   private int holdFor(Node node) {
     NodeWatch watch = health.find(node.name());
+    if (node.role() == Role.COORDINATOR && !node.name().equals(config.self().name())) {
+      // A follower times the leader's silence by these.
+      return (SHORTEST_HOLD_MILLIS + LONGEST_HOLD_MILLIS) / 2;
+    }
     if (node.role() != Role.STORAGE || watch == null) {
       return LONGEST_HOLD_MILLIS;
     }

@@ -44,7 +44,8 @@ public final class Watchdog {
     term.every(Health.REVIEW_PERIOD, this::check);
   }
 
-  private void check() {
+  /** Judges now, without waiting for the next review. */
+  public void check() {
     liveness.review();
     witnesses.askAboutTheSilent();
     health.nodes().forEach(this::log);

@@ -80,11 +80,15 @@ final class Witnesses {
     return !witness.host().equals(silent.host()) && !witness.host().equals(self.host());
   }
 
-  private void ask(NodeIdentity witness, NodeIdentity silent, long now) {
+  static PeerRequest.Relay inquiry(NodeIdentity silent, Health health) {
     long waitMillis = Duration.ofNanos(2 * health.inquiry).toMillis();
+    return new PeerRequest.Relay(silent.address(), new PeerRequest.Ping(), waitMillis);
+  }
+
+  private void ask(NodeIdentity witness, NodeIdentity silent, long now) {
     term.call(
         witness.address(),
-        new PeerRequest.Relay(silent.address(), new PeerRequest.Ping(), waitMillis),
+        inquiry(silent, health),
         Duration.ofNanos(health.patience),
         (relayed, _) -> {
           if (relayed != null && relayed.failure() == null) {

@@ -56,6 +56,10 @@ final class Membership implements Prober.Listener {
   void start(@Nullable Predecessor predecessor) {
     prober.start(predecessor);
     watchdog.start();
+    if (predecessor != null) {
+      // Before the requests that have waited for a leader, which may take many reviews' time.
+      predecessor.missed().thenRun(() -> workspace.term().soon(watchdog::check));
+    }
   }
 
   CompletableFuture<Done> register(NodeIdentity identity) {

@@ -4,7 +4,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.OpenConnections;
-import io.tallow.coordinator.health.Predecessor;
+import io.tallow.coordinator.health.Vigil;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.CatalogHistory;
 import io.tallow.coordinator.replica.CatalogPages;
@@ -44,6 +44,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Consensus consensus;
   private final Presence presence;
   private final SyncTimer syncTimer;
+  private final Vigil vigil;
   private Committed committed = new Committed();
   private CatalogPages pages;
 
@@ -51,7 +52,6 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private @Nullable Committed spare;
 
   private @Nullable Leader leader;
-  private @Nullable Predecessor predecessor;
   private long term;
   private boolean leaderIsKnown;
 
@@ -62,6 +62,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Loop loop = environment.loop();
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
+    vigil = new Vigil(environment, config, () -> committed.cluster());
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
   }
@@ -144,8 +145,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Leader elected =
         new Leader(environment, config, consensus, term, committed, copy, this::restart);
     leader = elected;
-    elected.start(predecessor);
-    predecessor = null;
+    elected.start(vigil.handOver());
   }
 
   @Override
@@ -212,7 +212,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
       if (leader == null) {
-        predecessor = new Predecessor(probe.leader(), environment.loop().nanoTime());
+        vigil.heard(probe);
       }
       return presence.answer(probe);
     }

@@ -14,12 +14,14 @@ import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,16 @@ import org.slf4j.LoggerFactory;
 final class PeerWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PeerWatch.class);
   private static final Duration PERIOD = Duration.ofMillis(50);
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  /** Between members that are in order, neither of which waits for the other to lead. */
+  private static final Duration CALM_PERIOD = Duration.ofMillis(250);
+
+  /** While two followers agree on a successor. */
+  private static final Duration URGENT_PERIOD = Duration.ofMillis(10);
+
+  /** With a period, it is shorter than Ratis's election time-out, which could split the vote. */
+  private static final Duration PATIENCE = Duration.ofMillis(400);
+
   private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
   private static final long CAUGHT_UP_ENTRIES = 256;
   private static final Comparator<Standing> RANK =
@@ -50,6 +61,9 @@ final class PeerWatch {
   /** The peers that answered the last time that they were asked. Read on any thread. */
   private final Map<String, Standing> present = new ConcurrentHashMap<>();
 
+  private final Map<Peer, Loop.Timer> nextPolls = new HashMap<>();
+  private @Nullable String lastLeader;
+  private long lastLeadersTerm;
   private boolean admitting;
   private long lastSuccessionTerm;
 
@@ -93,11 +107,15 @@ final class PeerWatch {
   Standing ownStanding() {
     // The promise is read first, so that the log that is reported has all that came before it.
     long promise = absences.promise(self.isAdmitted());
-    boolean leaderLost =
-        self.leader()
-            .filter(leader -> !leader.equals(config.name()) && !isPresent(leader))
-            .isPresent();
-    return self.standing(leaderLost, guard.pact(), promise, List.copyOf(present.keySet()));
+    return self.standing(isLeaderLost(), guard.pact(), promise, List.copyOf(present.keySet()));
+  }
+
+  /** Ratis forgets the leader as soon as it asks whether it could win, and even if it could not. */
+  private boolean isLeaderLost() {
+    long term = self.info().getCurrentTerm();
+    lastLeader = self.leader().orElse(term == lastLeadersTerm ? lastLeader : null);
+    lastLeadersTerm = term;
+    return lastLeader != null && !lastLeader.equals(config.name()) && !isPresent(lastLeader);
   }
 
   List<Member> members() {
@@ -146,17 +164,36 @@ final class PeerWatch {
   }
 
   private void poll(Peer peer) {
+    nextPolls.remove(peer);
     ask(peer, PATIENCE)
         .thenCompose(standing ->
             witnesses
                 .uphold(guard.knowsFloor() ? null : standing.pact())
                 .thenAccept(upheld -> answered(peer.name(), standing, upheld)))
         .whenComplete((_, failure) -> {
-          loop.schedule(PERIOD, () -> poll(peer));
-          if (failure != null) {
-            present.remove(peer.name());
+          if (failure != null && present.remove(peer.name()) != null) {
+            List.copyOf(nextPolls.keySet()).forEach(other -> pollAfter(Duration.ZERO, other));
           }
+          pollAfter(periodFor(peer.name()), peer);
         });
+  }
+
+  private void pollAfter(Duration pause, Peer peer) {
+    Loop.Timer replaced = nextPolls.put(peer, loop.schedule(pause, () -> poll(peer)));
+    if (replaced != null) {
+      replaced.cancel();
+    }
+  }
+
+  private Duration periodFor(String peer) {
+    Standing standing = present.get(peer);
+    if (standing == null || !standing.admitted() || !self.isAdmitted()) {
+      return PERIOD;
+    }
+    if (isLeaderLost()) {
+      return URGENT_PERIOD;
+    }
+    return lastLeader == null || lastLeader.equals(peer) ? PERIOD : CALM_PERIOD;
   }
 
   private void answered(String peer, Standing standing, boolean upheld) {

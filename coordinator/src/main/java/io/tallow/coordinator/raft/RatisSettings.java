@@ -53,8 +53,8 @@ final class RatisSettings {
   }
 
   private static void setElections(RaftProperties properties, boolean alone) {
-    Rpc.setTimeoutMin(properties, millis(400));
-    Rpc.setTimeoutMax(properties, millis(700));
+    Rpc.setTimeoutMin(properties, millis(600));
+    Rpc.setTimeoutMax(properties, millis(900));
     Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 1 : 100));
     Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 2 : 300));
     Rpc.setSleepTime(properties, millis(50));

@@ -67,7 +67,7 @@ final class LargeClusterTest {
       stage.cluster.addNode("neighbour-" + i, Role.STORAGE, "host-1");
     }
     stage.world.runFor(Duration.ofSeconds(2));
-    stage.await(stage.change(Stage.createTable("wide", 3000)));
+    stage.await(stage.change(Stage.createTable("wide", 2850)));
     stage.world.runFor(Duration.ofSeconds(3));
 
     ClusterState state = stage.state();

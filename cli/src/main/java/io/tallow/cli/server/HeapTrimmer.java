@@ -16,9 +16,23 @@ final class HeapTrimmer {
 
   private HeapTrimmer() {}
 
-  /** Does nothing unless the JVM's flags make such a collection run beside the node's work. */
+  /** Trims only if the JVM's flags make such a collection run beside the node's work. */
   static void start() {
+    keepRoomForZgc();
     Thread.ofPlatform().daemon().name("heap-trimmer").start(HeapTrimmer::run);
+  }
+
+  /**
+   * ZGC plans to end a collection just as the heap is full, and stops every thread that allocates
+   * if it is late. A flag would refuse to start with an operator's smaller {@code -Xmx}.
+   */
+  private static void keepRoomForZgc() {
+    var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (Boolean.parseBoolean(flags.getVMOption("UseZGC").getValue())) {
+      long soft = Long.parseLong(flags.getVMOption("SoftMaxHeapSize").getValue());
+      long most = Runtime.getRuntime().maxMemory() / 4 * 3;
+      flags.setVMOption("SoftMaxHeapSize", String.valueOf(Math.min(soft, most)));
+    }
   }
 
   private static void run() {

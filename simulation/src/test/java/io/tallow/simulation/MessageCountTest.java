@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Counts;
 import io.tallow.wire.simulated.Machine;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +67,19 @@ final class MessageCountTest {
     Counts counts = beyondRest(() -> serve(atOnce, "/sql", MessageCountTest::query));
 
     check("queries, " + atOnce + " at once", counts, REQUESTS, calls, timers, handOvers);
+  }
+
+  @Test
+  void requestsThatNoClientWaitsForShareAnEntry() {
+    long entries = stage.cluster.committed().sequence();
+    var trim = new CoordinatorRequest.TrimLog(stage.region().lease(), 0);
+    for (int i = 0; i < 20; i++) {
+      stage.ask(trim);
+      stage.world.runFor(Duration.ofMillis(20));
+    }
+    stage.await(stage.ask(trim));
+
+    assertThat(stage.cluster.committed().sequence() - entries).isBetween(1L, 8L);
   }
 
   private static void check(

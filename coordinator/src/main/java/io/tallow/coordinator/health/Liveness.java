@@ -257,11 +257,14 @@ public final class Liveness {
     }
   }
 
-  /** Brings every verdict up to date. */
-  void review() {
+  void advanceClock() {
     long time = loop.nanoTime();
     health.advance(time - reviewedAt);
     reviewedAt = time;
+  }
+
+  /** Brings every verdict up to date. */
+  void review() {
     new Review(health, config.self()).run(this::isDraining);
     followBlackout();
     Map<Role, List<Verdict>> verdicts = new EnumMap<>(Role.class);

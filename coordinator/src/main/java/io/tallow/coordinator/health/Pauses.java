@@ -13,7 +13,7 @@ final class Pauses {
   }
 
   void note(long pause, long now) {
-    if (pause > longest(now)) {
+    if (pause > 0 && pause > longest(now)) {
       longest = pause;
       at = now;
     }

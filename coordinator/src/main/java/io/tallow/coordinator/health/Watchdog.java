@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 /** Reviews the evidence many times a second, and revokes the leases of the dead if that helps. */
 public final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+  private static final int NODES_A_TICK = 300;
+  private static final int MOST_TICKS_SKIPPED = 3;
 
   private final Term term;
   private final ClusterState state;
@@ -24,6 +26,8 @@ public final class Watchdog {
   private final Witnesses witnesses;
   private final BiConsumer<Long, String> revoke;
   private final Map<NodeWatch, Verdict> logged = new HashMap<>();
+  private int ticksSinceReview;
+  private boolean anyDoomed;
 
   public Watchdog(
       Term term,
@@ -41,16 +45,37 @@ public final class Watchdog {
   }
 
   public void start() {
-    term.every(Health.REVIEW_PERIOD, this::check);
+    term.every(Health.REVIEW_PERIOD, this::tick);
   }
 
   /** Judges now, without waiting for the next review. */
   public void check() {
+    liveness.advanceClock();
+    review();
+  }
+
+  /** While every node is on time, a large cluster is reviewed only as often as its nodes answer. */
+  private void tick() {
+    liveness.advanceClock();
+    if (++ticksSinceReview > Math.min(MOST_TICKS_SKIPPED, health.nodes().size() / NODES_A_TICK)
+        || anyDoomed
+        || health.nodes().stream().anyMatch(this::isFallingSilent)) {
+      review();
+    }
+  }
+
+  private boolean isFallingSilent(NodeWatch node) {
+    return health.now - node.dueAt > health.inquiry / 2 && !node.isDead();
+  }
+
+  private void review() {
+    ticksSinceReview = 0;
     liveness.review();
     witnesses.askAboutTheSilent();
     health.nodes().forEach(this::log);
     List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
-    if (!doomed.isEmpty()) {
+    anyDoomed = !doomed.isEmpty();
+    if (anyDoomed) {
       boolean hasSuccessors = !isSplit() && state.leases().all().stream().anyMatch(this::hasRoom);
       doomed.forEach(lease -> revokeOrSpare(lease, hasSuccessors));
     }

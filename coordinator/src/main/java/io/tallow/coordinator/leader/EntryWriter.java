@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers changes into entries. One entry is in flight at a time, and the next takes everything
- * that happened meanwhile, so batches grow with the load and an idle leader adds no delay.
+ * that happened meanwhile, so batches grow with the load and an idle leader adds no delay. An entry
+ * costs far more than its contents, so what nobody is waiting for lingers until another needs one.
  */
 final class EntryWriter {
   private static final int FULL = 2000;
+  private static final Duration LINGER = Duration.ofMillis(100);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -31,6 +33,8 @@ final class EntryWriter {
     final List<Runnable> actions = new ArrayList<>();
     @Nullable Entry entry;
     byte[] encoded = {};
+    boolean isWanted;
+    Loop.@Nullable Timer lingering;
 
     int size() {
       return changes.size() + events.size();
@@ -51,6 +55,7 @@ final class EntryWriter {
   private Loop.@Nullable Timer retry;
   private long sequence;
   private boolean closeIsDue;
+  private boolean atLeisure;
 
   EntryWriter(
       Term term, Consensus consensus, long termNumber, long sequence, Runnable beforeClosing) {
@@ -64,12 +69,12 @@ final class EntryWriter {
 
   void add(Change change) {
     open.changes.add(change);
-    closeSoon();
+    added();
   }
 
   void add(Event<Task> event) {
     open.events.add(event);
-    closeSoon();
+    added();
   }
 
   boolean isFull() {
@@ -79,7 +84,7 @@ final class EntryWriter {
   /** Runs the action once everything added so far has committed. */
   void afterCommit(Runnable action) {
     if (!open.isEmpty()) {
-      open.actions.add(action);
+      afterBarrier(action);
     } else if (inFlight != null) {
       inFlight.actions.add(action);
     } else {
@@ -93,7 +98,17 @@ final class EntryWriter {
    */
   void afterBarrier(Runnable action) {
     open.actions.add(action);
-    closeSoon();
+    added();
+  }
+
+  /** What the work adds may wait a little for its entry. */
+  void atLeisure(Runnable work) {
+    atLeisure = true;
+    try {
+      work.run();
+    } finally {
+      atLeisure = false;
+    }
   }
 
   @Nullable Entry proposed(byte[] bytes) {
@@ -113,9 +128,22 @@ final class EntryWriter {
     closeSoon();
   }
 
+  private void added() {
+    if (!atLeisure) {
+      want();
+    } else if (open.lingering == null) {
+      open.lingering = term.schedule(LINGER, this::want);
+    }
+  }
+
+  private void want() {
+    open.isWanted = true;
+    closeSoon();
+  }
+
   /** Closing is a task of its own, so that what one task adds is never split between entries. */
   private void closeSoon() {
-    if (!closeIsDue && inFlight == null && !open.isEmpty()) {
+    if (!closeIsDue && inFlight == null && open.isWanted) {
       closeIsDue = true;
       term.soon(this::close);
     }
@@ -124,6 +152,9 @@ final class EntryWriter {
   private void close() {
     beforeClosing.run();
     Batch batch = open;
+    if (batch.lingering != null) {
+      batch.lingering.cancel();
+    }
     open = new Batch();
     inFlight = batch;
     closeIsDue = false;

@@ -174,7 +174,8 @@ public final class Leader {
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
-          workspace.answer(() -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
+          workspace.answerAtLeisure(
+              () -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case AdminRequest<?> r -> admin.handle(r);
     };

@@ -172,12 +172,17 @@ final class Reconciler {
     for (StorageRequest.RegionStatus status : reply.regions()) {
       Region region = state.regions().find(status.regionId());
       if (region != null && region.lease() == orders.lease() && settles(region.tenure(), status)) {
-        workspace.change(new Change.RegionConfirmed(status));
+        // An opening ends a failover.
+        if (region.tenure().confirmedAt() == 0) {
+          workspace.change(new Change.RegionConfirmed(status));
+        } else {
+          workspace.changeAtLeisure(new Change.RegionConfirmed(status));
+        }
       }
     }
     for (Leases.Closure closure : state.leases().closuresOf(orders.lease())) {
       if (!orders.closures().isEmpty() && closure.index() <= index) {
-        workspace.change(new Change.ClosureConfirmed(closure.lease(), closure.regionId()));
+        workspace.changeAtLeisure(new Change.ClosureConfirmed(closure.lease(), closure.regionId()));
       }
     }
   }

@@ -85,9 +85,9 @@ final class StorageRequests {
   CompletableFuture<Done> trim(CoordinatorRequest.TrimLog request) {
     Lease lease = state.leases().findLive(request.lease());
     if (lease != null && lease.flushedBefore() < request.beforeEntry()) {
-      workspace.change(new Change.LogFlushed(lease.id(), request.beforeEntry()));
+      workspace.changeAtLeisure(new Change.LogFlushed(lease.id(), request.beforeEntry()));
     }
-    return workspace.answer(() -> Done.DONE);
+    return workspace.answerAtLeisure(() -> Done.DONE);
   }
 
   CompletableFuture<CoordinatorRequest.Versions> checkVersions(

@@ -110,7 +110,22 @@ public final class Workspace implements Host<Task, Change> {
    * Answers once all changes so far have committed and this node has proved that it still leads.
    */
   public <R> CompletableFuture<R> answer(Supplier<R> reply) {
+    return answer(promise(), reply);
+  }
+
+  /** For an answer that no client waits for, so that it can share another's entry. */
+  <R> CompletableFuture<R> answerAtLeisure(Supplier<R> reply) {
     CompletableFuture<R> future = promise();
+    writer.atLeisure(() -> answer(future, reply));
+    return future;
+  }
+
+  /** The same for a change. A step that it lets run commits it at once. */
+  void changeAtLeisure(Change change) {
+    writer.atLeisure(() -> change(change));
+  }
+
+  private <R> CompletableFuture<R> answer(CompletableFuture<R> future, Supplier<R> reply) {
     writer.afterBarrier(() -> {
       try {
         future.complete(reply.get());

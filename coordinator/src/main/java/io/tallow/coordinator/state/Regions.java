@@ -146,7 +146,9 @@ public final class Regions {
     if (old == null) {
       charges.add(region.databaseId(), CatalogBytes.REGION);
     }
-    refile(region.id(), old, region);
+    if (old == null || !isFiledAlike(old, region)) {
+      refile(region.id(), old, region);
+    }
     if (region.tenure().isConfirmed()) {
       unconfirmed.remove(region.id());
     } else {
@@ -159,6 +161,15 @@ public final class Regions {
     charges.add(region.databaseId(), -CatalogBytes.REGION);
     unconfirmed.remove(region.id());
     refile(region.id(), region, null);
+  }
+
+  /** Most changes are orders and their confirmations, which no index is about. */
+  private static boolean isFiledAlike(Region old, Region now) {
+    return old.lease() == now.lease()
+        && old.heir() == now.heir()
+        && old.tableId() == now.tableId()
+        && Objects.equals(old.home(), now.home())
+        && old.contents().equals(now.contents());
   }
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */

@@ -116,7 +116,7 @@ class PlanCacheTest {
                 8, 1, "v", version, new View(text, "UTC", List.of(), List.of(source)));
         backend.mirroredView = backend.view;
       }
-      case 4 -> session.settings().set("timezone", random.nextBoolean() ? "UTC" : "Pacific/Apia");
+      case 4, 10 -> session.settings().set("timezone", "" + random.nextInt(-12, 13));
       case 5 -> {
         session = new Session(backend, random.nextInt(4) == 0 ? "south" : "north");
         session.settings().setAtConnection(Settings.USER, "user" + random.nextInt(2));

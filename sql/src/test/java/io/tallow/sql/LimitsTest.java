@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitsTest {
   private final Client client =
@@ -66,6 +67,30 @@ class LimitsTest {
   @MethodSource("oversizedStatements")
   void whatIsPastALimitIsRefused(String statement) {
     assertThat(client.failure(statement).code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY time, farm, turbine",
+        "ORDER BY time DESC, power",
+        "ORDER BY farm, turbine, time",
+        "ORDER BY turbine DESC, farm NULLS FIRST, time DESC",
+        "WHERE farm IN ('marge', 'f3') AND power > 5 ORDER BY farm, time, power",
+        "WHERE turbine IS DISTINCT FROM 't1' ORDER BY farm DESC, time, turbine LIMIT 2500 OFFSET 9"
+      })
+  void rowsSortedByTimeOrTagsNeedNotFitInMemory(String clauses) {
+    // Many rows share a time, some lack a tag, and two are centuries from the rest.
+    for (int row = 0; row < 1500; row++) {
+      String farm = row % 5 == 0 ? null : "f" + row % 5;
+      client.backend.add(row / 30, farm, row % 6 == 0 ? null : "t" + row % 6, 3000.0 + row);
+    }
+    client.backend.add(150_000_000, "f1", "t1", 6.5);
+    client.backend.add(-120_000_000, "f1", "t1", 7.5);
+    Client roomy = new Client();
+    roomy.backend.rows.addAll(client.backend.rows);
+    String sql = "SELECT power + 1, turbine, farm, time FROM fleet " + clauses;
+    assertThat(client.run(sql)).hasSizeGreaterThan(2000).isEqualTo(roomy.run(sql));
   }
 
   @Test

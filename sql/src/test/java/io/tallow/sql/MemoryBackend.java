@@ -109,7 +109,8 @@ final class MemoryBackend implements Backend {
     return time >= plan.minTime()
         && time <= plan.maxTime()
         && plan.tagFilters().stream()
-            .allMatch(tag -> tag.values().contains(row.get(tag.columnId())));
+            .allMatch(
+                tag -> tag.values().stream().anyMatch(one -> one.equals(row.get(tag.columnId()))));
   }
 
   private ScanResult answer(ScanPlan plan, Page all) {

@@ -141,6 +141,11 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
+  public long mostHeld() {
+    return statement().mostHeld();
+  }
+
+  @Override
   public Reservation reserve(@Nullable String database) {
     return shared.resources.bodies().open(principal.tenant(database));
   }

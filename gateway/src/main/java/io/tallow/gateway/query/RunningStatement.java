@@ -273,6 +273,10 @@ final class RunningStatement {
     }
   }
 
+  long mostHeld() {
+    return job.memory().largest() / BYTES_PER_VALUE;
+  }
+
   void close() {
     admission.leave();
     job.close();

@@ -167,6 +167,10 @@ public record ScanPlan(
         table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, other, resume);
   }
 
+  public ScanPlan ofSeries(List<TagFilter> tags, @Nullable Expression filter) {
+    return new ScanPlan(table, minTime, maxTime, tags, filter, rowFilter, output, resume);
+  }
+
   /** Returns this plan over other times. */
   public ScanPlan within(long earliest, long latest) {
     return new ScanPlan(

@@ -85,6 +85,11 @@ public interface Backend {
    */
   void hold(long values);
 
+  /** The most that {@link #hold} could reserve if nothing else ran. */
+  default long mostHeld() {
+    return Long.MAX_VALUE;
+  }
+
   /** A backend for one statement of the same client, which holds and is closed on its own. */
   Backend fork();
 

@@ -153,6 +153,10 @@ public final class Execution {
     backend().hold(valuesHeld + values);
   }
 
+  long mostHeld() {
+    return Math.min(limits.heldValues(), backend().mostHeld());
+  }
+
   /** Like {@link #hold}, but they count until they are released. */
   void keep(long values) {
     hold(values);

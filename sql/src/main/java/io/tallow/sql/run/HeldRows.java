@@ -58,6 +58,10 @@ final class HeldRows {
     return Draining.forEach(input, page -> completedFuture(add(page)));
   }
 
+  int rows() {
+    return rows;
+  }
+
   long values() {
     return values;
   }

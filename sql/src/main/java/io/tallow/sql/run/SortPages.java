@@ -4,18 +4,26 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its whole input. When it keeps only some rows, it drops hopeless rows as it goes, so memory
- * stays small.
+ * stays small. Stored rows that would fill the memory are sorted in {@link SortParts}.
  */
 final class SortPages implements Pages {
+  /** The sorted copy, the next round of the scan and other queries need the rest. */
+  private static final int SHARE_OF_MEMORY = 4;
+
   private final Execution execution;
   private final Pages input;
   private final Plan.Sort sort;
   private final HeldRows held;
   private int rowsAfterPruning;
+  private boolean hasTriedParts;
+  private @Nullable Pages parts;
 
   SortPages(Execution execution, Pages input, Plan.Sort sort) {
     this.execution = execution;
@@ -26,7 +34,33 @@ final class SortPages implements Pages {
 
   @Override
   public CompletableFuture<Page> next() {
-    return Draining.forEach(input, this::add).thenCompose(_ -> best(sort.skip()));
+    if (parts != null) {
+      return parts.next();
+    }
+    return Draining.forEach(() -> input.next().thenCompose(this::endIfCut), this::add)
+        .thenCompose(_ -> parts == null ? best(sort.skip()) : parts.next());
+  }
+
+  /** Gives the page, or an empty last one if parts take over. */
+  private CompletableFuture<Page> endIfCut(Page page) {
+    long values = held.values() + HeldRows.valuesIn(page);
+    if (hasTriedParts || page.last() || values <= execution.mostHeld() / SHARE_OF_MEMORY) {
+      return CompletableFuture.completedFuture(page);
+    }
+    hasTriedParts = true;
+    // Parts are smaller than what was too much, since rows are seldom spread evenly.
+    return new SortParts(execution, sort, Math.max(1, (held.rows() + page.size()) / 2))
+        .cut()
+        .thenApply(plans -> {
+          if (plans.size() < 2) {
+            return page;
+          }
+          held.clear();
+          List<Supplier<Plan>> each =
+              plans.stream().<Supplier<Plan>>map(plan -> () -> plan).toList();
+          parts = new Stages(execution).concatenate(new Plan.Concatenate(sort.types(), each));
+          return HeldRows.none(sort.types());
+        });
   }
 
   private CompletableFuture<?> add(Page page) {

@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -36,6 +37,12 @@ record QueryCase(String name, String sql, long rows, double sum) {
             + Times.literal(data.start())
             + " AND time < "
             + Times.literal(data.start() + Readings.SPAN_SECONDS);
+    var distinct =
+        data.all()
+            .mapToObj(row -> Map.entry(Readings.mode(row), Readings.watts(row)))
+            .distinct()
+            .mapToDouble(Map.Entry::getValue)
+            .summaryStatistics();
     ZoneId berlin = ZoneId.of("Europe/Berlin");
     return List.of(
         of("count", "count(*)", "", 1, rows),
@@ -114,6 +121,17 @@ record QueryCase(String name, String sql, long rows, double sum) {
             "",
             1,
             (double) Arrays.stream(sorted).distinct().count()),
+        of("distinct values", "DISTINCT mode, watts", "", distinct.getCount(), distinct.getSum()),
+        listing(
+            "the end of all rows by time",
+            "time, site, inverter, mode, cycle, watts",
+            " ORDER BY time OFFSET " + (rows - 100),
+            data.all().skip(rows - 100)),
+        listing(
+            "the end of all rows by series",
+            "time, site, inverter, mode, cycle, watts",
+            " ORDER BY site, inverter, time OFFSET " + (rows - 100),
+            data.all().filter(row -> Readings.inverter(row) == 99).skip(rows / 100 - 100)),
         of("distinct tags", "DISTINCT inverter, 1", "", Readings.INVERTERS, Readings.INVERTERS),
         of("standard deviation", "stddev(watts)", "", 1, Math.sqrt(squares / (rows - 1))),
         of(

@@ -39,8 +39,11 @@ final class RowBuffer {
 
   static long bytesOf(Vector values) {
     long bytes = (long) values.size() * Long.BYTES;
-    for (int row = 0; values instanceof Vector.Texts texts && row < texts.size(); row++) {
-      bytes += texts.isNull(row) ? 0 : texts.get(row).length();
+    if (values instanceof Vector.Texts(var texts, int size)) {
+      for (int row = 0; row < size; row++) {
+        String text = texts[row];
+        bytes += text == null ? 0 : text.length();
+      }
     }
     return bytes;
   }
@@ -54,12 +57,16 @@ final class RowBuffer {
     Vector[] values = new Vector[builders.length];
     Arrays.setAll(values, i -> rows.column(columns.get(i).id()));
     List<Vector.Texts> texts = new ArrayList<>();
+    long bytesOfAll = 0;
     for (Vector column : values) {
+      bytesOfAll += bytesOf(column);
       if (column instanceof Vector.Texts text) {
         texts.add(text);
       }
     }
-    int count = 0;
+    boolean allFit = rows.size() <= mostRows && bytesOfAll < mostBytes - bytes;
+    int count = allFit ? rows.size() : 0;
+    bytes += allFit ? bytesOfAll : 0;
     for (; count < Math.min(mostRows, rows.size()) && bytes < mostBytes; count++) {
       bytes += (long) values.length * Long.BYTES;
       for (int i = 0; i < texts.size(); i++) {

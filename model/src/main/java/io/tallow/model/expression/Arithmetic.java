@@ -48,7 +48,14 @@ final class Arithmetic {
   }
 
   static Vector abs(Operands operands) {
-    return map(operands, Math::abs, Math::absExact, x -> x);
+    if (!(operands.vector(0) instanceof Vector.Doubles(double[] values, var nulls, int size))) {
+      return map(operands, Math::abs, Math::absExact, x -> x);
+    }
+    double[] results = new double[size];
+    for (int row = 0; row < size; row++) {
+      results[row] = Math.abs(values[row]);
+    }
+    return new Vector.Doubles(results, nulls, size);
   }
 
   static Vector roundDecimal(Operands operands) {
@@ -169,6 +176,10 @@ final class Arithmetic {
       DoubleBinaryOperator onDoubles,
       LongBinaryOperator onSigned,
       LongBinaryOperator onUnsigned) {
+    Vector plain = PlainArithmetic.combine(operands);
+    if (plain != null) {
+      return plain;
+    }
     if (operands.resultType().storage() == ValueType.Storage.DOUBLES) {
       return combineDoubles(operands, onDoubles);
     }

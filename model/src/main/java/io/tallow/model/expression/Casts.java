@@ -128,10 +128,18 @@ final class Casts {
     long[] values = operands.longs(0);
     long unit = Math.powExact(10L, (int) operands.constant(1).asLong());
     long micros = unit / Timestamps.MICROSECOND;
-    return operands.toDoubles(row -> {
-      long whole = values[row] / Timestamps.MICROSECOND;
-      return (double) whole / micros + (double) (values[row] % Timestamps.MICROSECOND) / unit;
-    });
+    double[] results = new double[operands.size()];
+    for (int row = 0; row < results.length; row++) {
+      // Steps between rows mostly repeat, and divisions are slow.
+      if (row > 0 && values[row] == values[row - 1]) {
+        results[row] = results[row - 1];
+      } else {
+        long whole = values[row] / Timestamps.MICROSECOND;
+        results[row] =
+            (double) whole / micros + (double) (values[row] % Timestamps.MICROSECOND) / unit;
+      }
+    }
+    return new Vector.Doubles(results, operands.nulls(), results.length);
   }
 
   private static LongUnaryOperator betweenLongs(ValueType from, ValueType to) {

@@ -53,6 +53,14 @@ final class Operands {
     return nulls;
   }
 
+  int size() {
+    return size;
+  }
+
+  Operation operation() {
+    return call.operation();
+  }
+
   ValueType resultType() {
     return call.type();
   }

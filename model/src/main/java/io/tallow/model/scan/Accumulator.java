@@ -77,20 +77,19 @@ abstract sealed class Accumulator
     add(groupOfRow, values, times);
   }
 
-  /** Adds each value that is not null, and whose time, if the aggregate takes one, is not. */
+  /**
+   * Adds each value that is not null. An aggregate that takes times or a second input has its own.
+   */
   void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
-    Samples run = Samples.of(inputType);
-    run.reserve(groupOfRow.length);
-    for (int row = 0; row < groupOfRow.length; row++) {
-      if (!values.isNull(row) && (times == null || !times.isNull(row))) {
-        run.add(times instanceof Vector.Longs longs ? longs.values()[row] : 0, values, row);
-      }
-      // General rows come in any order, so those that have an order are added one at a time.
-      boolean continues =
-          times == null && row + 1 < groupOfRow.length && groupOfRow[row + 1] == groupOfRow[row];
-      if (!continues && run.size > 0) {
-        add(groupOfRow[row], run, 0, run.size);
-        run.size = 0;
+    Samples present = Samples.of(inputType);
+    present.reserve(groupOfRow.length);
+    present.addPresent(present.times, values);
+    boolean[] nulls = values.nulls();
+    for (int row = 0, from = 0, to = 0; row < groupOfRow.length; row++) {
+      to += nulls != null && nulls[row] ? 0 : 1;
+      if (to > from && (row + 1 == groupOfRow.length || groupOfRow[row + 1] != groupOfRow[row])) {
+        add(groupOfRow[row], present, from, to);
+        from = to;
       }
     }
   }

@@ -94,10 +94,13 @@ public final class KeyTable {
   }
 
   private int[] numberEach(Vector[] values, int count) {
-    int[] numbers = hashesOf(values, count);
+    int[] hashes = hashesOf(values, count);
     Batch batch = new Batch(values, count);
+    int[] numbers = batch.plainlyKnown(hashes);
     for (int row = 0; row < count; row++) {
-      numbers[row] = batch.numberOf(row, numbers[row]);
+      if (numbers[row] == ABSENT) {
+        numbers[row] = batch.numberOf(row, hashes[row]);
+      }
     }
     batch.keepNewKeys();
     return numbers;
@@ -160,6 +163,26 @@ public final class KeyTable {
       Arrays.setAll(known, i -> columns[i].build());
     }
 
+    /**
+     * The numbers of most rows whose keys are known already. It goes a column at a time, so that no
+     * row waits for the cache misses of the one before.
+     */
+    int[] plainlyKnown(int[] hashes) {
+      int[] numbers = new int[hashes.length];
+      int mask = slots.length - 1;
+      for (int row = 0; row < numbers.length; row++) {
+        int index = hashes[row] & mask;
+        while (slots[index] != 0 && (int) (slots[index] >>> 32) != hashes[row]) {
+          index = (index + 1) & mask;
+        }
+        numbers[row] = (int) slots[index] - 1;
+      }
+      for (int i = 0; i < known.length; i++) {
+        forgetUnequal(known[i], values[i], numbers);
+      }
+      return numbers;
+    }
+
     /** The slot that holds the row's key, or the empty one where it belongs. */
     int slotOf(int row, int hash) {
       int mask = slots.length - 1;
@@ -202,6 +225,40 @@ public final class KeyTable {
             count == values[i].size() ? values[i] : values[i].take(Arrays.copyOf(newRows, count));
         columns[i].addAll(added);
         heapBytes += (long) count * BYTES_PER_VALUE + characters(added);
+      }
+    }
+  }
+
+  /** It may also forget values that are equal in another spelling, and nulls. */
+  private static void forgetUnequal(Vector keys, Vector values, int[] numbers) {
+    switch (keys) {
+      case Vector.Longs(long[] known, _, _) -> {
+        long[] given = ((Vector.Longs) values).values();
+        for (int row = 0; row < numbers.length; row++) {
+          numbers[row] |= numbers[row] == ABSENT || known[numbers[row]] != given[row] ? ABSENT : 0;
+        }
+      }
+      case Vector.Doubles(double[] known, _, _) -> {
+        double[] given = ((Vector.Doubles) values).values();
+        for (int row = 0; row < numbers.length; row++) {
+          numbers[row] |= numbers[row] == ABSENT || known[numbers[row]] != given[row] ? ABSENT : 0;
+        }
+      }
+      case Vector.Texts(var known, _) -> {
+        var given = ((Vector.Texts) values).values();
+        for (int row = 0; row < numbers.length; row++) {
+          numbers[row] |=
+              numbers[row] == ABSENT || !Objects.equals(known[numbers[row]], given[row])
+                  ? ABSENT
+                  : 0;
+        }
+        return;
+      }
+    }
+    if (keys.nulls() != null || values.nulls() != null) {
+      for (int row = 0; row < numbers.length; row++) {
+        numbers[row] |=
+            numbers[row] == ABSENT || keys.isNull(numbers[row]) != values.isNull(row) ? ABSENT : 0;
       }
     }
   }

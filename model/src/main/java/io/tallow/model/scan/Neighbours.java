@@ -8,7 +8,9 @@ import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ final class Neighbours {
   /** The rows in an order in which each series' times ascend. */
   private final int[] byTime;
 
+  private final Map<Boolean, int[]> linksOfAll = new HashMap<>();
+
   Neighbours(Rows rows, List<Expression> series, Expression time) {
     Scratch.charge(4L * Integer.BYTES * rows.size());
     this.rows = rows;
@@ -35,14 +39,22 @@ final class Neighbours {
 
     long[] times = ((Vector.Longs) Evaluator.evaluate(time, rows)).values();
     // Only series that a scan cut by time can be out of order.
-    IntStream all = IntStream.range(0, rows.size());
     byTime =
         ascendInEachSeries(times)
-            ? all.toArray()
-            : all.boxed()
+            ? inOrder(rows.size())
+            : IntStream.range(0, rows.size())
+                .boxed()
                 .sorted(Comparator.comparingLong(row -> times[row]))
                 .mapToInt(row -> row)
                 .toArray();
+  }
+
+  private static int[] inOrder(int count) {
+    int[] all = new int[count];
+    for (int row = 0; row < count; row++) {
+      all[row] = row;
+    }
+    return all;
   }
 
   private boolean ascendInEachSeries(long[] times) {
@@ -58,20 +70,34 @@ final class Neighbours {
   }
 
   Vector valuesOf(ScanPlan.Neighbour neighbour) {
-    Scratch.charge(2L * Long.BYTES * rows.size());
+    Scratch.charge(3L * Long.BYTES * rows.size());
     Vector values = Evaluator.evaluate(neighbour.value(), rows);
     Vector fallbacks = Evaluator.evaluate(neighbour.fallback(), rows);
-    int[] next = links(neighbour.distance() > 0, neighbour.ignoreNulls() ? values.nulls() : null);
+    boolean later = neighbour.distance() > 0;
+    int[] next =
+        neighbour.ignoreNulls()
+            ? links(later, values.nulls())
+            : linksOfAll.computeIfAbsent(later, _ -> links(later, null));
     int steps = Math.abs(neighbour.distance());
-    VectorBuilder result = new VectorBuilder(neighbour.value().type(), next.length);
+    // The fallbacks that are needed follow the values, so that one gather takes both.
+    int[] sources = new int[next.length];
+    int[] alone = new int[next.length];
+    int count = 0;
     for (int row = 0; row < next.length; row++) {
       int found = next[row];
       for (int step = 1; step < steps && found != NO_ROW; step++) {
         found = next[found];
       }
-      result.add(found == NO_ROW ? fallbacks : values, found == NO_ROW ? row : found);
+      if (found == NO_ROW) {
+        alone[count] = row;
+        found = next.length + count++;
+      }
+      sources[row] = found;
     }
-    return result.build();
+    VectorBuilder both = new VectorBuilder(neighbour.value().type(), next.length + count);
+    both.addAll(values);
+    both.addAll(fallbacks.take(Arrays.copyOf(alone, count)));
+    return both.build().take(sources);
   }
 
   /** For each row, the nearest one on one side of it that is not to be passed over. */

@@ -61,17 +61,6 @@ public final class Samples {
     return index;
   }
 
-  /** Appends a vector's value that is not null, within the reserved room. */
-  public void add(long time, Vector values, int row) {
-    switch (values) {
-      case Vector.Longs longs -> numbers[size] = longs.values()[row];
-      case Vector.Doubles doubles ->
-          numbers[size] = Double.doubleToRawLongBits(doubles.values()[row]);
-      case Vector.Texts strings -> texts[size] = strings.get(row);
-    }
-    times[size++] = time;
-  }
-
   /** Appends those of a vector's values that are not null, within the reserved room. */
   public void addPresent(long[] rowTimes, Vector values) {
     boolean[] nulls = values.nulls();

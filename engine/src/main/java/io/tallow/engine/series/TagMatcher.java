@@ -38,7 +38,7 @@ public final class TagMatcher {
       columnIds[i] = ordered.get(i).columnId();
       sortedValues[i] = new byte[texts.size()][];
       Arrays.setAll(sortedValues[i], value -> texts.get(value).getBytes(UTF_8));
-      Arrays.sort(sortedValues[i], Arrays::compare);
+      Arrays.sort(sortedValues[i], (one, other) -> compare(one, other, 0, other.length));
     }
     for (int i = 0; i < otherTagCount; i++) {
       TagHash hash = new TagHash();
@@ -86,15 +86,11 @@ public final class TagMatcher {
   }
 
   private static boolean contains(byte[][] values, byte[] bytes, int offset, int length) {
-    if (values.length == 1) {
-      return Arrays.equals(values[0], 0, values[0].length, bytes, offset, offset + length);
-    }
     int low = 0;
     int high = values.length - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      byte[] value = values[middle];
-      int order = Arrays.compare(value, 0, value.length, bytes, offset, offset + length);
+      int order = compare(values[middle], bytes, offset, length);
       if (order == 0) {
         return true;
       } else if (order < 0) {
@@ -104,5 +100,14 @@ public final class TagMatcher {
       }
     }
     return false;
+  }
+
+  /** Any order will do. Tags are short, and those of one length mostly differ at their ends. */
+  private static int compare(byte[] value, byte[] bytes, int offset, int length) {
+    int order = value.length - length;
+    for (int at = length - 1; order == 0 && at >= 0; at--) {
+      order = value[at] - bytes[offset + at];
+    }
+    return order;
   }
 }

@@ -2,11 +2,11 @@ package io.tallow.model.expression;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE and the operators on regular expressions. */
@@ -64,23 +64,24 @@ final class Patterns {
 
   /** The pattern's code points, with its two wildcards as negative numbers. */
   private static int[] likeElements(String pattern, String escape) {
-    IntStream.Builder elements = IntStream.builder();
+    int[] elements = new int[pattern.length()];
+    int count = 0;
     boolean escaped = false;
-    for (int codePoint : pattern.codePoints().toArray()) {
+    for (int at = 0; at < pattern.length(); ) {
+      int codePoint = pattern.codePointAt(at);
+      at += Character.charCount(codePoint);
       if (!escaped && escape.indexOf(codePoint) >= 0) {
         escaped = true;
         continue;
       }
-      elements.add(
-          escaped
-              ? codePoint
-              : codePoint == '%' ? ANY_RUN : codePoint == '_' ? ANY_ONE : codePoint);
+      elements[count++] =
+          escaped ? codePoint : codePoint == '%' ? ANY_RUN : codePoint == '_' ? ANY_ONE : codePoint;
       escaped = false;
     }
     if (escaped) {
       throw Failures.invalidArgument("LIKE pattern must not end with escape character");
     }
-    return elements.build().toArray();
+    return Arrays.copyOf(elements, count);
   }
 
   /** After a mismatch only the latest % needs to take more, so there is no deeper backtracking. */

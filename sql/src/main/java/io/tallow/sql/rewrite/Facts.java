@@ -19,6 +19,7 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.TimeRange;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -158,8 +159,12 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
   static @Nullable Set<Constant> distinct(Node.Values rows, Expression value, int most) {
     Vector vector = evaluate(rows, value);
     Set<Constant> values = new LinkedHashSet<>();
+    // Most rows repeat a text, and a string is looked up sooner than a constant is made.
+    Set<@Nullable String> seen = new HashSet<>();
     for (int row = 0; vector != null && row < rows.rows().size() && values.size() <= most; row++) {
-      values.add(Constant.at(value.type(), vector, row));
+      if (!(vector instanceof Vector.Texts texts) || seen.add(texts.values()[row])) {
+        values.add(Constant.at(value.type(), vector, row));
+      }
     }
     return vector == null || values.size() > most ? null : values;
   }

@@ -15,6 +15,9 @@ final class FlushPolicy {
   private static final double LEAST_SHARE_OF_AGE = 1 / 12.0;
   private static final double INHERITED_SHARE_OF_AGE = 1 / 6.0;
 
+  /** A node with few regions may still flush them all in a small part of the flush age. */
+  private static final int LEAST_FLUSHES_PER_AGE = 120;
+
   private final StorageConfig config;
   private final Regions regions;
   private final Engine engine;
@@ -72,6 +75,12 @@ final class FlushPolicy {
         || (tail.bytes() > config.flushBytes()
             && tail.bytes() > region.store().activeSeries() * LOG_BYTES_PER_SERIES)
         || (first != null && regions.logEnd().offset() - first.offset() > budget);
+  }
+
+  /** The time between flushes that lets a node do half as many again as age calls for. */
+  long gapNanos(int dirtyRegions) {
+    double flushes = Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions);
+    return (long) (config.flushAge().toNanos() * shareOfAge / flushes);
   }
 
   boolean isDue(Region region, double dirtyNanos) {

@@ -15,6 +15,7 @@ final class Flusher {
 
   private final Services services;
   private final FlushPolicy policy;
+  private final Pace pace;
   private final LogTrimmer trimmer;
   private final Regions regions;
   private final Function<Region, Rewriter> rewriters;
@@ -56,11 +57,11 @@ final class Flusher {
   Flusher(
       Services services,
       FlushPolicy policy,
-      LogTrimmer trimmer,
-      Regions regions,
+      Pace pace, LogTrimmer trimmer, Regions regions,
       Function<Region, Rewriter> rewriters) {
     this.services = services;
     this.policy = policy;
+    this.pace = pace;
     this.trimmer = trimmer;
     this.regions = regions;
     this.rewriters = rewriters;
@@ -137,7 +138,7 @@ final class Flusher {
     long now = services.loop().nanoTime();
     while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
       Unflushed next = due.remove();
-      if (next.isDue(now)) {
+      if (next.isDue(now) && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(watched.size())))) {
         running++;
         rewriters
             .apply(next.region)

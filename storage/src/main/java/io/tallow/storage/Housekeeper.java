@@ -21,6 +21,7 @@ final class Housekeeper {
   private final Regions regions;
   private final Map<Region, Rewriter> rewriters = new HashMap<>();
   private final FlushPolicy policy;
+  private final Pace pace;
   private final Flusher flusher;
   private final Compactor compactor;
   private final Warmer warmer;
@@ -31,9 +32,15 @@ final class Housekeeper {
     this.lease = lease;
     this.regions = regions;
     policy = new FlushPolicy(services, regions);
+    pace = new Pace(services.loop());
     flusher =
-        new Flusher(services, policy, new LogTrimmer(services, lease), regions, this::rewriterOf);
-    compactor = new Compactor(services, flusher::leavesRoomForCompaction, this::rewriterOf);
+        new Flusher(
+            services, policy, pace, new LogTrimmer(services, lease), regions, this::rewriterOf);
+    compactor =
+        new Compactor(
+            services,
+            () -> !pace.isResting() && flusher.leavesRoomForCompaction(),
+            this::rewriterOf);
     warmer = new Warmer(services.loop());
     regions.tell(this::changed);
     regions.tell(new RegionMemory(services.engine())::changed);
@@ -92,6 +99,7 @@ final class Housekeeper {
 
   private void round() {
     nextRound = services.loop().schedule(PERIOD, this::round);
+    pace.beginRound();
     policy.reclaimFlushedRows();
     flusher.survey();
     compactor.startNext();

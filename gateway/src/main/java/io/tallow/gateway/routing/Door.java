@@ -39,16 +39,19 @@ public final class Door {
   private static final int MOST_LIVE = 1024;
 
   /**
-   * One tenant gets half. Under this limit, a bulk lane keeps its places and rests between uses.
+   * When many tenants are behind, no delay is left to protect, and only a wide door gives each node
+   * several requests for one wake-up. So each line that is behind adds places.
    */
-  private static final int BULK_PLACES = 2;
+  private static final int PLACES_PER_LINE = 4;
 
-  private static final double LEAST_BACKLOG = 0.5;
+  private static final int MOST_PLACES_FOR_LINES = 128;
 
   /**
-   * Wide queries need not rest here, since their scans give way on a host that is short of cores.
+   * One tenant gets half. Under this limit, a bulk lane keeps its places and rests between uses.
    */
-  private static final int LEAST_WIDE = 2 * BULK_PLACES;
+  private static final int BULK_PLACES = 4;
+
+  private static final double LEAST_BULK = 0.25;
 
   /** Bulk work gives way once this share of the last few dozen live requests was late. */
   private static final double TOLERATED_LATE_SHARE = 0.2;
@@ -68,10 +71,10 @@ public final class Door {
   /** With nothing else to do, each core can parse one backlog while another is being stored. */
   public Door(Loop loop, int cores) {
     this.loop = loop;
-    int mostBulk = 2 * BULK_PLACES * cores;
+    int mostBulk = BULK_PLACES * cores;
     live = new Lane("live", LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
-    backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BACKLOG, BULK_PLACES, mostBulk);
-    wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_WIDE, LEAST_WIDE, mostBulk);
+    backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     strainedUntil = loop.nanoTime();
     lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
   }
@@ -89,6 +92,13 @@ public final class Door {
 
   public List<Metric> metrics() {
     return Stream.of(live, backlogs, wideQueries).flatMap(Lane::metrics).toList();
+  }
+
+  private void noteLateLive() {
+    long forLines =
+        Math.min(
+            MOST_PLACES_FOR_LINES, PLACES_PER_LINE * live.window.linesBehindBy(LIVE_STAY_NANOS));
+    live.setLimit(live.limit + (live.limit < forLines ? 1 : -1));
   }
 
   /** An admitted request's place. Only the first call of either method counts. */
@@ -140,7 +150,7 @@ public final class Door {
       }
       // These balance when two in three are late, so one slow node does not close the door.
       if (delay > DELAY_NANOS) {
-        live.setLimit(live.limit - 1);
+        noteLateLive();
       } else {
         lastTimelyEntry = enteredAt;
         live.setLimit(live.limit + (place.hasWaited() ? 2 : 0));
@@ -151,7 +161,8 @@ public final class Door {
     private void finishBulk(long took) {
       long now = loop.nanoTime();
       // After an outage every collector has a backlog, and theirs are the rows that operators need.
-      long starving = lane.window.linesBehindBy(BULK_STAY_NANOS);
+      boolean allAreBehind = live.window.linesBehindBy(LIVE_STAY_NANOS) > 0;
+      long starving = lane.window.linesBehindBy(allAreBehind ? 0 : BULK_STAY_NANOS);
       long needed = starving > 0 && kind == Kind.BACKLOG ? starving + 1 : 0;
       if (lane.limit < needed) {
         lane.setLimit(lane.limit + 1);
@@ -176,7 +187,9 @@ public final class Door {
       if (!ended && lane.equals(live)) {
         ended = true;
         // If a later one was on time, the trouble is this request's own.
-        live.setLimit(live.limit - (lastTimelyEntry - enteredAt > 0 ? 0 : 1));
+        if (lastTimelyEntry - enteredAt <= 0) {
+          noteLateLive();
+        }
       }
       release();
     }

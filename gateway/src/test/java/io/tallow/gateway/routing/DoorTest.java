@@ -105,7 +105,7 @@ class DoorTest {
   void backlogsGetWhatLiveRequestsLeave() {
     int[] backlogs = new int[1];
     for (int i = 0; i < 16; i++) {
-      keepSendingBacklog("tenant " + i, backlogs);
+      keepSending("tenant " + i, Kind.BACKLOG, SERVICE_TIME.multipliedBy(4), backlogs);
     }
     var live = offer(2000, SERVICE_TIME.multipliedBy(2), () -> write("north"));
 
@@ -129,11 +129,41 @@ class DoorTest {
     assertThat(backlogs).allMatch(backlog -> world.await(backlog) != REFUSED);
   }
 
-  private void keepSendingBacklog(String tenant, int[] count) {
-    ask(tenant, Kind.BACKLOG, () -> serve(SERVICE_TIME.multipliedBy(4)))
+  @Test
+  void oneTenantsWideQueriesGetWhatLiveRequestsLeave() {
+    int[] wide = new int[1];
+    for (int i = 0; i < 16; i++) {
+      keepSending("greedy", Kind.WIDE_QUERY, SERVICE_TIME.multipliedBy(12), wide);
+    }
+
+    var live = offer(2000, SERVICE_TIME.multipliedBy(2), () -> write("north"));
+
+    assertThat(served(live).filter(millis -> millis < 100)).hasSizeGreaterThan(1800);
+    assertThat(wide[0]).as("of 166 that there is time for").isGreaterThan(20);
+  }
+
+  @Test
+  void manyTenantsThatAreBehindShareWakeUps() {
+    int[] inside = new int[2];
+    Supplier<CompletableFuture<?>> work =
+        () -> {
+          inside[1] = Math.max(inside[1], ++inside[0]);
+          return serve().thenRun(() -> inside[0]--);
+        };
+    List<CompletableFuture<Long>> offered = new ArrayList<>();
+    for (int i = 0; i < 450; i++) {
+      offered.add(ask("tenant " + i % 30, Kind.WRITE, work));
+    }
+
+    assertThat(offered).allMatch(write -> world.await(write) != REFUSED);
+    assertThat(inside[1]).isGreaterThan(64);
+  }
+
+  private void keepSending(String tenant, Kind kind, Duration cost, int[] count) {
+    ask(tenant, kind, () -> serve(cost))
         .thenAccept(millis -> {
           count[0] += millis == REFUSED ? 0 : 1;
-          keepSendingBacklog(tenant, count);
+          keepSending(tenant, kind, cost, count);
         });
   }
 

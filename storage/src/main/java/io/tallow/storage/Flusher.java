@@ -57,7 +57,9 @@ final class Flusher {
   Flusher(
       Services services,
       FlushPolicy policy,
-      Pace pace, LogTrimmer trimmer, Regions regions,
+      Pace pace,
+      LogTrimmer trimmer,
+      Regions regions,
       Function<Region, Rewriter> rewriters) {
     this.services = services;
     this.policy = policy;
@@ -138,7 +140,8 @@ final class Flusher {
     long now = services.loop().nanoTime();
     while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
       Unflushed next = due.remove();
-      if (next.isDue(now) && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(watched.size())))) {
+      if (next.isDue(now)
+          && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(watched.size())))) {
         running++;
         rewriters
             .apply(next.region)

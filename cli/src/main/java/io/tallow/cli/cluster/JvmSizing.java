@@ -42,6 +42,12 @@ final class JvmSizing {
   private static final List<String> FEW_WAKE_UPS =
       List.of("-XX:-G1UseConcRefinement", "-XX:AsyncDeflationInterval=60000");
 
+  /** Up to this size, one thread collects a young generation in a few milliseconds. */
+  private static final long MODEST_HEAP_MEGABYTES = 1536;
+
+  /** Linux gives a thread this many times less of a full host for each step of niceness. */
+  private static final double WEIGHT_PER_NICENESS = 1.25;
+
   private JvmSizing() {}
 
   static long machineMegabytes() {
@@ -56,6 +62,7 @@ final class JvmSizing {
     long floor = Math.max(MIN_HEAP_MEGABYTES, kind.leastHeapMegabytes());
     long heap = Math.clamp((long) (heaps * share), floor, maxHeapMegabytes(kind));
     long least = Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64);
+    long young = Math.clamp(heap / 12, 40, 1024);
     List<String> flags =
         new ArrayList<>(
             List.of(
@@ -70,7 +77,7 @@ final class JvmSizing {
                 "-XX:ActiveProcessorCount=" + processors(layout, kind, share, cores),
                 // A heap that has grown in a burst shrinks again, and leaves room for its
                 // neighbours.
-                "-XX:MaxNewSize=" + Math.clamp(heap / 12, 40, 1024) + "m",
+                "-XX:MaxNewSize=" + young + "m",
                 "-XX:MinHeapFreeRatio=15",
                 "-XX:MaxHeapFreeRatio=35",
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
@@ -80,10 +87,30 @@ final class JvmSizing {
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
       flags.addAll(FEW_WAKE_UPS);
+      if (cores > 1 && heap <= MODEST_HEAP_MEGABYTES) {
+        // G1 takes waits for a core for work, and would collect ever more often on a full host.
+        flags.addAll(
+            List.of(
+                "-XX:NewSize=" + young + "m",
+                "-XX:ParallelGCThreads=1",
+                "-XX:MaxTenuringThreshold=2"));
+      }
     } else if (kind != NodeKind.ALL) {
       flags.addAll(LITTLE_INLINING);
     }
     return flags;
+  }
+
+  /**
+   * Every request passes the few threads of gateways and disks, and a failover those of the leader.
+   * Many storage nodes would leave each of those too small a share, so together they get half.
+   */
+  static int niceness(Layout layout, NodeKind kind) {
+    int storage = layout.withRole(NodeKind.STORAGE).size();
+    int others = layout.nodes().size() - storage;
+    return kind == NodeKind.STORAGE && others > 0 && storage > others
+        ? (int) (Math.log((double) storage / others) / Math.log(WEIGHT_PER_NICENESS))
+        : 0;
   }
 
   /** With one core to share a pause among, only ZGC's stay far from the silence limit. */

@@ -46,6 +46,10 @@ final class NodeLauncher {
       Files.move(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);
     }
     List<String> detached = new ArrayList<>(List.of("bash", "-c", DETACH, log.toString()));
+    int niceness = JvmSizing.niceness(layout, node.kind());
+    if (niceness > 0) {
+      detached.addAll(List.of("nice", "-n", Integer.toString(niceness)));
+    }
     detached.addAll(command);
     var builder = new ProcessBuilder(detached).redirectError(Redirect.DISCARD);
     // The layout alone decides, whichever shell a node is restarted from.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.simulated.Machine;
@@ -158,6 +159,37 @@ final class RecoveryTest {
       assertThat(stage.owners()).as("3 s after %s has started", host).isEqualTo(before);
     }
     stage.settle();
+  }
+
+  @Test
+  void aFailoverSendsARegionHomeIfItsNodeIsBack() {
+    stage = Stage.onSevenHosts(1);
+    stage.stopLoad();
+    Machine home = stage.owner(stage.region());
+    String name = stage.ownerName(stage.region());
+    stage.killForAWhile(home, Duration.ofSeconds(5));
+    stage.world.runFor(Duration.ofSeconds(4));
+    stage.cluster.dropStorageCalls((_, request) -> request instanceof StorageRequest.Brief);
+    stage.world.runFor(Duration.ofMillis(2500));
+    assertThat(stage.ownerName(stage.region())).isNotEqualTo(name);
+
+    stage.owner(stage.region()).kill();
+    stage.world.runFor(Duration.ofMillis(300));
+
+    assertThat(stage.ownerName(stage.region())).isEqualTo(name);
+  }
+
+  @Test
+  void aDiskThatWasAwayGetsItsShareOfTheLogsAgain() {
+    stage = Stage.onSevenHosts(1);
+    stage.killForAWhile(stage.world.machine("disk-5"), Duration.ofSeconds(5));
+    stage.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(stage.state().leases().all())
+        .filteredOn(Lease::isLive)
+        .flatMap(lease -> lease.lastSegment().replicas())
+        .filteredOn(disk -> ((NodeIdentity) disk).name().equals("disk-5"))
+        .hasSizeBetween(2, 4);
   }
 
   @Test

@@ -68,6 +68,11 @@ public record Probe(
   public record Cores(int running, int waiting, int used, int lagMillis) {
     public static final Cores UNKNOWN = new Cores(0, 0, 0, 0);
 
+    /** Whether its loop waited for a core so much that the host is short of them. */
+    public boolean areScarce() {
+      return waiting > 20;
+    }
+
     /** The share of the time in which its loop had work to do. */
     public int occupied() {
       return running + waiting;

@@ -41,7 +41,7 @@ public final class Balancer {
   private static final double GROWTH = 1.05;
 
   /** A node with more load gets regions only from one that is saturated. */
-  private static final int ROOMY = 50;
+  private static final int ROOMY = 35;
 
   private static final double HOT_RATE = 512 << 10;
   private static final long LARGE_BYTES = 4L << 30;
@@ -142,11 +142,13 @@ public final class Balancer {
     }
     for (Move move : moves) {
       String target = state.leases().get(move.target()).node().name();
-      begin(move.regionId(), move.target(), MoveRegion.of(move.regionId(), target));
+      begin(
+          move.regionId(),
+          move.target(),
+          MoveRegion.unflushed(state.regions().get(move.regionId()), "to", target));
     }
   }
 
-  /** Delay grows faster than work, so a region counts for twice its share of the load. */
   private Carrier byWork(Lease lease, double load) {
     double rate = survey.of(lease).rate();
     boolean gives = load > Liveness.SATURATED && rate > 0;
@@ -154,7 +156,7 @@ public final class Balancer {
         lease,
         cures.admits(lease.id()),
         load,
-        region -> gives ? 2 * load * survey.rate(region) / rate : 0);
+        region -> gives ? load * survey.rate(region) / rate : 0);
   }
 
   private Carrier byCount(Lease lease, double load) {

@@ -131,7 +131,7 @@ public final class Relief {
         room--;
       } else if (room > 0 && cures.admits(home.id()) && Balancer.isSettled(region)) {
         room--;
-        cures.start(region.id(), home.id(), MoveRegion.home(region, name));
+        cures.start(region.id(), home.id(), MoveRegion.unflushed(region, "back to", name));
       }
     }
   }

@@ -20,10 +20,11 @@ public final class Duties {
     Set<Long> ids = new TreeSet<>(request.leases());
     state.leases().onDisk(request.disk()).forEach(lease -> ids.add(lease.id()));
     List<DiskDuties.LogDuty> logs = new ArrayList<>();
+    Lease surplus = segments.surplusOn(request.disk());
     for (long id : ids) {
       Lease lease = state.leases().find(id);
       if (lease != null) {
-        boolean misplaced = segments.isMisplaced(lease, request.disk());
+        boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
         logs.add(
             new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
       }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Offers a writer the disk nodes for its next segment, and evens out the logs on each. */
 public final class SegmentDisks {
@@ -94,6 +95,29 @@ public final class SegmentDisks {
                 context.domains().isApartFromAll(node.identity(), others)
                     && liveness.isUsable(node)
                     && isGood(node));
+  }
+
+  /**
+   * A log that should leave this disk for one with far fewer, or null. A disk that was away has
+   * none, and its host's share of the work would otherwise stay with the others.
+   */
+  @Nullable Lease surplusOn(String disk) {
+    int logs = logsOn(disk);
+    for (Node other : state.sites().inCell(state.cellOf(disk), Role.DISK)) {
+      if (logsOn(other.name()) + 1 < logs - logs / 5 && liveness.isUsable(other) && isGood(other)) {
+        for (Lease log : state.leases().onDisk(disk)) {
+          if (isOpenOn(log, disk)
+              && context
+                  .domains()
+                  .isApartFromAll(
+                      other.identity(),
+                      Replicas.without(log.segments().getLast().replicas(), disk))) {
+            return log;
+          }
+        }
+      }
+    }
+    return null;
   }
 
   private DiskChooser among(Predicate<Node> able) {

@@ -23,9 +23,6 @@ final class Review {
   private static final int TIMES_THE_USUAL = 4;
   private static final int REVIEWS_AVERAGED = 60;
 
-  /** In percent of the time: a loop's wait for a core that shows a host to be short of them. */
-  private static final int WAITING = 20;
-
   /** A loop that lags by this much on average may be the cause of some late answers. */
   private static final int LAG_MILLIS = 10;
 
@@ -88,12 +85,12 @@ final class Review {
     Probe.Cores cores = node.cores();
     node.load += (cores.occupied() - node.load) / REVIEWS_AVERAGED;
     if (cores.occupied() > SATURATED
-        || cores.waiting() > Math.max(WAITING, 2 * cores.running())
+        || (cores.areScarce() && cores.waiting() > 2 * cores.running())
         || (node.reply != null && node.reply.busy())) {
       node.behindAt = now;
       node.busyAt = now;
     }
-    if (cores.waiting() > WAITING && cores.lagMillis() >= LAG_MILLIS) {
+    if (cores.areScarce() && cores.lagMillis() >= LAG_MILLIS) {
       health.hostOf(node).nodes.forEach(neighbour -> neighbour.busyAt = now);
     }
   }
@@ -182,11 +179,12 @@ final class Review {
   /** A process that is starting uses cores, and cannot yet say so. */
   private boolean isStarting(HostWatch host) {
     return health.uptime - host.startedAt < LONGEST_WAIT
-        && host.nodes.stream().anyMatch(node -> node.gone);
+        && host.nodes.stream()
+            .anyMatch(node -> node.gone || (!health.isUp(node) && node.cores().used() == 0));
   }
 
   private static boolean keepsRequestsWaiting(Probe.Cores cores) {
-    return cores.waiting() > WAITING
+    return cores.areScarce()
         && (cores.occupied() > SATURATED || cores.lagMillis() >= TIMES_THE_USUAL * LAG_MILLIS);
   }
 

@@ -38,7 +38,8 @@ final class Witnesses {
 
   void askAboutTheSilent() {
     long now = health.now;
-    long pause = health.inquiry;
+    // While many hosts are late a verdict waits longer, and asking early would only add load.
+    long pause = Math.clamp(health.commonPause, health.inquiry, health.patience / 2);
     askedAt.values().removeIf(time -> now - time >= pause);
     List<NodeWatch> all = null;
     for (NodeWatch node : health.nodes()) {

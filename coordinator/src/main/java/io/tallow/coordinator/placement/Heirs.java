@@ -3,15 +3,19 @@ package io.tallow.coordinator.placement;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Picks the next owners of regions: their standing heirs, or else the emptiest nodes. */
+/**
+ * Picks the next owners of regions: their homes, their standing heirs, or else the emptiest nodes.
+ */
 public final class Heirs {
   private static final double LEAST_WARM_SHARE = 0.8;
 
@@ -32,11 +36,8 @@ public final class Heirs {
     Map<Long, Long> heirs = new LinkedHashMap<>();
     List<Region> others = new ArrayList<>();
     for (Region region : regions) {
-      Lease heir = state.leases().findLive(region.heir());
-      if (heir != null
-          && wanted.test(heir)
-          && canInherit(heir)
-          && chooser.claim(heir.id(), region.group())) {
+      Lease heir = nextFor(region, wanted);
+      if (heir != null && chooser.claim(heir.id(), region.group())) {
         heirs.put(region.id(), heir.id());
       } else {
         others.add(region);
@@ -44,6 +45,33 @@ public final class Heirs {
     }
     others.forEach(region -> heirs.put(region.id(), chooser.choose(region)));
     return heirs;
+  }
+
+  /**
+   * A region would soon leave its heir for its home, so it goes straight there if that node is
+   * back, unless the heir would serve it sooner.
+   */
+  private @Nullable Lease nextFor(Region region, Predicate<Lease> wanted) {
+    Lease heir = state.leases().findLive(region.heir());
+    heir = heir != null && wanted.test(heir) && canInherit(heir) ? heir : null;
+    Lease home = homeOf(region);
+    boolean goesHome =
+        home != null
+            && wanted.test(home)
+            && liveness.canServe(home)
+            && !state.isDraining(home)
+            && !liveness.shouldStandAside(home.node().name())
+            && (heir == null || !liveness.isAtEase(heir) || liveness.isAtEase(home));
+    return goesHome ? home : heir;
+  }
+
+  /** The new lease of the node that a failover took the region from, or is taking it from. */
+  private @Nullable Lease homeOf(Region region) {
+    String owner = state.leases().get(region.lease()).node().name();
+    Node node = state.findNode(Objects.requireNonNullElse(region.home(), owner));
+    return node == null || node.lease() == region.lease()
+        ? null
+        : state.leases().findLive(node.lease());
   }
 
   /** Whether a lease should be given regions now. */

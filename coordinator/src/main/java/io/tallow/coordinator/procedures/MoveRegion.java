@@ -77,12 +77,12 @@ public sealed interface MoveRegion extends Task {
   }
 
   /**
-   * Moves a region back to the node that a failover took it from. That node takes it over as an
-   * heir would, log and all, so there is no flush.
+   * Moves a region to a node that takes it over as an heir would, log and all. A flush would wait
+   * long on a busy owner.
    */
-  static Submission<Task> home(Region region, String node) {
+  static Submission<Task> unflushed(Region region, String direction, String node) {
     Task first = new WarmUp(new Move(region.id(), node), region.epoch());
-    String subject = "region " + region.id() + " back to " + node;
+    String subject = "region " + region.id() + " " + direction + " " + node;
     return Submission.system(TYPE, subject, Locks.region(region.id()), first);
   }
 

@@ -44,6 +44,7 @@ final class Fitness {
   private long probedAt;
   private Probe.Advice advice = Probe.Advice.NONE;
   private long newestEvidenceAt;
+  private boolean trying;
   private boolean reachesFew;
   private @Nullable String trouble;
 
@@ -58,7 +59,7 @@ final class Fitness {
 
   void start() {
     loop.schedule(PERIOD, this::start);
-    if (!isProbed() || advice.sharesHost()) {
+    if ((!isProbed() || advice.sharesHost()) && !trying) {
       tryOtherHosts();
     }
   }
@@ -79,12 +80,14 @@ final class Fitness {
 
   private void tryOtherHosts() {
     long began = loop.nanoTime();
+    trying = true;
     Collection<Address> owners = ownersOnOtherHosts();
     CompletableFuture<Integer> reached = CompletableFuture.completedFuture(0);
     for (Address owner : owners) {
       reached = reached.thenCombine(ping(owner), Integer::sum);
     }
     reached.thenAccept(count -> {
+      trying = false;
       if (began - newestEvidenceAt > 0) {
         newestEvidenceAt = began;
         reachesFew = 2 * count < owners.size();

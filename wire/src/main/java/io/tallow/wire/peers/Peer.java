@@ -35,6 +35,7 @@ final class Peer {
 
   private static final int MOST_SAMPLES_OWED = 10;
   private static final long SILENT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int TICKS_TO_FORGET = 32;
   private static final long LATELY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A detour that has lasted this long is a cut, and not a few lost packets. */
@@ -58,6 +59,10 @@ final class Peer {
   private long silentSince;
   private long neededAt;
   private boolean failing;
+
+  /** The longest that a ping has lately taken. Silence means little until it is well past that. */
+  private long longestPing;
+
   private int samplesOwed;
   private int silentTicks;
   private int relayedTicks;
@@ -132,6 +137,7 @@ final class Peer {
 
   /** Looks after the path, and says whether that took any messages. */
   boolean tend(long now, Supplier<List<Address>> relays) {
+    longestPing -= longestPing / TICKS_TO_FORGET;
     if (!isSilent(now)) {
       silentTicks = 0;
       offeredRelay = null;
@@ -163,11 +169,12 @@ final class Peer {
   }
 
   private boolean isSilent(long now) {
-    if (now - heardAt < SILENT_NANOS) {
+    long patience = Math.clamp(2 * longestPing, SILENT_NANOS, PING_LIMIT.toNanos());
+    if (now - heardAt < patience) {
       return false;
     }
     for (Call<?> call : calls) {
-      if (now - call.dueAt >= SILENT_NANOS) {
+      if (now - call.dueAt >= patience) {
         return true;
       }
     }
@@ -175,9 +182,11 @@ final class Peer {
   }
 
   private void ping(@Nullable Address through) {
+    long sentAt = loop.nanoTime();
     // However late it is, a direct answer shows that there is no cut.
     send(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
         .thenRun(() -> {
+          longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
           if (Objects.equals(through, relay)) {
             heard();
           } else if (through == null) {

@@ -43,6 +43,7 @@ public final class PeerNetwork implements Network {
   private @Nullable Address provenRelay;
   private @Nullable List<Address> possibleRelays;
   private volatile long nextProbeDue;
+  private boolean shortOfCores;
   private long writes;
   private volatile long lastTick;
   private long manyLateUntil;
@@ -115,9 +116,12 @@ public final class PeerNetwork implements Network {
     nextProbeDue = loop.nanoTime() + Duration.ofMillis(probe.holdMillis()).toNanos();
     watched = probe.advice().watch();
     suggestedRelays = probe.advice().relays();
-    return handler
-        .handle(probe)
-        .thenApply(reply -> ((Probe.Reply) reply).with(complaints, busy.getAndSet(false)));
+    return handler.handle(probe).thenApply(reply -> amend((Probe.Reply) reply));
+  }
+
+  private Probe.Reply amend(Probe.Reply reply) {
+    shortOfCores = reply.cores() != null && reply.cores().areScarce();
+    return reply.with(complaints, busy.getAndSet(false));
   }
 
   private Peer peer(Address address) {
@@ -160,8 +164,8 @@ public final class PeerNetwork implements Network {
       manyLateUntil = now + MANY_LATE_MEMORY.toNanos();
     }
     complaints = troubled ? complain(now, manyLateUntil - now > 0) : List.of();
-    // When many peers are late, pings only add load.
-    if (doubted.size() <= Math.clamp(peers.size() / 2, 1, MOST_EXAMINED)) {
+    // When many peers are late, or cores are scarce, pings only add load.
+    if (!shortOfCores && doubted.size() <= Math.clamp(peers.size() / 2, 1, MOST_EXAMINED)) {
       doubted.forEach(Peer::sampleNow);
     }
   }

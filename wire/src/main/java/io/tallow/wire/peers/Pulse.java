@@ -6,7 +6,10 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a busy node from one that is starved or stopped, by watching its loop from another thread.
@@ -22,6 +25,9 @@ public final class Pulse {
   private final Network network;
   private final CoordinatorRequest.Busy report;
   private final List<Address> coordinators;
+  private final Set<Address> beingTold = new HashSet<>();
+  private @Nullable Address listener;
+  private long heardAt;
   private long lastBeat;
 
   public Pulse(
@@ -47,9 +53,26 @@ public final class Pulse {
       if (punctual) {
         peers.noteBusy();
       }
-      // Only the loop would learn of a new leader.
-      List<Address> told = peers.missesAProbe(now) ? coordinators : List.of(leader);
-      told.forEach(to -> network.call(to, report, CALL_LIMIT));
+      if (listener != null && now - heardAt < 3 * PeerNetwork.TICK.toNanos()) {
+        tell(listener);
+      } else {
+        // Only the loop would learn of a new leader.
+        (peers.missesAProbe(now) ? coordinators : List.of(leader)).forEach(this::tell);
+      }
+    }
+  }
+
+  private void tell(Address coordinator) {
+    if (beingTold.add(coordinator)) {
+      network
+          .call(coordinator, report, CALL_LIMIT)
+          .whenComplete((done, _) -> {
+            beingTold.remove(coordinator);
+            if (done != null) {
+              listener = coordinator;
+              heardAt = own.nanoTime();
+            }
+          });
     }
   }
 }

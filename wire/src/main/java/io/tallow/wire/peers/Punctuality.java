@@ -19,6 +19,7 @@ final class Punctuality {
   private static final long[] STRETCHES = {ticks(0, 6), ticks(6, 24), ticks(24, 40)};
 
   private static final long LATELY = ticks(0, 20);
+  private static final long JUST_NOW = ticks(0, 3);
 
   /** One bit for each tick, the present one lowest. */
   private long sampled;
@@ -49,7 +50,7 @@ final class Punctuality {
   }
 
   boolean isWorthPinging() {
-    return ((late | lateRequests) & LATELY) != 0;
+    return wasLateLately() || (lateRequests & JUST_NOW) != 0;
   }
 
   boolean wasJustSampled() {

@@ -35,6 +35,7 @@ class PeerNetworkTest {
   private final Machine other = world.machine("other");
   private final List<Request<?>> handled = new ArrayList<>();
   private Duration writeTime = Duration.ZERO;
+  private Probe.Cores cores = Probe.Cores.UNKNOWN;
   private final Map<Machine, Loop> loops = new HashMap<>();
   private final PeerNetwork network = start(caller);
   private final Network fromLeader = start(leader);
@@ -150,6 +151,41 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aPeerThatIsLateOnEveryPathIsNotSoughtAgainAndAgain() {
+    List.of(caller, other, leader)
+        .forEach(
+            to -> world.links().impair(target.address(), to.address(), Duration.ofMillis(600), 0));
+    cores = new Probe.Cores(30, 40, 30, 10);
+    probe();
+    int[] relayed = {0};
+    world
+        .links()
+        .observeWith(
+            (_, request, _, _) -> relayed[0] += request instanceof PeerRequest.Relay ? 1 : 0);
+    for (int i = 0; i < 50; i++) {
+      world.await(write(i));
+    }
+
+    assertThat(relayed[0]).isLessThan(25);
+  }
+
+  @Test
+  void aNodeThatIsShortOfCoresDoesNotExamineItsPeers() {
+    writeTime = Duration.ofMillis(80);
+    cores = new Probe.Cores(30, 40, 30, 10);
+    probe();
+    int[] pings = {0};
+    world
+        .links()
+        .observeWith((_, request, _, _) -> pings[0] += request instanceof PeerRequest.Ping ? 1 : 0);
+    for (int i = 0; i < 50; i++) {
+      world.await(write(i));
+    }
+
+    assertThat(pings[0]).isZero();
+  }
+
+  @Test
   void aPulseIsHeardOnlyWhileTheLoopIsStuck() {
     Environment own = world.machine("second thread").boot();
     var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
@@ -186,7 +222,8 @@ class PeerNetworkTest {
     var peers = new PeerNetwork(environment.loop(), environment.network());
     peers.serve(request -> {
       if (request instanceof Probe) {
-        return CompletableFuture.completedFuture(new Probe.Reply(0, 0, true, List.of()));
+        return CompletableFuture.completedFuture(
+            new Probe.Reply(0, 0, true, List.of()).at(0, cores));
       }
       handled.add(request);
       return request instanceof StorageRequest.Write

@@ -77,6 +77,7 @@ final class StandInStorage extends StandIn {
     return switch (request) {
       case StorageRequest.ApplyRegions orders -> apply(orders);
       case RegionRequest.WarmUp _ -> Done.DONE;
+      case RegionRequest.HandDown _ -> new RegionRequest.HandedDown(0, null, true, 0L);
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.ReportLoad _ ->
           new RegionRequest.Load(

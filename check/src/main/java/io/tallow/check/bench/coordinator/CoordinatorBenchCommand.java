@@ -154,8 +154,10 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   private void measureFailures(StandInFleet fleet) throws IOException {
     say("cutting the power of hosts");
     int victim = fleet.lastHostWithRegions();
-    fleet.cutPowerOfDisk(victim);
+    fleet.switchDisk(victim, false);
     figures.add("one host silent until reassigned, s", secondsToReassign(fleet, victim, 1));
+    // Stand-ins never roll their logs, which could not be sealed with a second disk gone.
+    fleet.switchDisk(victim, true);
     Pause.sleep(Duration.ofSeconds(2));
     figures.add(
         "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",
@@ -168,7 +170,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     Pause.sleep(Duration.ofSeconds(2));
     int host = coordinators.leadersHost();
     coordinators.signal(host, "STOP");
-    fleet.cutPowerOfDisk(host);
+    fleet.switchDisk(host, false);
     fleet.cutPowerOfGateway(host);
     figures.add("the leader's host silent until reassigned, s", secondsToReassign(fleet, host, 1));
     coordinators.signal(host, "CONT");

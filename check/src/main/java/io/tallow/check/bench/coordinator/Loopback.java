@@ -49,6 +49,10 @@ record Loopback(
         nameOf(role, host, slot), role, labelOf(host), addressOf(host, slot), 1);
   }
 
+  void setPowered(Address node, boolean on) {
+    var _ = on ? powerless.remove(node) : powerless.add(node);
+  }
+
   static String labelOf(int host) {
     return "host-" + host;
   }

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 /**
  * A process with some of the hosts' storage and disk nodes. All of them would need more open files
  * than one process may have. It prints what its nodes hold, and reads the host and slot of each
- * node that loses its power.
+ * node that loses or regains its power.
  */
 @Command(
     name = "stand-ins",
@@ -89,17 +89,17 @@ public final class Shard implements Callable<Integer> {
     startInWaves(Role.STORAGE, HOSTS_A_WAVE * storagePerHost);
     new BufferedReader(new InputStreamReader(System.in, UTF_8))
         .lines()
-        .forEach(line -> cutPower(loopback, line.split(" ", -1)));
+        .forEach(line -> switchPower(loopback, line.split(" ", -1)));
     return 0;
   }
 
-  private void cutPower(Loopback loopback, String[] hostAndSlot) {
-    Address address =
-        loopback.addressOf(Integer.parseInt(hostAndSlot[0]), Integer.parseInt(hostAndSlot[1]));
-    loopback.powerless().add(address);
+  private void switchPower(Loopback loopback, String[] order) {
+    Address address = loopback.addressOf(Integer.parseInt(order[0]), Integer.parseInt(order[1]));
+    boolean on = Boolean.parseBoolean(order[2]);
+    loopback.setPowered(address, on);
     StandIn own = nodes.get(address);
     if (own != null) {
-      own.losePower();
+      own.setPowered(on);
     }
   }
 

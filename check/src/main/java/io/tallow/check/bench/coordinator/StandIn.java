@@ -37,9 +37,9 @@ abstract class StandIn {
 
   abstract Object answer(Request<?> request);
 
-  /** Its connections stay open and it never answers again, as after a power cut. */
-  final void losePower() {
-    powered = false;
+  /** Without power, its connections stay open and it answers nothing. */
+  final void setPowered(boolean on) {
+    powered = on;
   }
 
   final boolean isPowered() {
@@ -82,8 +82,8 @@ abstract class StandIn {
         () -> {
           if (powered) {
             chore.run();
-            repeat(period, period, chore);
           }
+          repeat(period, period, chore);
         });
   }
 

@@ -145,14 +145,14 @@ final class StandInFleet implements AutoCloseable {
         .orElseThrow();
   }
 
-  void cutPowerOfDisk(int host) throws IOException {
-    cutPower(host, Loopback.DISK_SLOT);
+  void switchDisk(int host, boolean on) throws IOException {
+    switchPower(host, Loopback.DISK_SLOT, on);
   }
 
   void cutPowerOfGateway(int host) throws IOException {
     if (host < gateways.size()) {
-      gateways.get(host).losePower();
-      cutPower(host, Loopback.GATEWAY_SLOT);
+      gateways.get(host).setPowered(false);
+      switchPower(host, Loopback.GATEWAY_SLOT, false);
     }
   }
 
@@ -162,7 +162,7 @@ final class StandInFleet implements AutoCloseable {
     for (int i = 0; i < storagePerHost; i++) {
       String node = storageName(host, i);
       working.remove(node);
-      cutPower(host, Loopback.FIRST_STORAGE_SLOT + i);
+      switchPower(host, Loopback.FIRST_STORAGE_SLOT + i, false);
       lost.addAll(heldBy(node).keySet());
     }
     return lost;
@@ -237,11 +237,11 @@ final class StandInFleet implements AutoCloseable {
     return Loopback.nameOf(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + number);
   }
 
-  private void cutPower(int host, int slot) throws IOException {
-    loopback.powerless().add(loopback.addressOf(host, slot));
+  private void switchPower(int host, int slot, boolean on) throws IOException {
+    loopback.setPowered(loopback.addressOf(host, slot), on);
     for (Process shard : shards) {
       var orders = shard.outputWriter(UTF_8);
-      orders.write(host + " " + slot + "\n");
+      orders.write(host + " " + slot + " " + on + "\n");
       orders.flush();
     }
   }

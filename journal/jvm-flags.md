@@ -65,6 +65,18 @@ We expected to choose G1. But under a backlog its longest pause is close to the 
 processor time than serial. We feared its allocation stalls, and saw none. With the wait for threads to stop, its longest stop was 22 ms. It cannot use
 the start-up cache, which is made with compressed pointers. Heaps under 400 MB, as in a whole local cluster on one core, stay on the serial collector; that bound was not measured.
 
+### Room for ZGC
+
+On 200 hosts, one storage node grew to its heap's size and was then silent for 0.7 s. To repeat that, all nodes shared one core with three busy loops, with heaps of 700 MB and 50,000 samples/s, once each.
+
+| | Heap in use when young collections began | Longest of those | Allocation stalls | Cores | Write p99 |
+|---|---|---|---|---|---|
+| As it was | 84 to 93% | 0.66 s | 0 | 0.415 | 332 ms |
+| A soft limit of two thirds | 60 to 61% | 0.62 s | 0 | 0.415 | 428 ms |
+
+The stall itself did not come back, so the cause is likely and not proven. But 50 MB of room is less than one burst of scans takes. The limit is three quarters, since full caches
+may hold two thirds. The node sets it itself: as a flag, it would stop a JVM whose operator has chosen a smaller heap.
+
 ## Running out of direct memory
 
 `ExitOnOutOfMemoryError` acts only when the JVM itself finds the heap full. The JDK and Netty throw an ordinary error for direct memory, and any future or

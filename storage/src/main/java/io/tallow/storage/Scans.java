@@ -163,7 +163,7 @@ final class Scans {
         return refusal(Outcome.STALE_SCHEMA);
       }
       ScanPlan plan = request.plan().notBefore(first.schema().oldestLiveTime(pinnedAt));
-      Executor workers = services.workers().yielding(job);
+      Executor workers = services.workers().of(job);
       // A small scan is quickest on the loop, as long as the loop has time for it.
       CompletableFuture<ScanResult> result =
           completedFuture(plan)

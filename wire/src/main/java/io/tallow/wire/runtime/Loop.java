@@ -19,11 +19,6 @@ public interface Loop extends Executor {
   /** Returns monotonic time. It decides when to try something, never what is right. */
   long nanoTime();
 
-  /** Returns a clock that runs only while the calling thread has a core. Any thread may ask. */
-  default long threadNanos() {
-    return nanoTime();
-  }
-
   /** Returns nanoseconds since 1970. It can jump. */
   long wallNanos();
 

@@ -177,6 +177,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void refuse(Throwable failure, State next) {
     state = State.BUSY;
+    // The reply may come late, and the call's body is no longer charged to anyone.
+    endCall();
     server.refuse(failure, arrival, influxV2).thenAccept(response -> reply(response, next));
   }
 

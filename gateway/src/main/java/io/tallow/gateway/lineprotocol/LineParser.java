@@ -173,11 +173,18 @@ public final class LineParser {
       next = start + length;
       byte delimiter = bytes[next];
       boolean isShort = length > 0 && length < Long.BYTES && (delimiter == ',' || delimiter == ' ');
-      long value = isShort ? NumberScanner.shortFloat(word, length) : NumberScanner.NOT_SHORT;
+      // The last line says which is likely, and only that is tried here.
+      boolean wasInteger = line.types[slot] == ColumnType.BIGINT;
+      long value =
+          !isShort
+              ? NumberScanner.NOT_SHORT
+              : wasInteger
+                  ? NumberScanner.shortInteger(word, length)
+                  : NumberScanner.shortFloat(word, length);
       if (value != NumberScanner.NOT_SHORT) {
         line.values[slot] = value;
         line.rawFloats[slot] = false;
-        line.setType(slot, ColumnType.DOUBLE);
+        line.setType(slot, wasInteger ? ColumnType.BIGINT : ColumnType.DOUBLE);
       } else {
         next = readOtherValue(line, slot, start);
         delimiter = bytes[next];

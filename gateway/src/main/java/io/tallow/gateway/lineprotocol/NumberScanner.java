@@ -77,6 +77,17 @@ final class NumberScanner {
     return Line.decimal((magnitude ^ -minus) + minus, decimals);
   }
 
+  /**
+   * Converts one to six digits and an {@code i}, or gives {@link #NOT_SHORT}. The length counts the
+   * suffix.
+   */
+  static long shortInteger(long word, int length) {
+    int bits = Byte.SIZE * (length - 1);
+    long digits = (word ^ ZEROS) << -bits;
+    boolean isPlain = bits > 0 && (byte) (word >>> bits) == 'i' && nonDigits(digits ^ ZEROS) == 0;
+    return isPlain ? valueOf(digits) : NOT_SHORT;
+  }
+
   /** Reads any value but a string, and gives the position after it. */
   int readValue(int start) {
     int digitsStart = bytes[start] == '-' ? start + 1 : start;

@@ -61,8 +61,7 @@ public final class RowBuilder {
     }
     tagIds[tagCount] = columnId;
     tagStarts[tagCount] = tags.size();
-    tags.putUnsigned(columnId);
-    tags.putSized(value, offset, length);
+    tags.putNumberAndSized(columnId, value, offset, length);
     if (rank < tagCount) {
       moveLastTagTo(rank);
     }

@@ -105,6 +105,25 @@ public final class ByteSink {
     put(source, offset, length);
   }
 
+  /** The same after a number, with one check for room where both are as short as a tag's. */
+  public void putNumberAndSized(int number, byte[] source, int offset, int length) {
+    byte[] target = bytes;
+    int start = size;
+    if ((number & ~0x7F) != 0
+        || length > SHORT
+        || offset > source.length - SHORT
+        || start > target.length - SHORT - 2) {
+      putUnsigned(number);
+      putSized(source, offset, length);
+      return;
+    }
+    target[start] = (byte) number;
+    target[start + 1] = (byte) length;
+    Bytes.putLong(target, start + 2, Bytes.getLong(source, offset));
+    Bytes.putLong(target, start + 2 + Long.BYTES, Bytes.getLong(source, offset + Long.BYTES));
+    size = start + 2 + length;
+  }
+
   public void putSized(ByteSink source) {
     putSized(source.bytes, 0, source.size);
   }

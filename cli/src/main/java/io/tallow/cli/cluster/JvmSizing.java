@@ -31,13 +31,6 @@ final class JvmSizing {
           "-XX:Tier3CompileThreshold=400",
           "-XX:Tier3BackEdgeThreshold=2000");
 
-  /**
-   * The optimizing compiler then takes a third of the time, for code that is about 5% slower. After
-   * a restart under load it would otherwise take a third of a host for half a minute.
-   */
-  private static final List<String> LITTLE_INLINING =
-      List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800");
-
   /** Two of the JVM's threads that otherwise wake 14 times a second, with next to nothing to do. */
   private static final List<String> FEW_WAKE_UPS =
       List.of("-XX:-G1UseConcRefinement", "-XX:AsyncDeflationInterval=60000");
@@ -95,8 +88,6 @@ final class JvmSizing {
                 "-XX:ParallelGCThreads=1",
                 "-XX:MaxTenuringThreshold=2"));
       }
-    } else if (kind != NodeKind.ALL) {
-      flags.addAll(LITTLE_INLINING);
     }
     return flags;
   }

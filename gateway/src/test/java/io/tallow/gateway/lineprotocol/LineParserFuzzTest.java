@@ -68,6 +68,20 @@ class LineParserFuzzTest {
   }
 
   @Test
+  void aValueMeansTheSameAfterAnInteger() {
+    for (int round = 0; round < ROUNDS; round++) {
+      var value = new StringBuilder(digits(random.nextInt(1, 8)) + "i");
+      if (random.nextBoolean()) {
+        value.setCharAt(random.nextInt(value.length()), "-./:iu5é".charAt(random.nextInt(8)));
+      }
+      String line = "m v=" + value + " 2";
+      assertThat(Parsed.of("m v=1i 1\n" + line).points().stream().skip(1).toList())
+          .as(line)
+          .isEqualTo(Parsed.of(line).points());
+    }
+  }
+
+  @Test
   void acceptsExactlyTheGrammar() {
     for (int round = 0; round < ROUNDS; round++) {
       String line = mutated();

@@ -113,7 +113,7 @@ public final class Gateway {
             authenticator,
             bodies,
             config.clientTls());
-    http.keepClientsWhile(router::isFit);
+    http.keepClientsWhile(router::keepsClient);
   }
 
   /**
@@ -160,7 +160,7 @@ public final class Gateway {
   }
 
   private boolean wantsClients() {
-    return isReady() && http.keepsClients();
+    return isReady() && !http.isStopping() && router.isFit();
   }
 
   /** Whether the catalog is loaded. Any thread may ask. */

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -355,7 +356,7 @@ class GatewayHttpTest {
     start(null, 1024L * MEBIBYTE);
     post("/write?db=north", text("m v=1"));
     var standAside = new AtomicBoolean(true);
-    onLoop(() -> keepProbing(standAside));
+    onLoop(() -> keepProbing(() -> new Probe.Advice(standAside.get(), List.of(), List.of())));
     awaitHealth(" 503 ");
 
     assertThat(raw("POST /write?db=north HTTP/1.1\r\nContent-Length: 5\r\n\r\nm v=2"))
@@ -364,12 +365,24 @@ class GatewayHttpTest {
     awaitHealth(" 200 ");
   }
 
-  private void keepProbing(AtomicBoolean standAside) {
-    var advice = new Probe.Advice(standAside.get(), List.of(), List.of());
-    var probe = new Probe(new Address(Transport.IN_PROCESS, 1), 10, 0, 0, 0, advice);
+  @Test
+  void aCrowdedGatewayLetsAClientGoAndStaysHealthy() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    var crowded = new Probe.Advice(false, List.of(), List.of(), false, true);
+    onLoop(() -> keepProbing(() -> crowded));
+
+    long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (post("/write?db=north", text("m v=1")).headers().firstValue("connection").isEmpty()) {
+      assertThat(System.nanoTime()).as("a connection is closed").isLessThan(end);
+    }
+    assertThat(raw("GET /health HTTP/1.1\r\nConnection: close\r\n\r\n")).contains(" 200 ");
+  }
+
+  private void keepProbing(Supplier<Probe.Advice> advice) {
+    var probe = new Probe(new Address(Transport.IN_PROCESS, 1), 10, 0, 0, 0, advice.get());
     leader
         .call(new Address(Transport.IN_PROCESS, 3), probe, Duration.ofMinutes(1))
-        .thenRun(() -> keepProbing(standAside));
+        .thenRun(() -> keepProbing(advice));
   }
 
   private void awaitHealth(String status) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.wire.DiskRequest;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,6 +29,24 @@ final class BlamedQueryTest {
   @Test
   void itIsAnsweredIfTheirHostsWentWithThem() {
     killTwice(stage.cluster::sameHost);
+
+    assertThat(stage.await(ask()).status()).isEqualTo(200);
+  }
+
+  @Test
+  void itIsAnsweredAlsoIfTheRestOfEachHostIsBackFirst() {
+    Machine gateway = stage.world.machine("gateway-1");
+    List<Machine> all = stage.cluster.machines();
+    Impairment.DELAY.apply(
+        stage.world,
+        List.of(gateway),
+        all.stream().filter(stage.cluster.machines(Role.COORDINATOR)::contains).toList());
+    killTwice(storage -> {
+      stage.cluster.sameHost(storage).stream()
+          .filter(other -> other != storage)
+          .forEach(other -> stage.killForAWhile(other, Duration.ofMillis(150)));
+      return List.of(storage);
+    });
 
     assertThat(stage.await(ask()).status()).isEqualTo(200);
   }

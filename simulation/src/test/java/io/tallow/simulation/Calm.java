@@ -28,12 +28,13 @@ final class Calm {
       second(due).wishes++;
     }
 
-    void fulfil() {
+    /** Returns whether that was prompt. */
+    boolean fulfil() {
       open.remove(this);
       second(world.nanoTime()).served++;
-      if (world.nanoTime() - due < PROMPT_NANOS) {
-        second(due).prompt++;
-      }
+      boolean prompt = world.nanoTime() - due < PROMPT_NANOS;
+      second(due).prompt += prompt ? 1 : 0;
+      return prompt;
     }
 
     void abandon() {

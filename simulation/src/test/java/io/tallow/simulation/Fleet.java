@@ -107,11 +107,17 @@ final class Fleet {
     stage.until("every farm answers", () -> left[0] == 0);
   }
 
-  /** Counts the failed tries since the last call, by their cause. */
+  /** Counts the failed tries and the late answers since the last call, by their cause. */
   Map<String, Integer> takeFailures() {
     Map<String, Integer> taken = new TreeMap<>(failures);
     failures.clear();
     return taken;
+  }
+
+  private void fulfil(Calm.Wish wish, String ifLate) {
+    if (!wish.fulfil()) {
+      failures.merge(ifLate, 1, Integer::sum);
+    }
   }
 
   private void ask() {
@@ -212,7 +218,7 @@ final class Fleet {
           Farm.query(farms),
           reply -> {
             check.accept(reply.body());
-            wish.fulfil();
+            fulfil(wish, farms.size() > 1 ? "late wide query" : "late query");
             answered.run();
           });
     }
@@ -264,7 +270,7 @@ final class Fleet {
           lines.toString(),
           _ -> {
             farm.stored = Math.max(farm.stored, batch.getLast().number());
-            batch.forEach(_ -> buffer.remove().wish().fulfil());
+            batch.forEach(_ -> fulfil(buffer.remove().wish(), "late row"));
             if (!buffer.isEmpty()) {
               send();
             }

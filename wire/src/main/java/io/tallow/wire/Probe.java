@@ -41,16 +41,18 @@ public record Probe(
    * @param watch the nodes that it should keep measuring, whether or not it has work for them
    * @param relays more nodes to try, for a peer that none of those it knows can reach
    * @param sharesHost a gateway is on the leader's host, so a probe shows no path to any other
+   * @param crowded a gateway is much busier than the others, and should let some clients go
    */
   public record Advice(
       boolean standAside,
       List<Address> watch,
       List<Address> relays,
-      @Since(value = 3, hint = true) boolean sharesHost) {
+      @Since(value = 3, hint = true) boolean sharesHost,
+      @Since(value = 3, hint = true) boolean crowded) {
     public static final Advice NONE = new Advice(false, List.of(), List.of());
 
     public Advice(boolean standAside, List<Address> watch, List<Address> relays) {
-      this(standAside, watch, relays, false);
+      this(standAside, watch, relays, false, false);
     }
   }
 

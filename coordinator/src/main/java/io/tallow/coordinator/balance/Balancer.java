@@ -16,10 +16,8 @@ import io.tallow.model.Database;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -34,9 +32,6 @@ public final class Balancer {
   private static final Duration REST = Duration.ofMinutes(5);
 
   private static final int SPLITS_A_ROUND = 4;
-
-  /** A new leader knows no rates until it has asked every node twice. */
-  private static final int ROUNDS_TO_LEARN = 2;
 
   private static final double GROWTH = 1.05;
 
@@ -53,9 +48,7 @@ public final class Balancer {
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
-  private final Set<Integer> cellsBeingLevelled = new HashSet<>();
   private int regionsLastRound;
-  private int rounds;
 
   public Balancer(Term term, ClusterState state, Liveness liveness, Cures cures) {
     this.term = term;
@@ -92,7 +85,7 @@ public final class Balancer {
     regionsLastRound = regions;
     // So would moves among the survivors of a host that is only restarting.
     boolean recovering = liveness.isRecovering(PERIOD.multipliedBy(3));
-    if (rounds++ < ROUNDS_TO_LEARN || growing || recovering || cures.isMoving()) {
+    if (growing || recovering || cures.isMoving()) {
       return;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
@@ -134,11 +127,11 @@ public final class Balancer {
                 Liveness.SATURATED * survey.of(lease).rate() / tooMuch);
     TenantSpread spread = new TenantSpread(state.regions());
     List<Carrier> byWork = leases.stream().map(l -> byWork(l, load.applyAsDouble(l))).toList();
-    List<Move> moves = MovePlanner.plan(byWork, cures.free(), spread, List.of(), new HashSet<>());
+    List<Move> moves = MovePlanner.plan(byWork, cures.free(), spread, List.of());
     if (moves.isEmpty()) {
       List<Carrier> byCount = leases.stream().map(l -> byCount(l, load.applyAsDouble(l))).toList();
       List<Long> tenants = state.catalog().databases().stream().map(Database::id).toList();
-      moves = MovePlanner.plan(byCount, cures.free(), spread, tenants, cellsBeingLevelled);
+      moves = MovePlanner.plan(byCount, cures.free(), spread, tenants);
     }
     for (Move move : moves) {
       String target = state.leases().get(move.target()).node().name();
@@ -151,7 +144,7 @@ public final class Balancer {
 
   private Carrier byWork(Lease lease, double load) {
     double rate = survey.of(lease).rate();
-    boolean gives = load > Liveness.SATURATED && rate > 0;
+    boolean gives = load > Liveness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
     return carrier(
         lease,
         cures.admits(lease.id()),

@@ -47,6 +47,8 @@ public final class Cures {
   /** For each lease that is at ease, its free places. */
   private final Map<Long, Integer> freeOn = new HashMap<>();
 
+  private final Map<Long, Long> givenAt = new HashMap<>();
+
   private int free;
 
   public Cures(
@@ -84,6 +86,7 @@ public final class Cures {
             ? 0
             : Math.max(FEWEST_PLACES, PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size());
     long now = term.nanoTime();
+    givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
     for (Cure cure : byRegion.values()) {
       if (now - cure.since() < LONGEST_STAY_NANOS) {
         take(cure.target());
@@ -111,6 +114,12 @@ public final class Cures {
   void start(long regionId, long target, Submission<Task> submission) {
     byRegion.put(regionId, new Cure(executor.submit(submission), target, term.nanoTime()));
     take(target);
+    givenAt.put(target, term.nanoTime());
+  }
+
+  /** Such a lease may be busy only because it is still opening and warming what it was given. */
+  boolean hasJustGiven(long lease) {
+    return givenAt.containsKey(lease);
   }
 
   boolean includes(Region region) {

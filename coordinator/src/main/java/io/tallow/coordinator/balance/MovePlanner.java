@@ -22,9 +22,6 @@ final class MovePlanner {
   /** Nodes within this share of the average are left alone. */
   private static final double TOLERANCE = 0.25;
 
-  /** A cell that is being levelled anyway goes this far, or noise would soon start it again. */
-  private static final double TOLERANCE_ONCE_BEGUN = 0.15;
-
   private static final double OVERSHOOT = 0.8;
   private static final int MOVES_PER_NODE = 16;
   private static final int RECEIVERS_TRIED = 8;
@@ -59,44 +56,32 @@ final class MovePlanner {
     average = carriers.stream().mapToDouble(Carrier::weight).average().orElse(0);
   }
 
-  /** {@code begun} holds the cells that are being levelled, and is updated for the next round. */
   static List<Move> plan(
-      List<Carrier> carriers,
-      int mostMoves,
-      TenantSpread spread,
-      List<Long> tenants,
-      Set<Integer> begun) {
+      List<Carrier> carriers, int mostMoves, TenantSpread spread, List<Long> tenants) {
     MovePlanner planner = new MovePlanner(carriers, mostMoves, spread);
-    planner.levelCells(begun);
+    planner.levelCells();
     tenants.stream().filter(tenant -> spread.excess(tenant) > 0).forEach(planner::gather);
     return planner.moves;
   }
 
   /** Copies must follow a region into another cell, so that is only for cells that are at rest. */
-  private void levelCells(Set<Integer> begun) {
+  private void levelCells() {
     Map<Integer, List<Carrier>> cells =
         lightestFirst.stream()
             .collect(Collectors.groupingBy(Carrier::cell, LinkedHashMap::new, Collectors.toList()));
-    cells.forEach((cell, carriers) -> {
-      if (level(carriers, begun.contains(cell) ? TOLERANCE_ONCE_BEGUN : TOLERANCE)) {
-        begun.add(cell);
-      } else if (moves.size() < mostMoves) {
-        begun.remove(cell);
-      }
-    });
+    cells.values().removeIf(this::level);
     if (cells.size() > 1) {
-      level(
-          lightestFirst.stream().filter(each -> !begun.contains(each.cell())).toList(), TOLERANCE);
+      level(lightestFirst.stream().filter(each -> cells.containsKey(each.cell())).toList());
     }
   }
 
   /** Pairs the heaviest nodes with the lightest, and returns whether anything moves. */
-  private boolean level(List<Carrier> carriers, double tolerance) {
+  private boolean level(List<Carrier> carriers) {
     int before = moves.size();
     for (Carrier heavy : carriers.reversed()) {
       List<Carrier> receivers =
           carriers.stream()
-              .takeWhile(light -> isWorthMoving(heavy, light, tolerance))
+              .takeWhile(light -> isWorthMoving(heavy, light))
               .filter(light -> light.mayReceive() && !paired.contains(light.lease()))
               .limit(RECEIVERS_TRIED)
               .toList();
@@ -110,8 +95,8 @@ final class MovePlanner {
     return moves.size() > before;
   }
 
-  private boolean isWorthMoving(Carrier heavy, Carrier light, double tolerance) {
-    double margin = tolerance * average;
+  private boolean isWorthMoving(Carrier heavy, Carrier light) {
+    double margin = TOLERANCE * average;
     return heavy.weight() - light.weight() > margin
         && (heavy.weight() >= average + margin || light.weight() <= average - margin);
   }

@@ -25,13 +25,8 @@ import java.util.function.Function;
 public final class Relief {
   private static final long FIRST_DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** Relays serve a node that is cut off as well as ever, so there is no hurry. */
-  private static final int MOVES_AT_ONCE_AROUND_A_CUT = 4;
-
-  /** A starved node gives up a share of its regions, and is then measured again. */
-  private static final int ROUNDS_BETWEEN_SHARES = 10;
-
-  private static final int SHARES = 6;
+  /** Relays serve a node that is cut off, and a starved one may soon have given up enough. */
+  private static final int MOVES_AT_ONCE_WITHOUT_HASTE = 4;
 
   private record Opening(long epoch, long since, long deadlineNanos) {}
 
@@ -41,7 +36,6 @@ public final class Relief {
   private final Liveness liveness;
   private final Cures cures;
   private Map<Long, Opening> openings = new HashMap<>();
-  private long rounds;
 
   public Relief(Term term, Context context, Cures cures) {
     this.term = term;
@@ -56,7 +50,6 @@ public final class Relief {
   }
 
   private void round() {
-    rounds++;
     cures.renew();
     moveUnopened();
     for (Lease lease : List.copyOf(state.leases().all())) {
@@ -101,13 +94,7 @@ public final class Relief {
     List<Region> regions = state.regions().ownedBy(lease.id());
     long moving = regions.stream().filter(cures::includes).count();
     Verdict verdict = liveness.finding(lease.node().name()).verdict();
-    long atOnce =
-        switch (verdict) {
-          case CUT_OFF -> MOVES_AT_ONCE_AROUND_A_CUT;
-          case STARVED ->
-              rounds % ROUNDS_BETWEEN_SHARES == 0 ? Math.ceilDiv(regions.size(), SHARES) : 0;
-          default -> regions.size();
-        };
+    long atOnce = verdict == Verdict.SLOW ? regions.size() : MOVES_AT_ONCE_WITHOUT_HASTE;
     for (Region region : byGroup(regions)) {
       if (moving < atOnce
           && !region.hidden()

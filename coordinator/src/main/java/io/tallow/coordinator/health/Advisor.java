@@ -17,6 +17,12 @@ final class Advisor {
   private static final int YARDSTICKS = 3;
   private static final int RELAYS_AT_ONCE = 3;
 
+  /**
+   * Clients that a fault drove to one gateway would stay there. It lets some go while its loop has
+   * less than this share of the average gateway's idle time.
+   */
+  private static final double CROWDED_IDLE_SHARE = 0.75;
+
   private final ClusterState state;
   private final Liveness liveness;
   private final NodeIdentity self;
@@ -24,6 +30,7 @@ final class Advisor {
   private List<Address> forFollowers = List.of();
   private List<Address> relays = List.of();
   private long relaysSuggested;
+  private double crowdedFrom = Double.MAX_VALUE;
 
   Advisor(ClusterState state, Liveness liveness, NodeIdentity self) {
     this.state = state;
@@ -41,7 +48,8 @@ final class Advisor {
               liveness.shouldStandAside(name) || isUnheard(node),
               forGateways,
               relays,
-              node.host().equals(self.host()) && liveness.health.hosts().size() > 2);
+              node.host().equals(self.host()) && liveness.health.hosts().size() > 2,
+              liveness.load(name) > crowdedFrom);
       case COORDINATOR ->
           name.equals(self.name())
               ? Probe.Advice.NONE
@@ -77,6 +85,13 @@ final class Advisor {
    */
   void refresh() {
     relays = nextRelays();
+    double usualLoad =
+        state.nodes(Role.GATEWAY).stream()
+            .filter(gateway -> liveness.isUp(gateway.name()))
+            .mapToDouble(gateway -> liveness.load(gateway.name()))
+            .average()
+            .orElse(100);
+    crowdedFrom = 100 - CROWDED_IDLE_SHARE * (100 - usualLoad);
     forGateways =
         state.nodes(Role.STORAGE).stream()
             .filter(node -> liveness.finding(node.name()).verdict() == Verdict.PROBATION)

@@ -123,6 +123,7 @@ final class Review {
     host.isCrowded = waitsMore || used > FULL;
     if (!waitsMore
         || used > SATURATED
+        || health.strained
         || isStarting(host)
         || host.nodes.stream().map(NodeWatch::cores).noneMatch(Review::keepsRequestsWaiting)) {
       host.fedAt = health.uptime;
@@ -179,8 +180,7 @@ final class Review {
   /** A process that is starting uses cores, and cannot yet say so. */
   private boolean isStarting(HostWatch host) {
     return health.uptime - host.startedAt < LONGEST_WAIT
-        && host.nodes.stream()
-            .anyMatch(node -> node.gone || (!health.isUp(node) && node.cores().used() == 0));
+        && host.nodes.stream().anyMatch(node -> node.gone || node.reply == null);
   }
 
   private static boolean keepsRequestsWaiting(Probe.Cores cores) {

@@ -10,7 +10,6 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -43,7 +42,7 @@ class BalancingTest {
   }
 
   private List<Move> plan(List<Carrier> carriers) {
-    return MovePlanner.plan(carriers, 16, spread, List.of(1L), new HashSet<>());
+    return MovePlanner.plan(carriers, 16, spread, List.of(1L));
   }
 
   private void putTenantOn(int nodes) {

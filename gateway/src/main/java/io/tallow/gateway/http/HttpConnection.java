@@ -185,7 +185,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void reply(Response response, State next) {
     state = State.BUSY;
 
-    keepAlive &= server.keepsClients() && (readsChunks || response.rest() == null);
+    keepAlive &= server.keepsClient() && (readsChunks || response.rest() == null);
     sender.send(response, keepAlive, readsChunks, () -> enter(next));
   }
 

@@ -122,13 +122,17 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     return drained;
   }
 
-  /** Has each reply close its connection while the condition holds, so that clients move. */
+  /** Has each reply close its connection unless the condition holds, so that clients move. */
   public void keepClientsWhile(BooleanSupplier condition) {
     fit = condition;
   }
 
   /** Ask it on the loop. */
-  public boolean keepsClients() {
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  boolean keepsClient() {
     return !stopping && fit.getAsBoolean();
   }
 

@@ -11,6 +11,7 @@ import io.tallow.wire.GatewayRequest.RefuseQuery;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import java.time.Duration;
@@ -151,13 +152,19 @@ final class Backstop {
         .thenCompose(all ->
             all.nodes().stream()
                 .filter(other -> other.host().equals(node.host()) && other.role() != Role.STORAGE)
-                .map(other ->
-                    router
-                        .call(other.address(), new PeerRequest.Ping(), PING_LIMIT)
-                        .handle((_, failure) -> failure == null))
+                .map(other -> answersAndHasNotDied(other))
                 .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
                 .orElse(completedFuture(true)))
         .exceptionally(_ -> false);
+  }
+
+  /** One that is in doubt may have died too, and have started again sooner. */
+  private CompletableFuture<Boolean> answersAndHasNotDied(Reports.Node node) {
+    return node.doubt() != null
+        ? completedFuture(false)
+        : router
+            .call(node.address(), new PeerRequest.Ping(), PING_LIMIT)
+            .handle((_, failure) -> failure == null);
   }
 
   /** Only a refused port shows a death, and a process that is ending may close that last. */

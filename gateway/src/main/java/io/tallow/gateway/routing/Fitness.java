@@ -44,6 +44,7 @@ final class Fitness {
   private long probedAt;
   private Probe.Advice advice = Probe.Advice.NONE;
   private long newestEvidenceAt;
+  private boolean letsOneGo;
   private boolean trying;
   private boolean reachesFew;
   private @Nullable String trouble;
@@ -68,9 +69,17 @@ final class Fitness {
     return trouble == null;
   }
 
+  /** Asked for each reply. A crowded gateway lets one client go for each probe. */
+  boolean keepsClient() {
+    boolean keeps = isFit() && !letsOneGo;
+    letsOneGo = false;
+    return keeps;
+  }
+
   void probed(Probe probe) {
     probedAt = loop.nanoTime();
     advice = probe.advice();
+    letsOneGo = advice.crowded();
     if (!advice.sharesHost()) {
       newestEvidenceAt = probedAt;
       reachesFew = false;

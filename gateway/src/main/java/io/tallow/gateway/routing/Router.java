@@ -104,6 +104,11 @@ public final class Router {
     return fitness.isFit();
   }
 
+  /** Whether the client that is being answered should keep its connection. */
+  public boolean keepsClient() {
+    return fitness.keepsClient();
+  }
+
   /** Says who answers other gateways. */
   public void serveGateways(Network.Handler handler) {
     peers = handler;

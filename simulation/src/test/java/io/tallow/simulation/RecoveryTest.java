@@ -183,7 +183,7 @@ final class RecoveryTest {
   void aDiskThatWasAwayGetsItsShareOfTheLogsAgain() {
     stage = Stage.onSevenHosts(1);
     stage.killForAWhile(stage.world.machine("disk-5"), Duration.ofSeconds(5));
-    stage.world.runFor(Duration.ofSeconds(30));
+    stage.world.runFor(Duration.ofSeconds(50));
 
     assertThat(stage.state().leases().all())
         .filteredOn(Lease::isLive)

@@ -85,12 +85,12 @@ public final class Balancer {
     regionsLastRound = regions;
     // So would moves among the survivors of a host that is only restarting.
     boolean recovering = liveness.isRecovering(PERIOD.multipliedBy(3));
-    if (growing || recovering || cures.isMoving()) {
+    if (growing || recovering || cures.underWay() > 0) {
       return;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
     split(leases, totalRate);
-    if (!cures.isMoving()) {
+    if (cures.underWay() == 0) {
       move(leases, totalRate);
     }
   }

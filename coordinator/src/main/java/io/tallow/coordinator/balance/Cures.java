@@ -126,7 +126,7 @@ public final class Cures {
     return byRegion.containsKey(region.id());
   }
 
-  boolean isMoving() {
-    return !byRegion.isEmpty();
+  int underWay() {
+    return byRegion.size();
   }
 }

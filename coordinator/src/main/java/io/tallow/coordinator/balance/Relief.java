@@ -116,6 +116,8 @@ public final class Relief {
     for (Region region : byGroup(state.regions().awayFrom(name))) {
       if (cures.includes(region)) {
         room--;
+      } else if (liveness.areCoresTight() && cures.underWay() >= 2 * MOVES_AT_ONCE_WITHOUT_HASTE) {
+        return;
       } else if (room > 0 && cures.admits(home.id()) && Balancer.isSettled(region)) {
         room--;
         cures.start(region.id(), home.id(), MoveRegion.unflushed(region, "back to", name));

@@ -30,9 +30,6 @@ public final class SegmentDisks {
   /** An offer counts as a log until its writer has had time to open it. */
   private static final Duration OFFER_TIME = Duration.ofSeconds(1);
 
-  /** A host that has just returned needs its cores for its regions first. */
-  private static final Duration WARMING_UP = Duration.ofSeconds(30);
-
   private final Term term;
   private final Context context;
   private final ClusterState state;
@@ -105,12 +102,12 @@ public final class SegmentDisks {
    * none, and its host's share of the work would otherwise stay with the others.
    */
   @Nullable Lease surplusOn(String disk) {
-    if (liveness.isRecovering(WARMING_UP)) {
-      return null;
-    }
     int logs = logsOn(disk);
     for (Node other : state.sites().inCell(state.cellOf(disk), Role.DISK)) {
-      if (logsOn(other.name()) + 1 < logs - logs / 5 && liveness.isUsable(other) && isGood(other)) {
+      if (logsOn(other.name()) + 1 < logs - logs / 5
+          && liveness.isUsable(other)
+          && !liveness.isCold(other.name())
+          && isGood(other)) {
         for (Lease log : state.leases().onDisk(disk)) {
           if (isOpenOn(log, disk)
               && context

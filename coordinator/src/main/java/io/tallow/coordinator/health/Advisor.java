@@ -45,7 +45,7 @@ final class Advisor {
       case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
       case GATEWAY ->
           new Probe.Advice(
-              liveness.shouldStandAside(name) || isUnheard(node),
+              liveness.shouldStandAside(name) || isUnheard(node) || isHeldBack(name),
               forGateways,
               relays,
               node.host().equals(self.host()) && liveness.health.hosts().size() > 2,
@@ -69,6 +69,24 @@ final class Advisor {
         .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
         .map(disk -> disk.identity().address())
         .toList();
+  }
+
+  /** A gateway's cold code would get its whole share of clients while its host is still full. */
+  private boolean isHeldBack(String name) {
+    Health health = liveness.health;
+    NodeWatch gateway = health.find(name);
+    if (gateway == null || !gateway.isHeldBack) {
+      return false;
+    }
+    List<Node> all = state.nodes(Role.GATEWAY);
+    long better =
+        all.stream()
+            .map(other -> health.find(other.name()))
+            .filter(other ->
+                other != null && health.isUp(other) && !health.isStarting(health.hostOf(other)))
+            .count();
+    gateway.isHeldBack = health.isStarting(health.hostOf(gateway)) && 2 * better >= all.size();
+    return gateway.isHeldBack;
   }
 
   /** A probe may still reach a node whose answers reach nobody. */

@@ -56,6 +56,9 @@ final class Health {
   /** Whether most storage nodes are behind with their work, so that none could help another. */
   boolean strained;
 
+  /** Whether most storage nodes wait for a core longer than they run. */
+  boolean tight;
+
   Health(Duration setting) {
     silence = setting.toNanos();
     hostSilence = silence * 5 / 7;
@@ -79,8 +82,14 @@ final class Health {
     }
     byAddress.remove(node.identity.address(), node);
     byAddress.put(identity.address(), node);
+    boolean restarted = node.identity.bootId() != identity.bootId();
     node.identity = identity;
     HostWatch host = hostOf(node);
+    if (restarted) {
+      node.isHeldBack = true;
+      host.restartedAt = uptime;
+      host.pressedAt = uptime;
+    }
     if (!host.nodes.contains(node)) {
       host.nodes.add(node);
     }
@@ -91,7 +100,6 @@ final class Health {
     node.dueAt = dueAt;
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
-    host.startedAt = uptime;
     node.load = 0;
   }
 
@@ -182,6 +190,16 @@ final class Health {
   /** It outlasts the witnesses' memory of late answers, and does not fade while none comes. */
   boolean isBusy(NodeWatch node) {
     return Math.min(now, node.dueAt) - node.busyAt < 8 * SECOND;
+  }
+
+  /** Whether one of its nodes has restarted so lately that it may still be compiling its code. */
+  boolean isCold(HostWatch host) {
+    return uptime - host.restartedAt < Review.LONGEST_WAIT;
+  }
+
+  /** Whether it is cold, and has not had cores to spare for two of its nodes' reports since. */
+  boolean isStarting(HostWatch host) {
+    return isCold(host) && uptime - host.pressedAt <= 2 * SECOND;
   }
 
   /** So many hosts that the cause is load or the network, and the rest could not do their work. */

@@ -19,8 +19,11 @@ final class HostWatch {
   /** From when all its nodes count as silent. */
   long silentFrom = Health.NEVER;
 
-  /** When one of its nodes last started. */
-  long startedAt;
+  /** When one of its nodes last restarted. */
+  long restartedAt = Health.NEVER;
+
+  /** When it last had no cores to spare, until that first ended after the restart. */
+  long pressedAt = Health.NEVER;
 
   /** Whether its cores are full, or much harder to get than other hosts'. */
   boolean isCrowded;

@@ -114,6 +114,17 @@ public final class Liveness {
     return watch == null ? 0 : watch.load;
   }
 
+  /** Whether a node on its host has restarted so lately that the host should be spared. */
+  public boolean isCold(String node) {
+    NodeWatch watch = health.find(node);
+    return watch != null && health.isCold(health.hostOf(watch));
+  }
+
+  /** Whether most storage nodes wait for a core longer than they run. */
+  public boolean areCoresTight() {
+    return health.tight;
+  }
+
   /** Whether a lease could take on more work than it must. */
   public boolean isAtEase(Lease lease) {
     return canServe(lease)

@@ -46,6 +46,9 @@ final class NodeWatch {
   /** Until when it keeps its lease, since a failover could lately not have finished. */
   long sparedUntil = NEVER;
 
+  /** Whether it has restarted, and has been given no clients since. */
+  boolean isHeldBack;
+
   /** Whether nothing listens at the node's address. */
   boolean gone;
 

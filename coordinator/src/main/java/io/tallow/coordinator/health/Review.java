@@ -51,6 +51,7 @@ final class Review {
     disksAreToBlame =
         useless.size() * 3 > storage.size() && useless.stream().distinct().count() > 1;
     health.strained = storage.stream().filter(health::isBehind).count() * 2 > storage.size();
+    health.tight = median(storage, node -> node.cores().waiting() - node.cores().running()) > 0;
     blame = new Blame(health, up, leader);
     usualSync = median(ofRole(up, Role.COORDINATOR), Review::syncMillis);
     usualDiskSync = Math.max(usualSync, median(ofRole(up, Role.DISK), Review::syncMillis));
@@ -120,11 +121,15 @@ final class Review {
     boolean waitsMore =
         waitForEachRun(host) >= 100 && unexplainedWait(host) >= TIMES_THE_USUAL * usualWait;
     long used = sum(host, node -> node.cores().used());
-    host.isCrowded = waitsMore || used > FULL;
+    boolean starting = health.isStarting(host);
+    host.isCrowded = waitsMore || used > (starting ? SATURATED : FULL);
+    if (starting && (host.isCrowded || host.nodes.stream().anyMatch(this::isLate))) {
+      host.pressedAt = health.uptime;
+    }
     if (!waitsMore
         || used > SATURATED
         || health.strained
-        || isStarting(host)
+        || health.isCold(host)
         || host.nodes.stream().map(NodeWatch::cores).noneMatch(Review::keepsRequestsWaiting)) {
       host.fedAt = health.uptime;
     }
@@ -177,10 +182,8 @@ final class Review {
     return hasWork && node.reply != null && !node.isDead() ? 4 * health.patience : health.patience;
   }
 
-  /** A process that is starting uses cores, and cannot yet say so. */
-  private boolean isStarting(HostWatch host) {
-    return health.uptime - host.startedAt < LONGEST_WAIT
-        && host.nodes.stream().anyMatch(node -> node.gone || node.reply == null);
+  private boolean isLate(NodeWatch node) {
+    return !node.isDead() && !health.isUp(node);
   }
 
   private static boolean keepsRequestsWaiting(Probe.Cores cores) {

@@ -245,12 +245,20 @@ class HealthTest {
   }
 
   @Test
-  void aProcessThatIsStillStartingExplainsWhereItsHostsCoresGo() {
+  void aHostIsNotStarvedWhileItMayBeCompiling() {
     cores.put("s2", new Probe.Cores(15, 70, 25, 150));
-    silent.add("d2");
-    health.gone("d2");
+    health.expect(new NodeIdentity("d2", Role.DISK, "h2", address("d2"), 2), health.now);
 
     assertThat(millisUntil("s2", Verdict.STARVED)).isBetween(30_000, 33_000);
+  }
+
+  @Test
+  void nobodyIsStarvedWhileMostNodesAreBehind() {
+    busy.addAll(names);
+    cores.put("s2", new Probe.Cores(15, 70, 25, 150));
+    run(10_000);
+
+    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
   }
 
   @Test

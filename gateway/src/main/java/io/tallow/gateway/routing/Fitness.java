@@ -42,6 +42,7 @@ final class Fitness {
   private final NodeIdentity self;
   private final CatalogMirror mirror;
   private long probedAt;
+  private boolean wasProbed;
   private Probe.Advice advice = Probe.Advice.NONE;
   private long newestEvidenceAt;
   private boolean letsOneGo;
@@ -60,24 +61,29 @@ final class Fitness {
 
   void start() {
     loop.schedule(PERIOD, this::start);
+    if (!wasProbed && !mirror.isLoaded()) {
+      probedAt = loop.nanoTime();
+    }
     if ((!isProbed() || advice.sharesHost()) && !trying) {
       tryOtherHosts();
     }
   }
 
+  /** The first probe may say to stand aside, so a new gateway waits a moment for it. */
   boolean isFit() {
-    return trouble == null;
+    return trouble == null && (wasProbed || !isProbed());
   }
 
   /** Asked for each reply. A crowded gateway lets one client go for each probe. */
   boolean keepsClient() {
-    boolean keeps = isFit() && !letsOneGo;
+    boolean keeps = trouble == null && !letsOneGo;
     letsOneGo = false;
     return keeps;
   }
 
   void probed(Probe probe) {
     probedAt = loop.nanoTime();
+    wasProbed = true;
     advice = probe.advice();
     letsOneGo = advice.crowded();
     if (!advice.sharesHost()) {
@@ -138,7 +144,7 @@ final class Fitness {
   private void judge() {
     String found = reachesFew ? "it reaches few storage hosts" : null;
     if (isProbed() && advice.standAside()) {
-      found = "the leader finds it starved, slow or cut off";
+      found = "the leader finds its host starting, starved, slow or cut off";
     }
     if (found != null && trouble == null) {
       LOG.warn("sending clients to other gateways: {}", found);

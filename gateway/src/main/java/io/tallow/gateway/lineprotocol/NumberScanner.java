@@ -3,6 +3,7 @@ package io.tallow.gateway.lineprotocol;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.tallow.model.ColumnType;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.LongStream;
 
 /** Reads numbers, booleans and timestamps. Each read leaves its result in {@link #bits()}. */
 final class NumberScanner {
@@ -18,6 +19,9 @@ final class NumberScanner {
   private static final long[] WHOLE_POWERS = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
+
+  private static final long[] POWERS_OF_FIVE =
+      LongStream.iterate(1, power -> 5 * power).limit(SAFE_DIGITS + 1).toArray();
 
   private final byte[] bytes;
   private final TextScanner text;
@@ -146,6 +150,17 @@ final class NumberScanner {
     }
     if (wholeDigits == 0 && end == wholeEnd + 1) {
       throw notAValue(start);
+    }
+    // Widened 32-bit floats often are such. The library cannot round them, and falls back slowly.
+    boolean isBinaryFraction =
+        wholeDigits + decimals <= SAFE_DIGITS
+            && TextScanner.endsValue(bytes[end])
+            && bits % POWERS_OF_FIVE[decimals] == 0;
+    if (isBinaryFraction) {
+      long numerator = bits / POWERS_OF_FIVE[decimals];
+      double exact = Math.scalb((double) numerator, -decimals);
+      bits = Double.doubleToRawLongBits(bytes[start] == '-' ? -exact : exact);
+      return end;
     }
     if (bytes[end] == 'e' || bytes[end] == 'E') {
       int exponent = bytes[end + 1] == '-' || bytes[end + 1] == '+' ? end + 2 : end + 1;

@@ -45,11 +45,12 @@ class LineParserFuzzTest {
 
   private String randomFloat() {
     double any = Double.longBitsToDouble(random.nextLong());
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
       case 0 -> Double.isFinite(any) ? Double.toString(any) : "0";
       case 1 -> new BigDecimal((float) random.nextDouble(2000)).toPlainString();
       case 2 -> sign() + "." + digits(random.nextInt(1, 10));
       case 3 -> sign() + digits(random.nextInt(1, 25));
+      case 4 -> sign() + (double) (float) random.nextDouble(1 << random.nextInt(20));
       default -> sign() + digits(random.nextInt(1, 6)) + "." + digits(random.nextInt(7));
     };
   }

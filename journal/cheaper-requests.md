@@ -79,3 +79,21 @@ One run at scale 0.25 on ten cores (1265721), beside a machine load of 90, misse
 - **A backlog** was stored in 12 s, but other tenants then had a p99 of 157 ms for writes and 117 ms for small queries, against 28 and 20 before it.
   Each node's queues are fair, and none of them sees that the backlog fills the cores and the disk that all nodes share. The limit of 60 s leaves room for pauses between its writes, which were not tried.
 - **A cold start** under load was calm after 22 s. The requests of the 15 s without service all came back at once, and 36,000 tries were refused for want of processor time.
+
+## Flags side by side
+
+One cluster at the reference load on 16 busy cores, with other flags on each of its eight hosts. The figures are thousandths of a core, over 30 s of its third minute. Hosts' loads differ by about a twentieth.
+
+| Flags | Gateway: loop; workers | Disk: loop | Ten storage nodes: loops; compilers |
+|---|---|---|---|
+| As they are, on two hosts | 336, 329; 140, 131 | 175, 170 | 540, 580; 18, 23 |
+| The serial collector, whose barriers are smaller | 329; 130 | 174 | 553; 13 |
+| Both compilers | 259; 77 | 127 | 510; 291 |
+| Twice the inlining | 325; 111 | 169 | 542; 34 |
+| A third of the inlining | 377; 162 | 170 | 679; 11 |
+| The start-up cache relocated, and so not shared | 344; 122 | 187 | 586; 11 |
+| No huge pages | 360; 128 | 192 | 630; 14 |
+
+Only the optimizing compiler matters, and only for gateways and disks. Pinning each storage loop to one core saved nothing (3.82 cores against 3.79), so a core's own caches do not survive between wake-ups either.
+
+A sixth of all parsing was the JDK's slow conversion of floats. The library falls back to it for decimals that are exact in binary, as widened 32-bit values often are. Those now take one division.

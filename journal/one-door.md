@@ -52,8 +52,7 @@ are all silent hold up that node's other replays for 3 s at a time.
 
 With two minutes stored, [two earlier runs](../docs/performance.md#a-blackout) had come back without the limit, after 86 and 96 s. So it ends one collapse, and its gain in time is not established.
 
-The first 20 s go to starting 99 JVMs and their drills. The live lane then stays at its floor, and the last collectors catch up slowly or not at all. The door seems too narrow
-where waiting for a core alone makes every request late, and that is the next thing to test. A disk node still does not drop a read whose
+The first 20 s go to starting 99 JVMs and their drills. The live lane then stayed at its floor, and the last collectors caught up slowly or not at all. [Three more changes](recovering-on-full-cores.md) ended that. A disk node still does not drop a read whose
 caller has gone, or bound the replies that it has yet to send.
 
 ## Wrong guesses
@@ -63,7 +62,8 @@ caller has gone, or bound the replies that it has yet to send.
 - **"Backlogs can wait for a quiet moment."** After an outage every collector's writes are backlogs. The lane's floor was below the live rate, so collectors never caught up.
   The lane now widens for each tenant that has waited a second.
 - **"Pacing wide queries at the door protects the hosts."** It held them back while most cores were idle, since the door sees delay and not cores. The node knows whether its threads
-  wait for a core, so the scan gives way there. Resting for 16 times that wait was too much; 4 times was kept.
+  wait for a core, so the scan gives way there. Resting for 16 times that wait was too much, and 4 times was kept at first.
+  That was [wrong too](recovering-on-full-cores.md#one-tenants-heavy-queries).
 - **"A query that asks many regions is wide."** A lookup of one turbine asks all of them. It waited behind fleet totals, and a killed host was blind for 1.26, 0.98 and 3.12 s,
   against 1.08, 0.65 and 0.64 s once it counted as small (one run each, at a quarter of the load, on a busy machine). The price is that a heavy query with a loose filter on a tag uses the live lane.
 - **"A slow request means load."** Requests that waited for a failover narrowed the door just when it should have been open. They no longer count.

@@ -63,9 +63,9 @@ full while nothing is served. Its other failures are a starved host that is neve
 | The balancer ignores rates for 30 s after most hosts were saturated | Blackouts, restarts and cold starts: 12 and 10 of 45, with other changes |
 | The balancer gives nothing to a host that is over 60% busy | The same faults: 14 and 10 of 60. It could then never relieve a hot node at peak. |
 
-## Still open
+## What was still open
 
-61 of the 66 failures are on hosts with one core of their own, where one full host is enough to end the calm. The traces that were read show three causes.
+[A later entry](no-cure-without-harm.md) takes these up. 61 of the 66 failures are on hosts with one core of their own, where one full host is enough to end the calm. The traces that were read show three causes.
 
 - **Regions pile up** on the last host of a quick rolling restart, and [return slowly](cures-that-add-no-load.md). The one needless
   failover (seed 1200) is of a node that had been given 53 of the 77, and stopped answering.

@@ -74,7 +74,7 @@ On 200 hosts, one storage node grew to its heap's size and was then silent for 0
 | As it was | 84 to 93% | 0.66 s | 0 | 0.415 | 332 ms |
 | A soft limit of two thirds | 60 to 61% | 0.62 s | 0 | 0.415 | 428 ms |
 
-The stall itself did not come back, so the cause is likely and not proven. But 50 MB of room is less than one burst of scans takes. The limit is three quarters, since full caches
+The stall itself did not come back, and [the next large run](two-hundred-hosts-again.md#a-third-run) had a like failover without one. But 50 MB of room is less than one burst of scans takes. The limit is three quarters, since full caches
 may hold two thirds. The node sets it itself: as a flag, it would stop a JVM whose operator has chosen a smaller heap.
 
 ## Running out of direct memory

@@ -52,7 +52,7 @@ Both changes were tested only in the simulator, which has no compiler threads.
 
 ## Still open
 
-Of 450 new seeds (20000 to 20449, at 05b7401c), 9 were not calm in time. The aim of 5,000 clean ones is **missed**. Four of the nine were read.
+Of 900 new seeds (450 from 20000 at 05b7401c, and 450 from 30000 at a3faca50), 17 were not calm in time. The aim of 5,000 clean ones is **missed**. Four of them were read.
 
 - **The load is higher than its label.** The cores are slowed to fit five seconds without a flush. Runs labelled 72, 80 and 82% used about 84% afterwards, and the burst of writes on the
   clock's tick then breaks the calm every few seconds.

@@ -14,6 +14,11 @@
 A plan is kept only if it at most groups, sorts and cuts one stored table, and its other clauses read neither the clock, the session nor a parameter. Windows, `DISTINCT ON` and gap filling
 plan differently for different conditions, and are planned every time. A plan outlives a change to fields that it does not name, by the rule that spares requests (S6).
 
+## Result
+
+A farm's averages against a backend without rows, from text to result, with both builds taking turns in one JVM on a busy machine: 94 to 51 µs with the quick compiler, and 46 to 30 µs with both.
+The gain for a whole gateway was not measured. On storage nodes, sorting a plan's columns was 0.9 of their 47 parts, and a plan carries only the ids that it needs, so no layout is kept there.
+
 ## Is it right?
 
 `PlanCacheTest` compares a used engine with a new one on 3,200 statements, between changes of columns, names, views, zones, users, parameters and the clock: rows, errors, scans and names in use.

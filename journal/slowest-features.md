@@ -1,7 +1,7 @@
 # The slowest features
 
 `tallow bench features` at ten million rows, on six cores of a busy shared machine, showed where the same rows cost most.
-[Performance](../docs/performance.md#features) has the figures from a quiet one.
+[The second release](figures-of-the-second-release.md#features) has the figures from a quiet one.
 
 | Gap | Cause | Change |
 |---|---|---|

@@ -12,4 +12,4 @@
 A sort starts as before, so small ones pay nothing. Once it holds a quarter of what it may, it asks the regions for the span of the times, or for the counts of a tag's values, drops what it has, and
 runs the parts in turn. A part that is still too large, from skew or one huge tag value, is cut again, by the next key if need be. Parts are as large as memory allows, since each decodes the chunks at its edges again.
 
-That query now takes 4.4 s over HTTP, on four cores of a busy machine. A sort by a field still has to fit.
+That query took 4.4 s over HTTP in one run, on four cores of a busy machine. A sort by a field still has to fit.

@@ -47,4 +47,4 @@ of a machine that was busy with other work. Farms are as large as in the referen
 | The largest tenant's load by grid node | 150 ms | 38 ms (29-56) | 18 ms | Met at this size |
 | The largest tenant's power by minute | 150 ms | 45 ms (37-51) | 16 ms | Met at this size |
 
-At the full load, [four of the five miss](../docs/performance.md#control-room-queries), and the plain farm query's own p99 is already over 25 ms.
+At the full load, [four of the five miss](figures-of-the-second-release.md#control-room-queries), and the plain farm query's own p99 is already over 25 ms.

@@ -94,6 +94,24 @@ class LimitsTest {
   }
 
   @Test
+  void aSortInPartsStaysInOrderWhileRowsArrive() {
+    client.backend.rows.clear();
+    for (int row = 0; row < 4000; row++) {
+      client.backend.add(1, "f" + row % 8, "t" + row, 1.0);
+    }
+    client.backend.beforeScan =
+        scan -> {
+          if (!scan.tagFilters().isEmpty()) {
+            client.backend.add(0, "f0", "new" + client.backend.rows.size(), 2.0);
+          }
+        };
+
+    var rows = client.run("SELECT power, time, farm, turbine FROM fleet ORDER BY time, farm");
+
+    assertThat(rows.subList(0, 4000)).noneMatch(row -> row.toString().contains("new"));
+  }
+
+  @Test
   void longListsAreNotDeep() {
     String values =
         IntStream.range(0, 5000).mapToObj(Integer::toString).collect(Collectors.joining(","));

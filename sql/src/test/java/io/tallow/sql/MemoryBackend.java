@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -76,12 +77,15 @@ final class MemoryBackend implements Backend {
     return new TableSchema(7, 1, name, version, additiveSince, columns, 1, 9, ttl, Long.MIN_VALUE);
   }
 
+  Consumer<ScanPlan> beforeScan = _ -> {};
+
   void add(int minutesAgo, String farm, String turbine, Double power) {
     rows.add(Arrays.asList(NOW - minutesAgo * Timestamps.MINUTE, farm, turbine, power, -1L, null));
   }
 
   @Override
   public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    beforeScan.accept(plan);
     scans.add(plan);
     if (isStale(table)) {
       return failedFuture(new StaleSchemaException());

@@ -34,7 +34,7 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
   CompletableFuture<List<Plan>> cut() {
     return sort.partitionKeys() > 0
         ? completedFuture(List.of())
-        : cutBy(0)
+        : cutBy(0, null)
             .thenApply(scans ->
                 scans.stream()
                     .map(part ->
@@ -42,14 +42,22 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
                     .toList());
   }
 
-  private CompletableFuture<List<ScanPlan>> cutBy(int position) {
-    Source source =
+  /**
+   * {@code narrowed} keeps to the one value that each earlier key had. A row that has been written
+   * since with another value would otherwise come out in the wrong part.
+   */
+  private CompletableFuture<List<ScanPlan>> cutBy(int position, @Nullable ScanPlan narrowed) {
+    Source whole =
         position < sort.keys().size()
             ? sourceOf(sort.input(), sort.keys().get(position).column())
             : null;
-    if (source == null) {
+    if (whole == null) {
       return completedFuture(List.of());
     }
+    Source source =
+        narrowed == null
+            ? whole
+            : new Source(new Plan.Scan(whole.scan.table(), narrowed), whole.column);
     Plan.SortKey key = sort.keys().get(position);
     ScanPlan.Table table = source.scan.scan().table();
     CompletableFuture<List<ScanPlan>> parts =
@@ -58,8 +66,8 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
             : table.tagIds().contains(source.column.id()) ? byTag(source, key) : null;
     return parts == null
         ? completedFuture(List.of())
-        : parts.thenCompose(
-            found -> found.size() > 1 ? completedFuture(found) : cutBy(position + 1));
+        : parts.thenCompose(found ->
+            found.size() == 1 ? cutBy(position + 1, found.getFirst()) : completedFuture(found));
   }
 
   private record Source(Plan.Scan scan, Expression.Column column) {}

@@ -58,3 +58,15 @@ The second is in. The third was only tried: it would let a heavy query with a lo
 seconds before. So the limit of 1 s is **missed**, and the full reference load was not measured.
 
 A wrong guess: queries that all ended 1.1 s after a kill looked like a one-second timer. They were the tail of a queue.
+
+## A wider door after a failover
+
+Requests that meet cold regions narrow the door just after a failover, so we tried holding it at 128 for a second after any request had waited for an owner.
+One cluster at the full reference load, on 28 cores with three minutes stored, took 14 kills of its busiest host, with the rule on for every other one.
+
+| | Blind, s |
+|---|---|
+| Without | 0.65, 0.84, 0.90, 0.94, 1.26, 1.61, 2.66 |
+| With | 0.53, 0.77, 0.91, 0.95, 1.08, 1.61, 1.95 |
+
+It was not kept. The times follow the host's size more than the rule: kills 9 s apart leave hosts uneven, and the slowest had about 1,000 regions, against the usual 750.

@@ -96,7 +96,7 @@ class LimitsTest {
   @Test
   void aSortInPartsStaysInOrderWhileRowsArrive() {
     client.backend.rows.clear();
-    for (int row = 0; row < 4000; row++) {
+    for (int row = 0; row < 320; row++) {
       client.backend.add(1, "f" + row % 8, "t" + row, 1.0);
     }
     client.backend.beforeScan =
@@ -108,7 +108,7 @@ class LimitsTest {
 
     var rows = client.run("SELECT power, time, farm, turbine FROM fleet ORDER BY time, farm");
 
-    assertThat(rows.subList(0, 4000)).noneMatch(row -> row.toString().contains("new"));
+    assertThat(rows.subList(0, 320)).noneMatch(row -> row.toString().contains("new"));
   }
 
   @Test

@@ -52,6 +52,11 @@ final class CostlyGatewayNetwork implements Network {
   }
 
   @Override
+  public boolean isSilent(Address node) {
+    return real.isSilent(node);
+  }
+
+  @Override
   public boolean isUnreachable(Address node) {
     return real.isUnreachable(node);
   }

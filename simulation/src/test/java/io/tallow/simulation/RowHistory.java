@@ -149,7 +149,9 @@ final class RowHistory {
                     schema.id(), schema.version(), start, cell, read == null ? value : read.write);
     violations.check(Invariant.NOTHING_IS_INVENTED, value == null || read != null, what);
     for (Put put : puts) {
-      boolean supersedes = read == null || put.write.start > read.write.acknowledgedAt;
+      // A write takes effect once, so one that was seen is over even before its reply (S9).
+      boolean supersedes =
+          read == null || put.write.start > Math.min(read.seenAt, read.write.acknowledgedAt);
       violations.check(
           Invariant.ACKNOWLEDGED_WRITES_ARE_READ,
           !(supersedes && put.visibleBy() < start),

@@ -111,7 +111,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
     STALE_SCHEMA,
     /** A definite refusal: the region is full, or needs a coordinator and found none. */
     BUSY,
-    /** The write may or may not be stored. Send it again only to a higher epoch (S9). */
+    /** The write may or may not be stored, so it must not be sent again (S9). */
     UNKNOWN
   }
 

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       RecordedHistory.class,
       CrashDuringDdl.class,
       StalledNode.class,
+      LostReplies.class,
       CoordinatorBurst.class,
       LostDisks.class,
       LostRacks.class,

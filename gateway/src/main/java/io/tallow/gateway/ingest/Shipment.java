@@ -31,7 +31,6 @@ final class Shipment {
   private final WritePlan plan;
   private final CatalogMirror mirror;
   private final Set<Long> taken = new HashSet<>();
-  private final Set<Long> inDoubt = new HashSet<>();
   private final Set<Long> withdrawn = new HashSet<>();
 
   Shipment(WritePlan plan, CatalogMirror mirror) {
@@ -51,13 +50,9 @@ final class Shipment {
   /** Gives the batches to send next. The mirror must have been confirmed since the refusals. */
   List<RegionBatch> remainderOf(Delivered delivered) {
     delivered.stored().forEach(target -> taken.add(target.tableId()));
-    delivered.refused().stream()
-        .filter(Delivered.Refused::inDoubt)
-        .forEach(refused -> inDoubt.add(refused.batch().tableId()));
     Map<Long, TableSchema> planned = plan.schemasById();
     List<RegionBatch> remainder = new ArrayList<>();
-    for (Delivered.Refused refused : delivered.refused()) {
-      RegionBatch batch = refused.batch();
+    for (RegionBatch batch : delivered.refused()) {
       remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId()))));
     }
     return remainder;
@@ -66,7 +61,7 @@ final class Shipment {
   private List<RegionBatch> sendOn(RegionBatch batch, TableSchema planned) {
     long id = planned.id();
     TableView table = mirror.table(id);
-    if (!taken.contains(id) && !inDoubt.contains(id)) {
+    if (!taken.contains(id)) {
       withdrawn.add(id);
       return List.of();
     }
@@ -74,11 +69,11 @@ final class Shipment {
       return addressedTo(table, batch);
     }
     // A dropped table may come back, so the part that it took must not pass for the whole.
-    if (!taken.contains(id) || table == null) {
+    if (table == null) {
       throw undecided(planned);
     }
     // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
-    if (!hasItsRegion(batch) && (inDoubt.contains(id) || !keepsNames(planned, table))) {
+    if (!hasItsRegion(batch) && !keepsNames(planned, table)) {
       throw undecided(planned);
     }
     return addressedTo(table, batch);

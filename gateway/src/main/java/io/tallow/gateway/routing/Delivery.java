@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Takes one request to the owners of its regions, with one call per node, until each region has
  * answered or the time is up. However it ends, the nodes that still work on it are told to stop.
  *
- * <p>A part is sent again after a definite refusal, or as soon as its region has a higher epoch,
- * even while the first call hangs on a stalled node. That is all that S9 allows a write.
+ * <p>A part is sent again after a definite refusal, or once its call is abandoned.
  */
 abstract class Delivery<T> {
   private static final Backoff BACKOFF =
@@ -85,7 +84,8 @@ abstract class Delivery<T> {
   /** Makes the call, and later reports through {@link #settle} or {@link #retry}. */
   abstract void send(Call call);
 
-  abstract T outcome();
+  /** Completes the result, once every part is settled. */
+  abstract void finish();
 
   /** Stops waiting for a call, because one of its regions has gone or has a higher epoch. */
   abstract void abandon(Call call, Part moved);
@@ -198,7 +198,7 @@ abstract class Delivery<T> {
 
   void finishIfSettled() {
     if (parts.stream().allMatch(part -> part.settled)) {
-      result.complete(outcome());
+      finish();
     }
   }
 
@@ -210,11 +210,15 @@ abstract class Delivery<T> {
                 ? obstacle
                 : part.call.node.name()
                     + (part.call.sent ? " has not answered" : " is behind with its work");
-        String message = "region " + part.target.regionId() + " is unavailable: " + cause;
-        result.completeExceptionally(new TallowException(ErrorCode.UNAVAILABLE, message));
+        result.completeExceptionally(unavailable(part, cause));
         return;
       }
     }
     finishIfSettled();
+  }
+
+  static TallowException unavailable(Part part, String cause) {
+    String message = "region " + part.target.regionId() + " is unavailable: " + cause;
+    return new TallowException(ErrorCode.UNAVAILABLE, message);
   }
 }

@@ -163,7 +163,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   }
 
   @Override
-  Optional<List<R>> outcome() {
-    return stale ? Optional.empty() : Optional.of(replies);
+  void finish() {
+    result.complete(stale ? Optional.empty() : Optional.of(replies));
   }
 }

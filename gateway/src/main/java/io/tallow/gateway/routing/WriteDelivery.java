@@ -1,5 +1,7 @@
 package io.tallow.gateway.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Backoff;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
@@ -19,9 +21,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Delivers row batches. One whose fate is unknown waits for a higher epoch (S9). */
+/**
+ * Delivers row batches. One whose fate is unknown is never sent again, since it may be stored and
+ * corrected already. The write then fails, but only once none of its tries can still land (S9).
+ */
 final class WriteDelivery extends Delivery<Delivered> {
-  /** The owner of a region that has gone usually still answers, which ends all doubt. */
+  /** An owner that has handed a region over usually still answers, which ends all doubt. */
   private static final Duration LAST_WORD = Duration.ofMillis(250);
 
   /** A region is mostly busy until its flush ends. */
@@ -30,9 +35,9 @@ final class WriteDelivery extends Delivery<Delivered> {
 
   private final List<RegionBatch> batches;
   private final List<Target> stored = new ArrayList<>();
-  private final List<Delivered.Refused> refused = new ArrayList<>();
-  private final BitSet inDoubt = new BitSet(0);
+  private final List<RegionBatch> refused = new ArrayList<>();
   private final BitSet awaitingLastWord = new BitSet(0);
+  private @Nullable TallowException doubt;
 
   WriteDelivery(Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
     super(links, job, partsOf(batches), deadline);
@@ -100,8 +105,7 @@ final class WriteDelivery extends Delivery<Delivered> {
         !call.sent ? Outcome.BUSY : undelivered ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
     for (int i = 0; i < call.parts.size(); i++) {
       Part part = call.parts.get(i);
-      // A late DONE must not end the write while its second try could still land (S9).
-      if (call.equals(part.call)) {
+      if (call.equals(part.call) && !part.settled) {
         take(part, written == null ? withoutReply : written.outcomes().get(i));
       }
     }
@@ -120,42 +124,51 @@ final class WriteDelivery extends Delivery<Delivered> {
         backOff(WHEN_BUSY.after(++part.busyAnswers));
         retry(part, "its owner is overloaded, or waits for a coordinator");
       }
-      case UNKNOWN -> {} // It stays bound to this call until the epoch rises.
+      case UNKNOWN -> {} // It stays bound to this call, which may land until the epoch rises.
     }
   }
 
   @Override
   void settleAsStale(Part part) {
-    refused.add(new Delivered.Refused(batches.get(part.position), inDoubt.get(part.position)));
+    refused.add(batches.get(part.position));
     super.settleAsStale(part);
   }
 
   @Override
   void abandon(Call call, Part moved) {
-    if (links.mirror().route(moved.target.regionId()) != null) {
-      stopWaiting(moved);
+    if (!call.sent) {
+      cancel(call);
+    } else if (requireNonNull(call.reply).isDone()
+        || links.network().isSilent(call.node.address())) {
+      settleInDoubt(call, moved);
     } else if (!awaitingLastWord.get(moved.position)) {
       awaitingLastWord.set(moved.position);
-      deadline
-          .loop()
-          .schedule(
-              LAST_WORD,
-              () -> {
-                stopWaiting(moved);
-                advance();
-              });
+      deadline.loop().schedule(LAST_WORD, () -> endLastWord(call, moved));
     }
   }
 
-  private void stopWaiting(Part part) {
-    if (part.call != null) {
-      inDoubt.set(part.position);
-      part.call = null;
+  private void endLastWord(Call call, Part moved) {
+    awaitingLastWord.clear(moved.position);
+    if (call.equals(moved.call) && !moved.settled) {
+      settleInDoubt(call, moved);
+    }
+    advance();
+  }
+
+  private void settleInDoubt(Call call, Part part) {
+    settle(part);
+    doubt = unavailable(part, "it has left " + call.node.name() + ", which had not answered");
+    // Frees the call's credit, unless it carries other regions' batches too.
+    if (call.parts.stream().allMatch(other -> other.settled)) {
+      cancel(call);
     }
   }
 
   @Override
-  Delivered outcome() {
-    return new Delivered(stored, refused);
+  void finish() {
+    var _ =
+        doubt == null
+            ? result.complete(new Delivered(stored, refused))
+            : result.completeExceptionally(doubt);
   }
 }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RouterTest {
   private static final Duration MOMENT = Duration.ofMillis(100);
@@ -98,21 +100,60 @@ class RouterTest {
   }
 
   @Test
-  void turnsToAHigherEpochWhileTheFirstCallHangs() {
+  void aWriteOfUnknownFateFailsOnceItsRegionHasAHigherEpoch() {
     cluster.ownerMachine.pause();
     var write = cluster.send("north", "m v=1 1");
     cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(write).isNotDone();
     cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT.multipliedBy(3));
+
+    assertThat(write).isDone();
+    assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.spare.received).isEmpty();
+    assertThat(cluster.write("m v=1 1").regions()).extracting(Target::epoch).containsExactly(2L);
+  }
+
+  @Test
+  void aWriteInDoubtDoesNotFailWhileAnotherOfItsBatchesCanStillLand() {
+    cluster.write("other v=0 0");
+    cluster.coordinator.assign(cluster.coordinator.routes().getLast(), 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+    cluster.ownerMachine.pause();
+    cluster.spare.gate = new CompletableFuture<>();
+    var write = cluster.send("north", "m v=1 1\nother v=1 1");
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(write).isNotDone();
+
+    cluster.spare.gate.complete(null);
     cluster.world.runFor(MOMENT);
 
-    assertThat(write.resultNow().regions()).extracting(Target::epoch).containsExactly(2L);
+    assertThat(write).isCompletedExceptionally();
+  }
+
+  @Test
+  void writesThatWaitedForCreditGoToTheNewOwner() {
+    cluster.owner.gate = new CompletableFuture<>();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      writes.add(cluster.send("north", "m v=1 " + i));
+    }
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.owner.received).hasSize(32);
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.spare.received).hasSize(8);
+    assertThat(writes).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(32);
   }
 
   @Test
   void onlyARequestThatMetAChangeOfOwnerSaysSo() {
     Job before = Job.unmetered(cluster.router.loop(), "north");
     cluster.world.await(cluster.send(before, "m v=1 1"));
-    cluster.ownerMachine.pause();
+    cluster.ownerMachine.kill();
     Job during = Job.unmetered(cluster.router.loop(), "north");
     var write = cluster.send(during, "m v=2 2");
     cluster.world.runFor(MOMENT);
@@ -123,19 +164,21 @@ class RouterTest {
     assertThat(during.hasWaitedForOwner()).isTrue();
   }
 
-  @Test
-  void aLateAnswerToTheFirstTryDoesNotEndTheSecond() {
-    cluster.ownerMachine.pause();
-    cluster.spare.gate = new CompletableFuture<>();
+  @ParameterizedTest
+  @CsvSource({"DONE, 1", "NOT_SERVING, 2"})
+  void theLastWordOfAFormerOwnerDecides(Outcome word, long storedUnder) {
+    cluster.owner.gate = new CompletableFuture<>();
+    cluster.owner.answers.add(word);
     var write = cluster.send("north", "m v=1 1");
     cluster.world.runFor(MOMENT);
     cluster.coordinator.assign(region, 2, cluster.spareNode);
     cluster.world.runFor(MOMENT);
-    cluster.ownerMachine.resume();
+    assertThat(cluster.spare.received).isEmpty();
+    cluster.owner.gate.complete(null);
     cluster.world.runFor(MOMENT);
 
-    assertThat(cluster.owner.received).hasSize(1);
-    assertThat(write).isNotDone();
+    assertThat(write.resultNow().regions()).extracting(Target::epoch).containsExactly(storedUnder);
+    assertThat(cluster.spare.received).hasSize(word == Outcome.DONE ? 0 : 1);
   }
 
   @Test

@@ -102,6 +102,10 @@ final class Peer {
     return relay != null && now - relayedSince > (manyAreLate ? 4 : 1) * CUT_NANOS;
   }
 
+  boolean hasMissedPing() {
+    return silentTicks > 1;
+  }
+
   boolean isUnreachable(long now) {
     return silentTicks > 0 && now - silentSince > LATELY_NANOS;
   }

@@ -106,6 +106,12 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public boolean isSilent(Address node) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.hasMissedPing();
+  }
+
+  @Override
   public boolean isUnreachable(Address node) {
     Peer peer = peers.get(node);
     return peer != null && peer.isUnreachable(loop.nanoTime());

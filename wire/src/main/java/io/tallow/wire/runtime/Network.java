@@ -31,6 +31,11 @@ public interface Network {
   /** Opens the connection that a later call would need, where that takes time. */
   default void connect(Address to) {}
 
+  /** Whether a node that owes an answer has been silent for unusually long, even when pinged. */
+  default boolean isSilent(Address node) {
+    return false;
+  }
+
   /** Whether a node that is being called has answered nothing, pings included, for some seconds. */
   default boolean isUnreachable(Address node) {
     return false;

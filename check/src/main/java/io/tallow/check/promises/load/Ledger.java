@@ -1,9 +1,12 @@
 package io.tallow.check.promises.load;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.history.Request.Read;
 import io.tallow.check.promises.history.Request.Write;
+import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.client.Reply;
 import io.tallow.client.Rows;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,15 @@ final class Ledger {
   private final String database;
   private final LedgerFormat format = new LedgerFormat();
   private final AtomicLong lastId = new AtomicLong();
+  private final Map<Long, Unanswered> unanswered = new ConcurrentHashMap<>();
+
+  /** A write that waits for its reply. */
+  record Unanswered(
+      long id,
+      long start,
+      int gateway,
+      Map<String, List<Integer>> farmsByTable,
+      List<Integer> rows) {}
 
   Ledger(Gateways gateways, Recorder recorder, String database) {
     this.gateways = gateways;
@@ -48,13 +61,27 @@ final class Ledger {
       }
     });
     String body = lines.toString();
+    unanswered.put(id, new Unanswered(id, RunClock.now(), gateway, farmsByTable, rows));
     Exchange exchange =
         gateways.once(
             gateway, client -> client.withHeader("Tallow-Trace", "regions").write(database, body));
+    unanswered.remove(id);
     var write =
         new Write(exchange.call(), id, sweep, farmsByTable, rows, fields, epochs(exchange.reply()));
     recorder.add(write);
     return write;
+  }
+
+  /** Gives some of the writes that other gateways have left unanswered since then, each once. */
+  List<Unanswered> takeUnanswered(long since, int exceptGateway, int most) {
+    List<Unanswered> taken =
+        unanswered.values().stream()
+            .filter(write -> write.start() < since && write.gateway() != exceptGateway)
+            .sorted(comparingLong(Unanswered::id))
+            .limit(most)
+            .toList();
+    taken.forEach(write -> unanswered.remove(write.id()));
+    return taken;
   }
 
   Read read(

@@ -23,6 +23,7 @@ public final class Workload {
   private static final double QUERIES_OF_THE_PAIR = 6;
 
   private static final double REPEATED_INSERTS = 4;
+  private static final double TURNS_OF_CORRECTIONS = 10;
 
   private final Gateways gateways;
   private final String database = "check_" + RunClock.now() / 1000;
@@ -143,6 +144,8 @@ public final class Workload {
     pacer.repeat(profile.writes(), traffic::write);
     pacer.repeat(profile.queries(), traffic::read);
     pacer.repeat(profile.sweeps(), traffic::sweepWrite);
+    var corrections = new Corrections(ledger, tables);
+    pacer.repeat(TURNS_OF_CORRECTIONS, (gateway, _) -> corrections.correctOverdueWrites(gateway));
     for (String table : tables) {
       pacer.repeat(
           profile.sweeps(), (gateway, random) -> traffic.sweepRead(gateway, table, random));

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An acknowledged write, or a query, proves that a value was current at some moment within it. A
  * later query may return another value only if that value's write could still take effect when the
- * proof began. A write without a definite reply can take effect at any later time.
+ * proof began. A write takes effect once: by its definite reply, or by its first sighting if that
+ * is sooner. One with neither can take effect at any later time.
  */
 final class Cell {
   private record Proof(Request request, long value) {
@@ -33,6 +34,7 @@ final class Cell {
   }
 
   private final Map<Long, Write> writes = new HashMap<>();
+  private final Map<Long, Long> firstSeen = new HashMap<>();
   private final List<Proof> answers = new ArrayList<>();
   private final List<Proof> proofs = new ArrayList<>();
 
@@ -52,6 +54,7 @@ final class Cell {
     answers.add(answer);
     if (value != Row.NULL) {
       proofs.add(answer);
+      firstSeen.merge(value, answer.end(), Math::min);
     }
   }
 
@@ -94,7 +97,9 @@ final class Cell {
           DURABLE_WRITES, name + " holds a value that nobody had written to it", answer.request());
     }
     Proof newer = latest != null && latest.value() == answer.value() ? latestOther : latest;
-    if (newer != null && source.call().settled() < newer.start()) {
+    long tookEffectBy =
+        Math.min(source.call().settled(), firstSeen.getOrDefault(source.id(), answer.end()));
+    if (newer != null && tookEffectBy < newer.start()) {
       return replaced(name + " went back to write " + source.id(), newer, answer.request(), source);
     }
     return null;

@@ -57,6 +57,18 @@ class DurableWritesTest {
   }
 
   @Test
+  void aWriteThatWasSeenMustNotTakeEffectAgain() {
+    for (int status : new int[] {204, 503, 0}) {
+      assertBroken(
+          "went back",
+          write(1, 10, 70, status),
+          read(1, 20, 30),
+          write(2, 40, 50, 204),
+          read(1, 80, 90));
+    }
+  }
+
+  @Test
   void concurrentWritesMayEndEitherWayButMustStaySo() {
     var one = write(1, 10, 30, 204);
     var other = write(2, 20, 40, 204);

@@ -1,0 +1,80 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.gateway.routing.Router;
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write that was stored, but whose reply never reached its gateway, is not stored again (S9). */
+final class LostReplyTest {
+  private static final String DATABASE = "south";
+
+  private final Stage stage = new Stage(1);
+  private final TextClient client = new TextClient(stage.world, stage.cluster);
+  private final Machine first = stage.cluster.machines(Role.GATEWAY).getFirst();
+  private final Machine second = stage.cluster.machines(Role.GATEWAY).getLast();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "stall", "move", "split"})
+  void aCorrectionOutlastsAChangeOfOwner(String change) {
+    stage.stopLoad();
+    stage.world.links().allowRelays(false);
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    assertThat(stage.await(write(first, 0)).status()).isEqualTo(204);
+    Region region = region();
+    Machine owner = stage.owner(region);
+    stage.world.links().cut(owner.address(), first.address());
+
+    CompletableFuture<Answer> unanswered = write(first, 1);
+    stage.world.runFor(Duration.ofMillis(50));
+    first.pause();
+    assertThat(stored()).isEqualTo(1);
+    assertThat(stage.await(write(second, 2)).status()).isEqualTo(204);
+    switch (change) {
+      case "kill" -> owner.kill();
+      case "stall" -> owner.pause();
+      case "move" -> stage.run(new Operation.MoveRegion(region.id(), anotherThan(owner)));
+      default -> stage.run(new Operation.SplitRegion(region.id()));
+    }
+    stage.until(
+        "the owner changes",
+        () -> region().id() != region.id() || region().epoch() > region.epoch());
+    first.resume();
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(stored()).isEqualTo(2);
+    assertThat(unanswered.resultNow().status()).isEqualTo(503);
+  }
+
+  private Region region() {
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.findDatabase(DATABASE).id(), "t").id();
+    return stage.state().regions().ofTable(table).getFirst();
+  }
+
+  private String anotherThan(Machine owner) {
+    return owner.equals(stage.world.machine("storage-1")) ? "storage-2" : "storage-1";
+  }
+
+  private long stored() {
+    Router router = stage.cluster.router(second);
+    var cells = stage.client.scan(router, router.mirror().current().table(DATABASE, "t"), null);
+    return stage.await(cells).orElseThrow().values().iterator().next();
+  }
+
+  private CompletableFuture<Answer> write(Machine gateway, int value) {
+    Router router = stage.cluster.router(gateway);
+    Job job = Job.unmetered(router.loop(), DATABASE);
+    return CompletableFuture.completedFuture("t,farm=a v=" + value + "i 1")
+        .thenComposeAsync(line -> client.write(router, job, line), router.loop());
+  }
+}

@@ -64,6 +64,7 @@ public final class Gateway {
   private final Backends backends;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final HttpServer http;
+  private final StallGuard stalls;
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   final Endpoints endpoints = new Endpoints();
 
@@ -75,6 +76,7 @@ public final class Gateway {
       GatewayConfig config) {
     this.loop = loop;
     this.config = config;
+    stalls = new StallGuard(loop);
     router = new Router(loop, network, self, coordinators);
     int cores = config.cores();
     var door = new Door(loop, cores);
@@ -125,6 +127,7 @@ public final class Gateway {
     loop.workers().execute(engine::warmUp);
     CompletableFuture.runAsync(this::warmUp, loop).join();
     loop.execute(this::join);
+    loop.execute(stalls::start);
     listen(sockets, config.http(), http);
     listen(
         sockets,
@@ -203,7 +206,7 @@ public final class Gateway {
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(1024, 8192, 1 << 18))
-            .childHandler(initializer)
+            .childHandler(stalls.guarding(initializer))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

@@ -2,8 +2,11 @@ package io.tallow.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.gateway.http.Endpoint;
+import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
@@ -146,6 +149,63 @@ class GatewayHttpTest {
 
     sendAndLeaveDuringAPause(
         leaver, sized("Q", "INSERT INTO m (time, v) VALUES ('2000-01-01', 1)\0"));
+  }
+
+  @Test
+  void aWriteWhoseClientLeftJustBeforeItCouldBeSentIsNotStored() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    post("/write?db=north", text("m v=0 1"));
+    var region = coordinator.routes().getFirst();
+    onLoop(() -> coordinator.assign(region, 1, null));
+    Thread.sleep(100);
+    var leaver = new Socket(InetAddress.getLoopbackAddress(), port);
+    leaver.getOutputStream().write(writeOf("m v=1 1"));
+    Thread.sleep(300);
+
+    onLoop(() -> {
+      assertThatNoException().isThrownBy(leaver::close);
+      coordinator.assign(region, 2, region.owner());
+    });
+    post("/write?db=north", text("m v=2 2"));
+
+    assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 0.0, 2L, 2.0));
+  }
+
+  /** A proxy or a full socket can hide that a client has given up. */
+  @Test
+  void nothingThatWasSentDuringALongStallIsRun() throws Exception {
+    start(null, 1024L * MEBIBYTE);
+    var known = new Socket(InetAddress.getLoopbackAddress(), port);
+    known.getOutputStream().write(writeOf("m v=0 1"));
+    readThrough(known, "\r\n\r\n");
+    var driver = new Socket(InetAddress.getLoopbackAddress(), postgresPort);
+    driver.getOutputStream().write(sized("", "\0\3\0\0user\0anyone\0database\0north\0\0"));
+    readThrough(driver, "Z\0\0\0\5I");
+    var newcomer = new Socket();
+
+    onLoop(() ->
+        assertThatNoException()
+            .isThrownBy(() -> {
+              known.getOutputStream().write(writeOf("m v=1 1"));
+              newcomer.connect(known.getRemoteSocketAddress());
+              newcomer.getOutputStream().write(writeOf("m v=1 3"));
+              driver
+                  .getOutputStream()
+                  .write(sized("Q", "INSERT INTO m (time, v) VALUES ('2000-01-01', 1)\0"));
+              Thread.sleep(Router.PATIENCE);
+            }));
+
+    for (Socket socket : List.of(known, newcomer, driver)) {
+      assertThatThrownBy(() -> readThrough(socket, "\n"))
+          .isInstanceOfAny(IOException.class, AssertionError.class);
+      assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 0.0));
+      socket.close();
+    }
+  }
+
+  private static byte[] writeOf(String line) {
+    String head = "POST /write?db=north HTTP/1.1\r\nHost: localhost\r\nContent-Length: ";
+    return (head + line.length() + "\r\n\r\n" + line).getBytes(UTF_8);
   }
 
   private void sendAndLeaveDuringAPause(Socket leaver, byte[] request) throws Exception {

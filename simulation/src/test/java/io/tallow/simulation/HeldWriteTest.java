@@ -43,6 +43,26 @@ final class HeldWriteTest {
   }
 
   @Test
+  void aTryThatWasHeldUpWhileItsClientHungUpIsDropped() {
+    stage.await(write(first, job(first), 0));
+    Job job = job(first);
+    held(job, Duration.ofMillis(500));
+    stage.world.runFor(Duration.ofMillis(200));
+    router(first).loop().execute(job::close);
+
+    correctAndCheck();
+  }
+
+  @Test
+  void aTryThatWasHeldUpIsSentAgainForAClientThatWaits() {
+    stage.await(write(first, job(first), 0));
+
+    assertThat(stage.await(held(job(first), Duration.ofMillis(500))).status()).isEqualTo(204);
+    stage.world.links().repair();
+    assertThat(stored()).isEqualTo(1);
+  }
+
+  @Test
   void aTryWhoseClientHasGoneIsDroppedWhileItWaits() {
     stage.await(write(first, job(first), 0));
     stage.cluster.machines(Role.DISK).forEach(Machine::pause);

@@ -72,8 +72,11 @@ final class Writes {
 
   /** Cancelling the future drops the write, unless it has reached the log. */
   CompletableFuture<Written> write(Write request) {
+    Long arriveBy = request.arriveBy();
+    if (arriveBy != null && loop.nanoTime() > arriveBy) {
+      return completedFuture(refusal(request, Outcome.NOT_SERVING));
+    }
     List<Batch> batches = request.batches();
-
     long bytes = 0;
     List<StorageRequest.Target> targets = new ArrayList<>(batches.size());
     for (Batch batch : batches) {

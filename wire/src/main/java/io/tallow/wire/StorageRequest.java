@@ -120,13 +120,17 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * that is cancelled or late is dropped, unless it has reached the log (S9).
    *
    * @param notAfter the deadline, on the monotonic clock of the node that gets the request
+   * @param arriveBy on the same clock; a later arrival is refused, as the client may have hung up
    */
   record Write(
-      List<Batch> batches, Caller caller, @Since(value = 3, hint = true) @Nullable Long notAfter)
+      List<Batch> batches,
+      Caller caller,
+      @Since(value = 3, hint = true) @Nullable Long notAfter,
+      @Since(value = 4, hint = true) @Nullable Long arriveBy)
       implements StorageRequest<Written> {
     /** A write that no client waits for. */
     public Write(List<Batch> batches) {
-      this(batches, Caller.NONE, null);
+      this(batches, Caller.NONE, null, null);
     }
 
     @Override

@@ -156,14 +156,14 @@ final class Conversation implements Stage {
     disconnected = true;
     cancel();
     if (copy != null) {
-      copy.stop(Session.cancelled());
+      copy.abandon();
     }
     if (!busy) {
       letGo();
     } else if (batch != null) {
-      // A write that outlived its client could undo that client's next one (S9).
+      // A change that outlived its client could undo that client's next one (S9).
       batch.abandon();
-    } else if (current != null && current.statement() instanceof Statement.Insert) {
+    } else if (current != null && !current.returnsRows()) {
       current.abandon();
     }
   }

@@ -81,6 +81,12 @@ final class CopyIn {
     session.cancel();
   }
 
+  /** Ends the COPY, and drops the rows that have yet to reach a log. */
+  void abandon() {
+    stop(Session.cancelled());
+    session.backend().close();
+  }
+
   /** Ends the COPY, as soon as no write is under way. */
   void stop(Throwable reason) {
     stopped = reason;

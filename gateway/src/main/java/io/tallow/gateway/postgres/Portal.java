@@ -184,7 +184,7 @@ final class Portal {
     }
   }
 
-  /** Drops the rows of an INSERT that have yet to reach a log. */
+  /** Drops the rows that have yet to reach a log, or a schema change that has not been sent. */
   void abandon() {
     if (session != null) {
       session.backend().close();

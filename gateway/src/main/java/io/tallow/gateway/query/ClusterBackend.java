@@ -199,10 +199,11 @@ final class ClusterBackend implements Backend {
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
-    job.check();
     String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
-    // Only the wait ends with the statement. The procedure goes on.
-    return job.failOnStop(router.changeSchema(change, key, Router.PATIENCE).copy());
+    // The client's hang-up may be unread. Later, only the wait ends with the statement.
+    return job.failOnStop(
+        CompletableFuture.runAsync(job::check, router.loop()::afterPoll)
+            .thenCompose(_ -> router.changeSchema(change, key, Router.PATIENCE)));
   }
 
   @Override

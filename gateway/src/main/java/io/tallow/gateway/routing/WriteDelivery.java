@@ -14,6 +14,7 @@ import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,6 +30,12 @@ final class WriteDelivery extends Delivery<Delivered> {
   /** An owner that has handed a region over usually still answers, which ends all doubt. */
   private static final Duration LAST_WORD = Duration.ofMillis(250);
 
+  /**
+   * What a try may take to reach its owner, beyond two recent round trips. A later one is refused,
+   * and sent again only if its client is still there.
+   */
+  private static final Duration LEAST_TRANSIT = Duration.ofMillis(100);
+
   /** A region is mostly busy until its flush ends. */
   private static final Backoff WHEN_BUSY =
       Backoff.doubling(Duration.ofMillis(50), Duration.ofSeconds(1));
@@ -38,6 +45,7 @@ final class WriteDelivery extends Delivery<Delivered> {
   private final List<RegionBatch> refused = new ArrayList<>();
   private final BitSet awaitingLastWord = new BitSet(0);
   private @Nullable TallowException doubt;
+  private long longestTry;
 
   WriteDelivery(Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
     super(links, job, partsOf(batches), deadline);
@@ -78,23 +86,58 @@ final class WriteDelivery extends Delivery<Delivered> {
     CompletableFuture<Written> reply =
         links
             .credit()
-            .call(call.node, job, Kind.ofWrite(job), bytes, deadline, () -> ask(call, content));
+            .call(
+                call.node,
+                job,
+                Kind.ofWrite(job),
+                bytes,
+                deadline,
+                () -> askIfWanted(call, content));
     call.reply = reply;
     reply.whenComplete((written, failure) -> answered(call, written, failure));
   }
 
-  private CompletableFuture<Written> ask(Call call, List<Batch> content) {
+  /** The hang-up of a client may be unread, above all when this gateway has just stalled. */
+  private CompletableFuture<Written> askIfWanted(Call call, List<Batch> content) {
+    CompletableFuture<Written> reply = new CompletableFuture<>();
+    long wantedAt = deadline.loop().nanoTime();
+    deadline
+        .loop()
+        .afterPoll(() -> {
+          if (job.isClosed()) {
+            reply.cancel(false);
+          } else if (!reply.isDone()) {
+            ask(call, content, wantedAt, reply);
+          }
+        });
+    return reply;
+  }
+
+  private void ask(
+      Call call, List<Batch> content, long wantedAt, CompletableFuture<Written> reply) {
     call.sent = true;
+    OwnerClocks clocks = links.clocks();
     int millis = (int) deadline.remaining().toMillis();
-    Caller caller = new Caller(job.tenant(), job.id(), millis, millis);
-    Write write = new Write(content, caller, links.clocks().translate(call.node, deadline));
-    return links.network().call(call.node.address(), write, deadline.remaining());
+    long transit = LEAST_TRANSIT.toNanos() + 2 * Math.max(longestTry, clocks.roundTrip(call.node));
+    Write write =
+        new Write(
+            content,
+            new Caller(job.tenant(), job.id(), millis, millis),
+            clocks.translate(call.node, deadline.nanoTime()),
+            clocks.translate(call.node, wantedAt + transit));
+    var sent = links.network().call(call.node.address(), write, deadline.remaining());
+    Network.passCancel(reply, sent);
+    sent.whenComplete((written, failure) -> {
+      if (written != null && written.clock() != null) {
+        long now = deadline.loop().nanoTime();
+        longestTry = Math.max(longestTry, now - wantedAt);
+        clocks.heard(call.node, written.clock(), now, now - wantedAt);
+      }
+      var _ = failure == null ? reply.complete(written) : reply.completeExceptionally(failure);
+    });
   }
 
   private void answered(Call call, @Nullable Written written, @Nullable Throwable failure) {
-    if (written != null && written.clock() != null) {
-      links.clocks().heard(call.node, written.clock(), deadline.loop().nanoTime());
-    }
     Throwable cause = failure == null ? null : TallowException.unwrap(failure);
     if (cause instanceof TallowException error && !error.code().isTemporary()) {
       result.completeExceptionally(error);

@@ -58,6 +58,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return () -> scheduled.cancel(false);
   }
 
+  /** Netty looks for due timers once in a turn: after its poll, and before any task. */
+  @Override
+  public void afterPoll(Runnable task) {
+    execute(() -> eventLoop.schedule(() -> runLogged(task), 0, NANOSECONDS));
+  }
+
   @Override
   public long nanoTime() {
     return System.nanoTime();

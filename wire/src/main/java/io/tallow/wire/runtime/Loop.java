@@ -16,6 +16,11 @@ public interface Loop extends Executor {
 
   Timer schedule(Duration delay, Runnable task);
 
+  /** Runs a task once the loop has read what its sockets hold now, hang-ups included. */
+  default void afterPoll(Runnable task) {
+    execute(task);
+  }
+
   /** Returns monotonic time. It decides when to try something, never what is right. */
   long nanoTime();
 

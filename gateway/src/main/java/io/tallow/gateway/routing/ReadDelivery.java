@@ -73,7 +73,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
 
   @Override
   void send(Call call) {
-    StorageRequest<R> asked = request.about(call.targets(), !replies.isEmpty());
+    StorageRequest<R> asked = questionFor(call);
     CompletableFuture<R> reply =
         asked instanceof StorageRequest.Scan
             ? links
@@ -84,10 +84,15 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
                     asked.bulk() ? Kind.WIDE_QUERY : Kind.QUERY,
                     0,
                     errand.patience(),
-                    () -> ask(call, asked))
+                    // Made anew, since it says how much patience is left.
+                    () -> ask(call, questionFor(call)))
             : ask(call, asked);
     call.reply = reply;
     reply.whenComplete((value, failure) -> answered(call, value, failure));
+  }
+
+  private StorageRequest<R> questionFor(Call call) {
+    return request.about(call.targets(), !replies.isEmpty());
   }
 
   private CompletableFuture<R> ask(Call call, StorageRequest<R> asked) {

@@ -74,8 +74,12 @@ public final class LineParser {
       try {
         readLine(start);
       } catch (BadLine bad) {
-        sink.refuse(lineNumberOf(start), String.valueOf(bad.getMessage()));
-        position = text.endOfBadLine(start) + 1;
+        int end = text.endOfLine(start, false);
+        int first = lineNumberOf(start);
+        int more = lineNumberOf(end) - first;
+        String extent = more == 0 ? "" : " (it runs on in a string for " + more + " more lines)";
+        sink.refuse(first, bad.getMessage() + extent);
+        position = end + 1;
       }
     }
   }

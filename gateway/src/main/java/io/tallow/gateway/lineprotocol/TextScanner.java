@@ -1,16 +1,27 @@
 package io.tallow.gateway.lineprotocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.regex.Pattern;
 
 /** Knows where names, tag values and strings end, and how they are escaped. */
 final class TextScanner {
   private static final long ONES = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final int MAX_QUOTED_BYTES = 40;
+
+  private static final String KEY = ",(?:\\\\[, =]|[^, =])++=";
+  private static final String OPEN_STRING = "\"(?:\\\\.?|[^\"\\\\])*+";
+
+  /** What may follow a string on its line, good or bad: fields, then a time or an open string. */
+  private static final Pattern REST_OF_LINE =
+      Pattern.compile(
+          "(?:%s(?:%s\"|[^, \"]++))*+(?: *+[^ \"=]*+ *+|%1$s%2$s)".formatted(KEY, OPEN_STRING),
+          Pattern.DOTALL);
 
   private final byte[] bytes;
   private final int length;
@@ -66,8 +77,38 @@ final class TextScanner {
     return (word ^ (wanted * ONES)) - ONES;
   }
 
-  /** Finds the quote that closes a string whose content begins at {@code start}, or gives -1. */
+  /**
+   * Finds the quote that closes a string whose content begins at {@code start}, or gives -1. The
+   * next quote after a string that was cut off belongs to another line, and does not close it.
+   */
   int closingQuote(int start) {
+    int quote = nextQuote(start);
+    boolean onLaterLine = quote > start && nextLineBreak(start, quote) < quote;
+    return onLaterLine && (!endsWell(quote) || opensString(quote)) ? -1 : quote;
+  }
+
+  private boolean endsWell(int quote) {
+    int count = nextLineBreak(quote, length) - quote - 1;
+    return REST_OF_LINE.matcher(new String(bytes, quote + 1, count, ISO_8859_1)).matches();
+  }
+
+  /** Whether the quote after this one would be left over, unless this one starts a string. */
+  private boolean opensString(int quote) {
+    int next = bytes[quote - 1] == '=' ? nextQuote(quote + 1) : -1;
+    return next >= 0 && bytes[next - 1] != '=' && endsWell(next);
+  }
+
+  /** Gives {@code end} if there is none before it. */
+  int nextLineBreak(int start, int end) {
+    int position = start;
+    while (position < end && bytes[position] != '\n' && bytes[position] != '\r') {
+      position++;
+    }
+    return position;
+  }
+
+  /** Finds the next unescaped quote, if a value could end with it, or gives -1. */
+  private int nextQuote(int start) {
     for (int position = start; position < length; position++) {
       if (bytes[position] == '"') {
         return endsValue(bytes[position + 1]) ? position : -1;
@@ -84,13 +125,13 @@ final class TextScanner {
   }
 
   /**
-   * Finds the end of a bad line. Newlines inside a well-formed string are passed over, or its text
-   * could be taken for further lines. An unclosed quote hides nothing.
+   * Finds the end of a line, good or bad. Newlines inside a well-formed string are passed over, or
+   * its text could be taken for further lines. An unclosed quote hides nothing.
    */
-  int endOfBadLine(int start) {
+  int endOfLine(int start, boolean stopAtReturn) {
     boolean inFields = false;
     int position = start;
-    for (; bytes[position] != '\n'; position++) {
+    for (; bytes[position] != '\n' && !(stopAtReturn && bytes[position] == '\r'); position++) {
       if (position > start && bytes[position - 1] == '\\') {
         continue;
       }

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineParserTest {
   @Test
@@ -102,5 +103,42 @@ class LineParserTest {
       assertThat(parsed.refusals()).singleElement().asString().containsAnyOf(" bytes", "more than");
       assertThat(parsed.points()).hasSize(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m s=\" 17 yaw fault\" 5",
+        "m s=\" \"",
+        "m s=\" 17\" 5",
+        "m s=\",a=1\" 5",
+        "m s=\",a=\",b=\" x\" 5",
+        "m s=\"\nbelow\" 5",
+        "m s=\"\r\nbelow\",v=1 5",
+        "m s=\" 17\nbelow\"",
+        "m,pipe=5\" v=1 5",
+        "m,pipe=5\",t=a v=1"
+      })
+  void aQuoteOfALaterLineDoesNotCloseAString(String later) {
+    String good = "m v=1 1\nm v=2 2\n" + later + "\nm s=\"last\" 9\n";
+    for (String bad : List.of("m s=\"cut off 1\n", "m v=x,s=\"cut\n", "m s=\"cut\\\n")) {
+      Parsed parsed = Parsed.of(bad + good);
+
+      assertThat(parsed.points()).hasSize(4).isEqualTo(Parsed.of(good).points());
+      assertThat(parsed.refusals()).singleElement().asString().startsWith("1: ");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " 5", ",v=1 5", ",t=\" a\" 5", ",t=\"\n\"", ",t=\"a\\\nb\" 5"})
+  void aStringOfSeveralLinesMayEndInAnEqualsSign(String rest) {
+    String string = "s=\"\nsmuggled v=1\nYQ==\"" + rest + "\nm s=\" next\"";
+    assertThat(Parsed.of("m " + string).points())
+        .extracting(Point::table)
+        .containsExactly("m", "m");
+
+    Parsed parsed = Parsed.of("m v=NaN," + string);
+    assertThat(parsed.points()).extracting(Point::table).containsExactly("m");
+    assertThat(parsed.refusals()).singleElement().asString().contains("runs on in a string");
   }
 }

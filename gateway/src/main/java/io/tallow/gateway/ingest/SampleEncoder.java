@@ -39,6 +39,7 @@ public final class SampleEncoder {
   private static final long STALE_MARKER = 0x7ff0_0000_0000_0002L;
 
   private static final String VALUE = "value";
+  private static final String MOVED = "exported_";
   private static final int MAX_LABELS = 1024;
 
   private final WritePlan plan;
@@ -131,9 +132,17 @@ public final class SampleEncoder {
     }
   }
 
-  /** Moves a label out of the way of our own columns, as Prometheus does when labels clash. */
+  /**
+   * Moves a label out of the way of our own columns, as Prometheus does when labels clash. One that
+   * has the new name already moves on too, so that two labels never share a tag.
+   */
   private static String tagName(String label) {
-    return label.equals(VALUE) || label.equals("time") ? "exported_" + label : label;
+    int start = 0;
+    while (label.startsWith(MOVED, start)) {
+      start += MOVED.length();
+    }
+    String bare = label.substring(start);
+    return bare.equals(VALUE) || bare.equals("time") ? MOVED + label : label;
   }
 
   private void readSample() throws IOException {

@@ -39,6 +39,23 @@ class SampleEncoderTest {
   }
 
   @Test
+  void noTwoLabelsShareATag() {
+    write(
+        series(List.of("__name__", "m", "value", "a"), 1),
+        series(List.of("__name__", "m", "exported_value", "a"), 2),
+        series(List.of("__name__", "m", "time", "a", "exported_time", "b", "exported_x", "c"), 3));
+
+    assertThat(cluster.coordinator.table("m").columns())
+        .extracting(Column::name)
+        .contains(
+            "exported_value",
+            "exported_exported_value",
+            "exported_time",
+            "exported_exported_time",
+            "exported_x");
+  }
+
+  @Test
   void aBadSeriesCostsNoOther() {
     WriteOutcome outcome =
         write(series(List.of("job", "farm"), 1), series(List.of("__name__", "up"), 2));

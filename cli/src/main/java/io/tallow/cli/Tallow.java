@@ -15,6 +15,7 @@ import io.tallow.cli.admin.TokensCommand;
 import io.tallow.cli.cluster.ClusterCommand;
 import io.tallow.cli.cluster.HostCommand;
 import io.tallow.cli.cluster.OptimizeCommand;
+import io.tallow.cli.common.TypedText;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
 import io.tallow.cli.transfer.ExportCommand;
@@ -58,7 +59,15 @@ public final class Tallow {
   private Tallow() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine(arguments).execute(arguments));
+    CommandLine command = commandLine(arguments);
+    try {
+      for (String argument : arguments) {
+        TypedText.requireDecoded(argument);
+      }
+    } catch (IOException notText) {
+      System.exit(report(notText, command.getErr()));
+    }
+    System.exit(command.execute(arguments));
   }
 
   private static List<Class<?>> subcommands() {

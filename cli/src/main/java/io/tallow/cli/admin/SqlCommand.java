@@ -3,8 +3,11 @@ package io.tallow.cli.admin;
 import io.tallow.cli.common.Output;
 import io.tallow.client.GatewayOptions;
 import io.tallow.client.TallowClient;
+import io.tallow.sql.parse.Script;
 import java.io.Console;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -50,13 +53,26 @@ public final class SqlCommand implements Callable<Integer> {
       new SqlShell(client, database, output).run();
       return 0;
     }
-    String script =
-        statement != null
-            ? statement
-            : new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
-    for (String each : Statements.split(script).all()) {
+    for (String each : Script.split(statement != null ? statement : readScript()).all()) {
       SqlShell.show(client.execute(database, each), output);
     }
     return 0;
+  }
+
+  private static String readScript() throws IOException {
+    var bytes = ByteBuffer.wrap(System.in.readAllBytes());
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(bytes)
+          .toString()
+          .replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException notText) {
+      throw new IOException(
+          ("byte %d of the script is not UTF-8, so nothing was run; convert it, as with"
+                  + " iconv -f windows-1252 -t UTF-8")
+              .formatted(bytes.position() + 1),
+          notText);
+    }
   }
 }

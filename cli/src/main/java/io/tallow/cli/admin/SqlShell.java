@@ -1,8 +1,10 @@
 package io.tallow.cli.admin;
 
 import io.tallow.cli.common.Output;
+import io.tallow.cli.common.TypedText;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
+import io.tallow.sql.parse.Script;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -66,7 +68,7 @@ final class SqlShell {
         if (unfinished.isEmpty() && line.startsWith("\\")) {
           shortcut(line.strip().split("\\s+", 2));
         } else {
-          Statements typed = Statements.split(unfinished + line + "\n");
+          Script typed = Script.split(unfinished + line + "\n");
           typed.complete().forEach(this::execute);
           unfinished = typed.rest();
         }
@@ -88,6 +90,7 @@ final class SqlShell {
 
   private void execute(String statement) {
     try {
+      TypedText.requireDecoded(statement);
       long start = System.nanoTime();
       Rows rows = client.execute(database, statement);
       long millis = (System.nanoTime() - start) / 1_000_000;

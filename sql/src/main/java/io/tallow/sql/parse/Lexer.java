@@ -1,5 +1,6 @@
 package io.tallow.sql.parse;
 
+import io.tallow.model.TallowException;
 import io.tallow.sql.parse.Token.Kind;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
@@ -26,6 +27,31 @@ final class Lexer {
       tokens.add(lexer.next());
     }
     return tokens;
+  }
+
+  /** Cuts text at its semicolons. A bad token is left for the parser to refuse. */
+  static Script split(String sql) {
+    Lexer lexer = new Lexer(sql);
+    List<String> complete = new ArrayList<>();
+    int start = -1;
+    while (lexer.position < sql.length()) {
+      int tokenStart = lexer.position;
+      boolean ends = false;
+      try {
+        if (!lexer.skipSpaceAndComments()) {
+          break;
+        }
+        tokenStart = lexer.position;
+        ends = lexer.next().is(";");
+      } catch (TallowException _) {
+        // The lexer stands behind the bad token, which is the end if that is never closed.
+      }
+      if (ends && start >= 0) {
+        complete.add(sql.substring(start, tokenStart));
+      }
+      start = ends ? -1 : start < 0 ? tokenStart : start;
+    }
+    return new Script(complete, start < 0 ? "" : sql.substring(start));
   }
 
   private Token next() {
@@ -87,6 +113,7 @@ final class Lexer {
     int end =
         at(position) == '$' ? sql.indexOf(sql.substring(start, position + 1), position + 1) : -1;
     if (end < 0) {
+      position = at(position) == '$' ? sql.length() : position;
       throw Errors.syntax("unterminated dollar-quoted string at character " + (start + 1));
     }
     String text = sql.substring(position + 1, end);
@@ -114,6 +141,7 @@ final class Lexer {
   private String quoted(char quote, boolean withEscapes) {
     int start = position++;
     StringBuilder text = new StringBuilder();
+    boolean numericEscape = false;
     while (position < sql.length()) {
       char character = sql.charAt(position++);
       if (character == quote) {
@@ -121,11 +149,18 @@ final class Lexer {
           if (quote == '\'' && skipToContinuation()) {
             continue;
           }
+          if (numericEscape) {
+            throw Errors.unsupported("a numeric escape in an E'' string");
+          }
           return text.toString();
         }
         position++;
       }
-      text.append(withEscapes && character == '\\' ? escaped(at(position++)) : character);
+      if (withEscapes && character == '\\') {
+        numericEscape |= isDigit(at(position)) || "xuU".indexOf(at(position)) >= 0;
+        character = escaped(at(position++));
+      }
+      text.append(character);
     }
     String what = quote == '"' ? "identifier" : "string";
     throw Errors.syntax("unterminated quoted " + what + " at character " + (start + 1));
@@ -148,9 +183,6 @@ final class Lexer {
   }
 
   private static char escaped(char character) {
-    if (isDigit(character) || "xuU".indexOf(character) >= 0) {
-      throw Errors.unsupported("a numeric escape in an E'' string");
-    }
     int named = "bfnrt".indexOf(character);
     return named < 0 ? character : "\b\f\n\r\t".charAt(named);
   }

@@ -287,6 +287,52 @@ class ImportExportTest {
     assertThat(client.execute("d", "SELECT count(*) FROM events").integer(0, 0)).isEqualTo(13);
   }
 
+  @Test
+  void aHeadingFindsItsColumnInAnotherCase() throws IOException {
+    client.store("d", "cased,turbine=t00 power=1 1");
+    for (String turbine : List.of("t01", "t02")) {
+      Path file = file("cased.csv", "Time,Turbine,POWER\n2026-01-05," + turbine + ",2\n");
+      tallow("import", file, "--table=cased");
+    }
+    assertThat(all("d", "cased").columnNames()).containsExactly("time", "turbine", "power");
+    assertThat(all("d", "cased").size()).isEqualTo(3);
+  }
+
+  @Test
+  void aFileThatLacksATagOfItsTableIsRefused() throws IOException {
+    client.store("d", "tagged,turbine=t00 power=1 1");
+    Path file = file("tagged.csv", "time,Turbine no,power\n2026-01-05,t01,2\n");
+    assertThatThrownBy(() -> tallow("import", file, "--table=tagged"))
+        .hasMessageContaining("give --without-tags 'turbine'");
+    assertThat(all("d", "tagged").size()).isEqualTo(1);
+    tallow("import", file, "--table=tagged", "--without-tags=turbine");
+    assertThat(all("d", "tagged").size()).isEqualTo(2);
+  }
+
+  @Test
+  void laterRowsWinWhateverTheyHold() throws IOException {
+    String rows =
+        """
+        time,x,y
+        2026-01-01,1,inf
+        2026-01-02,1,1
+        2026-01-03,1,inf
+        2026-01-03,2,-inf
+        2026-01-01,2,2
+        2026-01-02,2,inf
+        """;
+    tallow("import", file("merged.csv", rows), "--table=merged", "--merge");
+    assertThat(client.execute("d", "SELECT sum(x) FROM merged").real(0, 0)).isEqualTo(6);
+  }
+
+  @Test
+  void aRefusedRequestDoesNotPassForStored() throws IOException {
+    Path file = file("unit.lp", "unit x=1 1700000000\n");
+    assertThatThrownBy(() -> tallow("import", file, "--precision=sec"))
+        .hasMessageContaining("precision")
+        .hasMessageNotContaining("has stored");
+  }
+
   private static Path file(String name, String content) throws IOException {
     return Files.writeString(folder.resolve(name), content);
   }

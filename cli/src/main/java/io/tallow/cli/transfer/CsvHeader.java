@@ -7,6 +7,7 @@ import io.tallow.cli.transfer.CsvFile.Line;
 import io.tallow.cli.transfer.HeaderSearch.Candidate;
 import io.tallow.cli.transfer.TimeRanges.Dash;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +66,25 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
 
   static String list(List<String> names) {
     return names.stream().limit(30).map(TransferException::quote).collect(joining(", "));
+  }
+
+  /** The names as a table spells them. A column of the table goes to one of the file at most. */
+  List<String> namesIn(TableShape table) throws TransferException {
+    var spelled = new ArrayList<>(names);
+    for (int position = 0; position < names.size(); position++) {
+      String name = names.get(position);
+      String column = time.contains(position) ? name : table.columnFor(name).orElse(name);
+      if (names.contains(column)) {
+        continue;
+      }
+      if (spelled.contains(column)) {
+        throw new TransferException(
+            "line %d: two columns could be the table's %s; spell one as the table does"
+                .formatted(line.number(), quote(column)));
+      }
+      spelled.set(position, column);
+    }
+    return spelled;
   }
 
   CsvFile file() {

@@ -78,6 +78,11 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
         writer::write,
         batch -> {
           for (CsvRows.Prepared<String> entry : batch) {
+            // Lines go before inserts, so a row must wait for an earlier insert that it corrects.
+            if (inserts.holdsKeyOf(entry.row())) {
+              sender.flush();
+              inserts.flush();
+            }
             if (!entry.value().isEmpty()) {
               sender.add(entry.value(), entry.line());
             } else if (inserts.addAndIsFull(entry.row())) {

@@ -32,6 +32,13 @@ final class CsvOptions {
   List<String> tags = new ArrayList<>();
 
   @Option(
+      names = "--without-tags",
+      split = ",",
+      paramLabel = "TAG",
+      description = "Tags of the table that the file lacks. Its rows get no value for them.")
+  List<String> withoutTags = new ArrayList<>();
+
+  @Option(
       names = "--time-format",
       paramLabel = "FORMAT",
       description = "dmy, mdy, ymd, s, ms, us, ns, excel, or a pattern such as 'dd.MM.yy HH:mm'.")

@@ -51,7 +51,8 @@ final class CsvSurvey {
 
   /** Returns the file's rows, as they fit the table if it exists. */
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
-    tags = tagColumns(existing);
+    List<String> names = existing.isPresent() ? header.namesIn(existing.get()) : header.names();
+    tags = tagColumns(names, existing.map(TableShape::tags).orElse(List.of()));
     StatedZone.check(header, options);
     for (Line units : header.units()) {
       progress.note("passed over line %d, which describes the columns".formatted(units.number()));
@@ -68,7 +69,7 @@ final class CsvSurvey {
     var fields = new ArrayList<Field>();
     var sources = new ArrayList<Source>();
     for (int position = 0; position < columns.size(); position++) {
-      String name = header.names().get(position);
+      String name = names.get(position);
       ColumnSurvey column = columns.get(position);
       if (header.time().contains(position) || tags.contains(position)) {
         continue;
@@ -92,7 +93,7 @@ final class CsvSurvey {
         new TableShape(
             table,
             options.noTime ? null : existing.map(TableShape::time).orElse(options.newTimeName),
-            tags.stream().map(header.names()::get).toList(),
+            tags.stream().map(names::get).toList(),
             options.firstTag,
             fields);
     var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
@@ -114,24 +115,33 @@ final class CsvSurvey {
     return surveyed;
   }
 
-  private List<Integer> tagColumns(Optional<TableShape> existing) throws TransferException {
+  private List<Integer> tagColumns(List<String> names, List<String> tagsOfTable)
+      throws TransferException {
     var positions = new LinkedHashSet<Integer>();
     for (String tag : options.tags) {
-      positions.add(CsvHeader.position(header.names(), tag.strip(), "--tags"));
+      String name = header.names().contains(tag) ? tag : tag.strip();
+      positions.add(CsvHeader.position(header.names(), name, "--tags"));
     }
-    existing.stream()
-        .flatMap(shape -> shape.tags().stream())
-        .filter(header.names()::contains)
-        .forEach(tag -> positions.add(header.names().indexOf(tag)));
+    tagsOfTable.stream().filter(names::contains).forEach(tag -> positions.add(names.indexOf(tag)));
     if (positions.stream().anyMatch(header.time()::contains)) {
       throw new TransferException("--tags: the time column cannot be a tag");
     }
-    if (options.noTime
-        && existing.isPresent()
-        && !header.names().containsAll(existing.get().tags())) {
+    if (options.noTime && !names.containsAll(tagsOfTable)) {
       throw new TransferException(
-          "the file needs every column of the table's key: "
-              + CsvHeader.list(existing.get().tags()));
+          "the file needs every column of the table's key: " + CsvHeader.list(tagsOfTable));
+    }
+    List<String> lacking =
+        tagsOfTable.stream()
+            .filter(tag -> !names.contains(tag) && !options.withoutTags.contains(tag))
+            .toList();
+    if (!lacking.isEmpty()) {
+      throw new TransferException(
+          ("the file has no column for the table's tag %s, so its rows could overwrite those of"
+                  + " other files; it has %s. Add or rename a column, or give --without-tags %s")
+              .formatted(
+                  CsvHeader.list(lacking),
+                  CsvHeader.list(header.names()),
+                  quote(String.join(",", lacking))));
     }
     return List.copyOf(positions);
   }

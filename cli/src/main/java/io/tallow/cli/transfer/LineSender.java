@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 final class LineSender {
   private static final int PART_SIZE = 1 << 20;
   private static final int REFUSALS_SHOWN = 10;
+  private static final Pattern SOME_REFUSED = Pattern.compile("\\d refused, the rest stored: ");
   private static final Pattern LINE_NUMBER = Pattern.compile("\\bline (\\d{1,9}):");
 
   private final TallowClient client;
@@ -74,7 +75,8 @@ final class LineSender {
 
   private Reply post(byte[] body, LongList numbers) throws IOException {
     Reply reply = TallowClient.retrying(() -> client.write(database, precision, body));
-    if (reply.status() != 400) {
+    // Any other 400, such as for the precision, has stored nothing.
+    if (reply.status() != 400 || !SOME_REFUSED.matcher(reply.error()).find()) {
       return reply.orThrow();
     }
     if (++refusedParts <= REFUSALS_SHOWN) {

@@ -60,6 +60,23 @@ record TableShape(
     return names;
   }
 
+  /** The tag or field that a heading stands for: the one of its name, or else of another case. */
+  Optional<String> columnFor(String heading) throws TransferException {
+    List<String> alike =
+        columnNames().stream()
+            .filter(column -> !column.equals(time) && column.equalsIgnoreCase(heading))
+            .toList();
+    if (alike.contains(heading)) {
+      return Optional.of(heading);
+    }
+    if (alike.size() > 1) {
+      throw new TransferException(
+          "column %s could be any of the table's %s; spell it as the table does"
+              .formatted(TransferException.quote(heading), CsvHeader.list(alike)));
+    }
+    return alike.stream().findFirst();
+  }
+
   String quotedColumns() {
     return columnNames().stream().map(Sql::name).collect(joining(", "));
   }

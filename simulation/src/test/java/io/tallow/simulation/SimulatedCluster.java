@@ -36,6 +36,7 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -142,6 +143,13 @@ final class SimulatedCluster {
     nodes.put(machine, new Node(name, role, host));
     bootIfDown(machine);
     return machine;
+  }
+
+  /** Starts another node, with an empty disk, at a machine's address. */
+  void replaceNode(Machine machine, String name, Role role, String host) {
+    machine.replaceVolume(new SimulatedVolume());
+    nodes.put(machine, new Node(name, role, host));
+    bootIfDown(machine);
   }
 
   void restartAs(Machine machine, VersionRange build) {

@@ -27,6 +27,11 @@ public record NodeIdentity(
     return new NodeIdentity(name, role, host, address, bootId, label);
   }
 
+  /** For a node whose address another has taken. Nothing can listen on port 0. */
+  public NodeIdentity withoutPort() {
+    return new NodeIdentity(name, role, host, new Address(address.host(), 0), bootId, rack);
+  }
+
   public NodeIdentity withBootId(long id) {
     return new NodeIdentity(name, role, host, address, id, rack);
   }

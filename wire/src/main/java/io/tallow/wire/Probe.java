@@ -92,6 +92,7 @@ public record Probe(
    * @param busy whether its loop has been behind with its own work since the last reply
    * @param wallNanos the node's wall clock, which {@code Presence} fills in
    * @param cores the same
+   * @param node the name of a node that has no lease to prove who it is
    */
   public record Reply(
       long bootId,
@@ -102,14 +103,15 @@ public record Probe(
       long syncMillis,
       boolean busy,
       long wallNanos,
-      @Since(value = 3, hint = true) @Nullable Cores cores) {
+      @Since(value = 3, hint = true) @Nullable Cores cores,
+      @Since(value = 4, hint = true) @Nullable String node) {
     public Reply(
         long bootId,
         long lease,
         boolean healthy,
         List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME, null);
+      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME, null, null);
     }
 
     public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
@@ -117,16 +119,23 @@ public record Probe(
     }
 
     public Reply withSyncMillis(long millis) {
-      return new Reply(bootId, lease, healthy, complaints, disk, millis, busy, wallNanos, cores);
+      return new Reply(
+          bootId, lease, healthy, complaints, disk, millis, busy, wallNanos, cores, node);
     }
 
     public Reply with(List<Complaint> found, boolean wasBusy) {
-      return new Reply(bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos, cores);
+      return new Reply(
+          bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos, cores, node);
     }
 
     public Reply at(long nowNanos, Cores lately) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately);
+          bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately, node);
+    }
+
+    public Reply from(@Nullable String name) {
+      return new Reply(
+          bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, name);
     }
   }
 }

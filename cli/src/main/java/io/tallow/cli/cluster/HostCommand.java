@@ -139,9 +139,13 @@ public final class HostCommand implements Callable<Integer> {
     grow(planner, NodeKind.GATEWAY, gateways, existing.isEmpty() ? 1 : 0);
     grow(planner, NodeKind.DISK, disks, existing.isEmpty() ? 1 : 0);
     grow(planner, NodeKind.STORAGE, storage, existing.isEmpty() ? standardStorage : 0);
+    planner.setHost(network.host());
     planner.setRacks(_ -> network.rack());
     List<Member> nodes = planner.nodes();
     Planner.checkPortsAreFree(nodes.subList(existing.size(), nodes.size()), network.listen());
+    // Nodes outlive a supervisor that was killed, and would make one machine count as two hosts.
+    ClusterFolder.stop(
+        existing.stream().filter(node -> !node.host().equals(network.host())).toList());
     long memory = Objects.requireNonNullElse(memoryMegabytes, JvmSizing.machineMegabytes() * 3 / 4);
     return new Layout(
         nodes, network.address(), network.listen(), coordinators, memory, shared.arguments());

@@ -26,6 +26,10 @@ record Member(
     return NodeKind.valueOf(role.toUpperCase(Locale.ROOT));
   }
 
+  Member onHost(String label) {
+    return new Member(name, role, label, rack, pid, dir, port, command);
+  }
+
   Member inRack(@Nullable String label) {
     return new Member(name, role, host, label, pid, dir, port, command);
   }

@@ -65,6 +65,10 @@ final class Planner {
     nodes.replaceAll(node -> node.inRack(rack.apply(node)));
   }
 
+  void setHost(String host) {
+    nodes.replaceAll(node -> node.onHost(host));
+  }
+
   void add(String name, NodeKind kind, String host, int port) {
     nodes.add(new Member(name, kind.toString(), host, null, 0, "", port, List.of()));
   }

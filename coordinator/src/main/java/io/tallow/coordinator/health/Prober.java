@@ -39,6 +39,10 @@ public final class Prober {
   private static final int CONNECTIONS_AT_ONCE = 128;
   private static final Duration CONNECTION_PAUSE = Duration.ofMillis(10);
   private static final int QUICK_RETRIES = 5;
+
+  /** Long enough for a node that gets no probes to register by itself. */
+  private static final Duration STRANGER_PAUSE = Duration.ofSeconds(5);
+
   private static final Duration ADVICE_PERIOD = Duration.ofMillis(500);
 
   /** The probes of one life or lease. An answer on an earlier line says nothing about it. */
@@ -167,6 +171,9 @@ public final class Prober {
           }
           if (reply == null) {
             failed(node, line, failure);
+          } else if (isStranger(node, reply)) {
+            gone(node);
+            term.schedule(STRANGER_PAUSE, () -> probe(line, 0));
           } else if (confirms(node, probe, reply)) {
             answered(node, line, probe, reply);
           } else {
@@ -194,6 +201,13 @@ public final class Prober {
     // Any of a host's nodes shows that it lives, so they should answer in turn and not together.
     return Math.clamp(hold, SHORTEST_HOLD_MILLIS, LONGEST_HOLD_MILLIS)
         - term.random().nextInt(FIRST_HOLD_MILLIS);
+  }
+
+  /** A new process at a node's address is that node only if it says so. */
+  private static boolean isStranger(Node node, Probe.Reply reply) {
+    return node.role() != Role.STORAGE
+        && reply.bootId() != node.identity().bootId()
+        && !node.name().equals(reply.node());
   }
 
   /** Whether the reply is from the life and the lease that the state knows. */

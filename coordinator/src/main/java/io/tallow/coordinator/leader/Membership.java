@@ -193,8 +193,20 @@ final class Membership implements Prober.Listener {
             || !known.identity().equals(identity)
             || !Objects.equals(known.identity().rack(), identity.rack());
     if (isNews) {
+      state.nodes().stream()
+          .filter(other -> other.identity().address().equals(identity.address()))
+          .filter(other -> !other.name().equals(identity.name()))
+          .toList()
+          .forEach(other -> displace(other, identity));
       workspace.change(new Change.NodeJoined(identity));
     }
     return isNews;
+  }
+
+  /** Requests go by address, so the newcomer would answer for both, and count as two copies. */
+  private void displace(Node former, NodeIdentity newcomer) {
+    LOG.warn("{} has taken the address of {}", newcomer.name(), former.name());
+    workspace.change(new Change.NodeJoined(former.identity().withoutPort()));
+    revoke(former.lease(), GONE);
   }
 }

@@ -17,7 +17,7 @@ public record FailureDomains(ClusterState state, int copies) {
   }
 
   public boolean areApart(NodeIdentity one, NodeIdentity other) {
-    if (one.host().equals(other.host())) {
+    if (present(one).host().equals(present(other).host())) {
       return false;
     }
     String rack = rackOf(one);
@@ -49,9 +49,13 @@ public record FailureDomains(ClusterState state, int copies) {
     return areRacks() ? "racks" : "hosts";
   }
 
-  /** Leases and segments keep the identity that a node had then, so its label is looked up. */
   private @Nullable String rackOf(NodeIdentity node) {
-    Node present = areRacks() ? state.findNode(node.name()) : null;
-    return present == null ? null : present.identity().rack();
+    return areRacks() ? present(node).rack() : null;
+  }
+
+  /** Leases and segments keep the identity that a node had then, so its labels are looked up. */
+  private NodeIdentity present(NodeIdentity node) {
+    Node present = state.findNode(node.name());
+    return present == null ? node.inRack(null) : present.identity();
   }
 }

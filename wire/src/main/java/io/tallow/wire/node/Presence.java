@@ -19,6 +19,7 @@ public final class Presence {
   private final Loop loop;
   private final CoordinatorClient coordinator;
   private final Supplier<Probe.Reply> state;
+  private @Nullable String name;
   private boolean probed;
   private @Nullable NodeIdentity rackToReport;
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
@@ -35,6 +36,7 @@ public final class Presence {
 
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
   public void register(NodeIdentity node) {
+    name = node.name();
     reportRackLater(node);
     coordinator
         .call(new CoordinatorRequest.Register(node), SILENCE)
@@ -75,7 +77,8 @@ public final class Presence {
     }
     Duration hold = Duration.ofMillis(probe.holdMillis());
     long dueAt = loop.nanoTime() + hold.toNanos();
-    return loop.sleep(hold).thenApply(_ -> state.get().at(loop.wallNanos(), cores(dueAt)));
+    return loop.sleep(hold)
+        .thenApply(_ -> state.get().at(loop.wallNanos(), cores(dueAt)).from(name));
   }
 
   private Probe.Cores cores(long dueAt) {

@@ -1,0 +1,31 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node with another name starts at the address of one that is gone. */
+class TakenAddressTest {
+  @ParameterizedTest
+  @CsvSource({"disk-3, DISK", "disk-3, STORAGE", "storage-3, STORAGE", "storage-3, DISK"})
+  void theFormerNodeIsDownAndTheNewOneIsLeftInPeace(String former, Role role) {
+    Stage stage = new Stage(1);
+    stage.cluster.replaceNode(stage.world.machine(former), "new", role, "host-9");
+    stage.world.runFor(Duration.ofSeconds(3));
+    long lease = stage.state().node("new").lease();
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stage.report(former).state()).isEqualTo("down");
+    assertThat(stage.state().node("new").lease()).isEqualTo(lease);
+    assertThat(stage.state().nodes())
+        .extracting(node -> node.identity().address())
+        .doesNotHaveDuplicates();
+    assertThat(stage.run(new Operation.RemoveNode(former)).failure()).isNull();
+    stage.until("the new node is up", () -> stage.report("new").state().equals("up"));
+    stage.settle();
+  }
+}

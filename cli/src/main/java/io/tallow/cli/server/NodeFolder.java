@@ -20,6 +20,8 @@ import java.util.Properties;
 final class NodeFolder {
   private static final int FORMAT = 1;
   private static final String LABEL = "node.properties";
+  private static final String LOCK = "lock";
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
 
   /** A killed process holds its lock until the kernel has freed its memory. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(3);
@@ -27,18 +29,19 @@ final class NodeFolder {
   private final Path path;
   private final NodeKind role;
   private final String name;
+  private final FileVolume volume;
   private final FileChannel lock;
 
   NodeFolder(Path path, NodeKind role, String name) throws IOException {
     this.path = path;
     this.role = role;
     this.name = name;
-    FileVolume volume = new FileVolume(path);
+    volume = new FileVolume(path);
     if (volume.list("").isEmpty()) {
       volume.keepToOwner();
     }
     volume.syncFolder("");
-    lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
     try {
       Pause.until("the lock", LOCK_PATIENCE, () -> lock.tryLock() != null);
     } catch (IOException held) {
@@ -67,6 +70,19 @@ final class NodeFolder {
               .formatted(path, label.get("role"), label.get("name"), role, name));
     }
     return Optional.ofNullable(label.getProperty("cluster"));
+  }
+
+  /** Blocks until the folder is emptied, moved or replaced. Open files would hide that. */
+  IOException awaitLoss() {
+    try {
+      Object locked = volume.identity(LOCK);
+      while (volume.identity(LOCK).equals(locked)) {
+        Pause.sleep(CHECK_PERIOD);
+      }
+    } catch (IOException _) {
+      // A folder that cannot be read is as good as gone.
+    }
+    return new IOException(path + " was emptied, moved or replaced while the node ran");
   }
 
   void label(String clusterId) throws IOException {

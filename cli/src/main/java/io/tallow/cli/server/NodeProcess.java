@@ -63,6 +63,9 @@ final class NodeProcess {
     }
     transport.join(clusterId);
     HeapTrimmer.start();
+    if (options.role != NodeKind.STORAGE && options.role != NodeKind.GATEWAY) {
+      Thread.ofPlatform().name("folder").daemon().start(() -> failure.complete(folder.awaitLoss()));
+    }
 
     var roles = new Roles(options, clusterId, transport, coordinators, failure::complete);
     if (whole) {

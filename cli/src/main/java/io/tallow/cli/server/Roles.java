@@ -194,6 +194,7 @@ final class Roles {
 
   private RunningNode disk(NodeIdentity self, Environment environment) {
     var node = new DiskNode(environment, self, leader(environment), DiskSettings.DEFAULTS);
+    node.loss().thenAccept(onFailure);
     begin(environment.loop(), () -> node.start().whenComplete((_, failure) -> failIf(failure)));
     return new RunningNode(environment.loop(), node::isReady, node::metrics);
   }

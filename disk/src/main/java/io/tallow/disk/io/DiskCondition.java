@@ -20,6 +20,7 @@ public final class DiskCondition {
   private final Loop loop;
   private final Volume volume;
   private final long reserveBytes;
+  private final CompletableFuture<FileLostException> loss = new CompletableFuture<>();
   private long freeBytes = Long.MAX_VALUE;
   private boolean measuring;
   private boolean measuredFull;
@@ -48,7 +49,9 @@ public final class DiskCondition {
           if (cause instanceof TallowException refusal) {
             throw refusal;
           }
-          if (!failing) {
+          if (cause instanceof FileLostException lost) {
+            giveUp(lost);
+          } else if (!failing) {
             LOG.error("the disk is out of use until a write succeeds: {}", cause.toString());
           }
           failing = true;
@@ -76,6 +79,15 @@ public final class DiskCondition {
             failing = false;
           }
         });
+  }
+
+  /** This life of the node has promised entries that it no longer holds, so it is over (S12). */
+  public void giveUp(FileLostException cause) {
+    loss.complete(cause);
+  }
+
+  public CompletableFuture<FileLostException> loss() {
+    return loss;
   }
 
   public void measureFreeSpace() {
@@ -120,7 +132,7 @@ public final class DiskCondition {
   }
 
   public boolean isHealthy() {
-    return !failing && !isFull();
+    return !failing && !isFull() && !loss.isDone();
   }
 
   public boolean isSlow() {

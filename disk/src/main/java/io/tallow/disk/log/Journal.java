@@ -90,6 +90,7 @@ final class Journal {
       active = null;
     }
     files.collect(active, busy && !isOld());
+    files.check();
     if (!committing && (endsWithEntries || condition.isFailing())) {
       append(List.of());
     }
@@ -110,6 +111,8 @@ final class Journal {
           if (fresh) {
             files.prepare(file);
           }
+          // A write would hide that the file was cut short.
+          files.requireInPlace(file);
           return writeAndSync(file, start, entries);
         })
         .whenComplete((frames, failure) -> {
@@ -185,7 +188,7 @@ final class Journal {
     }
     output.flush();
     preallocate(file, output, start);
-    file.handle().sync();
+    file.sync(frames.getLast().end());
     return frames;
   }
 

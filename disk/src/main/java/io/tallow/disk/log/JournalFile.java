@@ -3,9 +3,11 @@ package io.tallow.disk.log;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
+import io.tallow.disk.io.FileLostException;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,6 +50,8 @@ final class JournalFile {
   private final long salt;
   private @Nullable JournalFile spare;
   private volatile Volume.@Nullable File handle;
+  private volatile @Nullable Object identity;
+  private volatile long syncedBytes;
 
   /** The entries here that the index points to. Only the loop touches it. */
   int liveEntries;
@@ -82,6 +86,7 @@ final class JournalFile {
   void create(Volume volume) throws IOException {
     if (spare == null) {
       handle = volume.create(path());
+      identity = volume.identity(path());
     } else {
       spare.handle().close();
       volume.rename(spare.path(), path());
@@ -95,6 +100,25 @@ final class JournalFile {
 
   void open(Volume volume) throws IOException {
     handle = volume.open(path());
+    identity = volume.identity(path());
+  }
+
+  /** Syncs the file, which is to keep this many bytes from now on. */
+  void sync(long bytes) throws IOException {
+    handle().sync();
+    syncedBytes = bytes;
+  }
+
+  /** An open file takes writes and syncs even when no start would find it any more. */
+  void requireInPlace(Volume volume) throws IOException {
+    long expected = syncedBytes;
+    try {
+      if (handle().size() < expected || !volume.identity(path()).equals(identity)) {
+        throw new FileLostException(path());
+      }
+    } catch (NoSuchFileException _) {
+      throw new FileLostException(path());
+    }
   }
 
   void delete(Volume volume) throws IOException {

@@ -1,6 +1,7 @@
 package io.tallow.disk.log;
 
 import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.FileLostException;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ final class JournalFiles {
   private final List<JournalFile> used;
   private final Deque<JournalFile> spares = new ArrayDeque<>();
   private long nextNumber;
+  private boolean checking;
 
   JournalFiles(
       Loop loop,
@@ -51,7 +55,7 @@ final class JournalFiles {
     for (JournalFile file : files) {
       file.open(volume);
       // A killed process leaves bytes that can be read but are not yet safe from a power loss.
-      file.handle().sync();
+      file.sync(file.handle().size());
       JournalScan.scan(file, findings);
     }
     return files;
@@ -66,6 +70,41 @@ final class JournalFiles {
 
   void prepare(JournalFile file) throws IOException {
     file.create(volume);
+  }
+
+  void requireInPlace(JournalFile file) throws IOException {
+    file.requireInPlace(volume);
+  }
+
+  /** Looks whether the files that hold entries are still there. */
+  void check() {
+    List<JournalFile> needed = used.stream().filter(file -> file.liveEntries > 0).toList();
+    if (checking || needed.isEmpty()) {
+      return;
+    }
+    checking = true;
+    loop.offload(() -> lostAmong(needed))
+        .thenAccept(lost ->
+            lost.forEach((file, loss) -> {
+              // Otherwise it was freed meanwhile.
+              if (file.liveEntries > 0) {
+                condition.giveUp(loss);
+              }
+            }))
+        .whenComplete((_, _) -> checking = false);
+  }
+
+  private Map<JournalFile, FileLostException> lostAmong(List<JournalFile> files)
+      throws IOException {
+    Map<JournalFile, FileLostException> lost = new LinkedHashMap<>();
+    for (JournalFile file : files) {
+      try {
+        requireInPlace(file);
+      } catch (FileLostException loss) {
+        lost.put(file, loss);
+      }
+    }
+    return lost;
   }
 
   void collect(@Nullable JournalFile active, boolean fillingQuickly) {

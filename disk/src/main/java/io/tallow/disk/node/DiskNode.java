@@ -34,6 +34,7 @@ import io.tallow.wire.node.SyncTimer;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,11 @@ public final class DiskNode {
         .thenCombine(
             ObjectFolders.open(loop, volume, condition, settings.queueBytes()), Service::new)
         .thenApply(Service::start);
+  }
+
+  /** Completes if the log's files are taken from under the node. It must then be started anew. */
+  public CompletableFuture<? extends IOException> loss() {
+    return condition.loss();
   }
 
   /** Whether the node takes writes, and holds all that it should. */
@@ -133,6 +139,7 @@ public final class DiskNode {
     void tick() {
       condition.measureFreeSpace();
       logs.tick();
+      objects.checkSomeFolders();
       environment.loop().schedule(TICK, this::tick);
     }
 
@@ -174,6 +181,10 @@ public final class DiskNode {
     }
 
     CompletableFuture<?> serve(DiskRequest<?> request) {
+      if (loss().isDone()) {
+        throw new TallowException(
+            ErrorCode.UNAVAILABLE, self.name() + " has lost files of its log");
+      }
       return switch (request) {
         case AppendEntries append -> gate.append(append);
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));

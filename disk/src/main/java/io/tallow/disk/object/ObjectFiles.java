@@ -31,14 +31,7 @@ final class ObjectFiles {
     Map<Long, List<ObjectName>> regions = new TreeMap<>();
     for (String region : volume.list(ROOT)) {
       if (REGION.matcher(region).matches()) {
-        regions.put(
-            Long.parseLong(region),
-            volume.list(ROOT + "/" + region).stream()
-                .map(NAME::matcher)
-                .filter(Matcher::matches)
-                .map(name ->
-                    new ObjectName(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
-                .toList());
+        regions.put(Long.parseLong(region), names(Long.parseLong(region)));
       }
     }
     if (!regions.isEmpty()) {
@@ -46,6 +39,14 @@ final class ObjectFiles {
       volume.syncFolder(ROOT);
     }
     return regions;
+  }
+
+  List<ObjectName> names(long regionId) throws IOException {
+    return volume.list(folder(regionId)).stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .map(name -> new ObjectName(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+        .toList();
   }
 
   /** An object gets its name only once it is whole and synced. One region writes one at a time. */
@@ -64,7 +65,19 @@ final class ObjectFiles {
     syncNames(regionId);
   }
 
-  void syncNames(long regionId) throws IOException {
+  /**
+   * Makes sure of an object that was written before. A killed process may have left its name
+   * unsynced.
+   */
+  void writeUnlessPresent(long regionId, ObjectName name, byte[] bytes) throws IOException {
+    if (names(regionId).contains(name)) {
+      syncNames(regionId);
+    } else {
+      write(regionId, name, bytes);
+    }
+  }
+
+  private void syncNames(long regionId) throws IOException {
     volume.syncFolder(folder(regionId));
   }
 

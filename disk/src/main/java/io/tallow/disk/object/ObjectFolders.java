@@ -15,8 +15,11 @@ import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,6 +33,7 @@ public final class ObjectFolders {
   private static final int MOST_READS = 8;
   private static final int MOST_CHANGES = 6;
   private static final int MOST_WAITING = 50_000;
+  private static final int FOLDERS_A_CHECK = 256;
 
   private interface FileWork {
     void run() throws IOException;
@@ -45,6 +49,8 @@ public final class ObjectFolders {
   private long queuedBytes;
   private long uses;
   private int damagedObjects;
+  private long lastChecked = -1;
+  private boolean checking;
 
   private ObjectFolders(
       Loop loop, DiskCondition condition, ObjectFiles files, long mostQueuedBytes) {
@@ -78,8 +84,7 @@ public final class ObjectFolders {
             folder,
             () ->
                 folder.intact.contains(name)
-                    // A killed process may have left the name unsynced.
-                    ? change(() -> files.syncNames(regionId), () -> {})
+                    ? change(() -> files.writeUnlessPresent(regionId, name, bytes), () -> {})
                     : change(() -> files.write(regionId, name, bytes), () -> add(folder, name)))
         .whenComplete((_, _) -> queuedBytes -= bytes.length);
   }
@@ -111,6 +116,61 @@ public final class ObjectFolders {
           }
           return bytes.length;
         });
+  }
+
+  /** Looks for the files of the next few regions. One that is gone counts as damaged. */
+  public void checkSomeFolders() {
+    if (checking || folders.isEmpty()) {
+      return;
+    }
+    Map<Long, Set<ObjectName>> expected = new TreeMap<>();
+    folders.tailMap(lastChecked, false).entrySet().stream()
+        .limit(FOLDERS_A_CHECK)
+        .forEach(next -> {
+          expected.put(next.getKey(), new TreeSet<>(next.getValue().intact));
+          lastChecked = next.getKey();
+        });
+    if (lastChecked >= folders.lastKey()) {
+      lastChecked = -1;
+    }
+    checking = true;
+    loop.offload(() -> withoutPresent(expected))
+        .thenAccept(absent -> absent.forEach(this::noteAbsence))
+        .whenComplete((_, _) -> checking = false);
+  }
+
+  /**
+   * Fails unless the files of a region's intact objects are there. Peers delete theirs on this
+   * word.
+   */
+  public CompletableFuture<Done> requirePresent(long regionId, Collection<ObjectName> names) {
+    Map<Long, Set<ObjectName>> expected = Map.of(regionId, new TreeSet<>(names));
+    return loop.offload(() -> withoutPresent(expected))
+        .thenApply(absent -> {
+          absent.forEach(this::noteAbsence);
+          List<ObjectName> lacking = lacking(regionId, names);
+          if (!lacking.isEmpty()) {
+            throw ObjectFiles.absence(regionId, lacking.getFirst());
+          }
+          return Done.DONE;
+        });
+  }
+
+  /** Blocks. */
+  private Map<Long, Set<ObjectName>> withoutPresent(Map<Long, Set<ObjectName>> names)
+      throws IOException {
+    for (Map.Entry<Long, Set<ObjectName>> region : names.entrySet()) {
+      files.names(region.getKey()).forEach(region.getValue()::remove);
+    }
+    return names;
+  }
+
+  private void noteAbsence(long regionId, Set<ObjectName> names) {
+    Folder folder = folders.get(regionId);
+    if (folder != null) {
+      names.forEach(
+          name -> noteDamage(regionId, folder, name, new IOException("its file is gone")));
+    }
   }
 
   /** Returns a region's objects, damaged ones included. */

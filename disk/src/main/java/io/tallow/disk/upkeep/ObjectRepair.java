@@ -78,7 +78,8 @@ public final class ObjectRepair {
 
   public CompletableFuture<Done> copy(
       long regionId, List<ObjectName> names, List<Address> sources) {
-    return Tasks.requireNone(fetchLacking(regionId, names, sources), "copies of objects");
+    return Tasks.requireNone(fetchLacking(regionId, names, sources), "copies of objects")
+        .thenCompose(_ -> folders.requirePresent(regionId, names));
   }
 
   /** Succeeds only if every peer answered and nothing is missing. */
@@ -131,7 +132,8 @@ public final class ObjectRepair {
   /** A silent peer is waited for once in a comparison, not once for each region. */
   private CompletableFuture<Integer> offer(
       Address target, CopyObjects request, Set<Address> silentPeers) {
-    if (silentPeers.contains(target)) {
+    // A disk whose address this node has taken would seem to hold all that this one does.
+    if (silentPeers.contains(target) || target.equals(self.address())) {
       return CompletableFuture.completedFuture(1);
     }
     return Tasks.countFailure(

@@ -14,6 +14,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,12 @@ public final class FileVolume implements Volume {
   @Override
   public File open(String path) throws IOException {
     return new OpenFile(FileChannel.open(resolve(path), READ, WRITE));
+  }
+
+  @Override
+  public Object identity(String path) throws IOException {
+    Object key = Files.readAttributes(resolve(path), BasicFileAttributes.class).fileKey();
+    return Objects.requireNonNullElse(key, path);
   }
 
   @Override

@@ -32,6 +32,12 @@ public interface Volume {
   /** Opens a file for reading and writing, or throws {@code NoSuchFileException}. */
   File open(String path) throws IOException;
 
+  /**
+   * Returns a value that is equal for as long as the path leads to the same file, if that is kept
+   * open. Throws {@code NoSuchFileException}.
+   */
+  Object identity(String path) throws IOException;
+
   /** Returns the sorted names in a folder, or none if it is missing. The root is "". */
   List<String> list(String folder) throws IOException;
 

@@ -131,6 +131,11 @@ public final class SimulatedVolume implements Volume {
   }
 
   @Override
+  public Object identity(String path) throws IOException {
+    return existing(path);
+  }
+
+  @Override
   public List<String> list(String folder) {
     int start = folder.isEmpty() ? 0 : folder.length() + 1;
     return under(files, folder).keySet().stream()

@@ -1,0 +1,105 @@
+package io.tallow.disk;
+
+import static io.tallow.disk.DiskCluster.LEASE;
+import static io.tallow.disk.DiskCluster.REGION;
+import static io.tallow.disk.DiskCluster.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.disk.io.FileBytes;
+import io.tallow.model.ObjectName;
+import io.tallow.wire.DiskRequest.CopyObjects;
+import io.tallow.wire.DiskRequest.FenceLog;
+import io.tallow.wire.DiskRequest.PutObject;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Files are taken from under a disk node that runs. */
+class LostFilesTest {
+  private static final ObjectName NAME = new ObjectName(1, 1);
+
+  enum Loss {
+    DELETED,
+    CUT_SHORT,
+    REPLACED_BY_A_COPY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noWriteIsAcknowledgedIntoALostJournal(Loss loss) throws IOException {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    cluster.write(writer, "a");
+    inflict(loss, cluster);
+    var write = DiskCluster.append(writer, "b");
+    cluster.run(10_000);
+    assertThat(write).isNotCompleted();
+    assertThat(cluster.node(0).isReady()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anIdleNodeNoticesAndVouchesForNothing(Loss loss) throws IOException {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    cluster.write(cluster.openWriter(), "a");
+    cluster.run(5000);
+    inflict(loss, cluster);
+    cluster.run(2000);
+    assertThat(cluster.node(0).isReady()).isFalse();
+    assertThatThrownBy(() -> cluster.ask(0, new FenceLog(LEASE, 0)))
+        .hasMessageContaining("lost files");
+  }
+
+  @Test
+  void aLostObjectIsFetchedAgainLongBeforeTheNextScrub() {
+    DiskCluster cluster = withObject(3);
+    cluster.disk(0).volume().delete("objects");
+    cluster.run(5000);
+    assertThat(cluster.files(0, "objects/")).hasSize(1);
+  }
+
+  @Test
+  void aNodeWithALostObjectIsNotReady() {
+    DiskCluster cluster = withObject(1);
+    cluster.disk(0).volume().delete("objects");
+    cluster.run(2000);
+    assertThat(cluster.node(0).isReady()).isFalse();
+  }
+
+  @Test
+  void aLostObjectIsNotConfirmedFromMemory() {
+    DiskCluster cluster = withObject(1);
+    cluster.disk(0).volume().delete("objects");
+    cluster.ask(0, new PutObject(REGION, NAME, bytes("rows")));
+    assertThat(cluster.files(0, "objects/")).hasSize(1);
+
+    cluster.disk(0).volume().delete("objects");
+    assertThatThrownBy(() -> cluster.ask(0, new CopyObjects(REGION, List.of(NAME), List.of())))
+        .hasMessageContaining("lacks");
+  }
+
+  /** The first scrub is over by the time it returns. */
+  private static DiskCluster withObject(int disks) {
+    DiskCluster cluster = new DiskCluster(1, disks);
+    var placement = disks == 1 ? cluster.place(REGION, 0) : cluster.place(REGION, 0, 1, 2);
+    cluster.world.await(cluster.objects.put(placement, REGION, NAME, bytes("rows")));
+    cluster.run(3000);
+    cluster.awaitCaughtUp(0);
+    return cluster;
+  }
+
+  private static void inflict(Loss loss, DiskCluster cluster) throws IOException {
+    Volume volume = cluster.disk(0).volume();
+    String path = cluster.files(0, "log/").getFirst();
+    byte[] contents = cluster.contents(0, path);
+    switch (loss) {
+      case DELETED -> volume.delete("log");
+      case CUT_SHORT -> volume.open(path).truncate(0);
+      case REPLACED_BY_A_COPY -> FileBytes.write(volume.create(path), 0, contents);
+    }
+  }
+}

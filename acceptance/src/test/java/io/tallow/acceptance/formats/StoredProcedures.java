@@ -130,6 +130,9 @@ final class StoredProcedures {
             "SELECT region_id, node FROM system.regions WHERE database = 'south' OR table_name = 'fleet' AND database = 'north' ORDER BY 1");
     cluster.pause("disk-1", "disk-2", "disk-3");
     cluster.kill("disk-4", "storage-4");
+    String failovers = "SELECT id FROM system.procedures WHERE type = 'failover'";
+    Pause.until(
+        "a failover", Duration.ofMinutes(1), () -> client.execute(null, failovers).size() > 0);
     cluster.pause("storage-1", "storage-2", "storage-3");
     for (String call :
         List.of(

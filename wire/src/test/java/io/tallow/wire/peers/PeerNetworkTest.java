@@ -157,12 +157,14 @@ class PeerNetworkTest {
             to -> world.links().impair(target.address(), to.address(), Duration.ofMillis(600), 0));
     cores = new Probe.Cores(30, 40, 30, 10);
     probe();
-    int[] pings = countPings();
+    List<Request<?>> answered = new ArrayList<>();
+    world.links().observeWith((_, request, _, _) -> answered.add(request));
     for (int i = 0; i < 50; i++) {
       world.await(write(i));
     }
 
-    assertThat(pings[0]).as("fewer pings than writes").isLessThan(50);
+    assertThat(answered).filteredOn(PeerRequest.Relay.class::isInstance).hasSizeLessThan(25);
+    assertThat(answered).filteredOn(PeerRequest.Ping.class::isInstance).hasSizeLessThan(50);
   }
 
   @Test

@@ -14,14 +14,17 @@ import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,19 @@ final class BackupsTest {
       return stage.await(stage.ask(new AdminRequest.ListBackups(folder))).backups().stream()
           .map(Reports.Backup::number)
           .toList();
+    }
+
+    /** Starts a backup, and suspends it once it copies. */
+    long begin(Operation.Backup backup) {
+      long id = stage.await(stage.start(backup)).id();
+      stage.until("the copying", () -> stage.isAt("backup", "copy"));
+      stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
+      return id;
+    }
+
+    void cancel(long id) {
+      stage.await(stage.ask(new AdminRequest.CancelProcedure(id)));
+      stage.until("the rollback", () -> stage.ledger().result(id) != null);
     }
 
     /** Each object with the identity of its file, which changes if it is written again. */
@@ -190,6 +206,145 @@ final class BackupsTest {
     assertThat(scene.numbers()).containsExactly(added ? 2 : 1);
     assertThat(scene.restore(0, null)).isEqualTo(added ? "[[200]]" : "[[100]]");
     return seen[0] > entries;
+  }
+
+  @Test
+  void whatOthersPutIntoAClaimedFolderIsNotDeleted() throws IOException {
+    Scene scene = new Scene(7, folders);
+    scene.write("east", "t", 0, 100);
+    scene.cancel(scene.begin(scene.add("east", 0)));
+
+    // The first two have the names of marks.
+    for (String name : List.of("backup-2027/rows", "backup-2028", "backup-notes.txt")) {
+      Path file = folders.resolve(name);
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, "kept by hand");
+      assertThat(scene.run(scene.add("east", 0))).contains("not empty");
+      assertThat(file).hasContent("kept by hand");
+      Files.delete(file);
+      Files.deleteIfExists(folders.resolve("backup-2027"));
+    }
+
+    String inner = folders.resolve("data").resolve("monday").toString();
+    assertThat(scene.run(new Operation.Backup("east", inner))).isEmpty();
+    scene.cancel(scene.begin(scene.add("east", 0)));
+    assertThat(scene.run(new Operation.Restore("copy", inner, null))).isEmpty();
+  }
+
+  @Test
+  void aBackupThatAnotherOvertakesUnderASecondNameSpoilsNothing() throws IOException {
+    Scene scene = new Scene(8, folders.resolve("real"));
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    Path link = Files.createSymbolicLink(folders.resolve("link"), Path.of(scene.folder));
+    var aside = new Operation.Backup("east", link.toString(), true, 1);
+
+    long cancelled = scene.begin(aside);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    scene.cancel(cancelled);
+    assertThat(scene.numbers()).containsExactly(2);
+
+    long overtaken = scene.begin(aside);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    scene.stage.await(scene.stage.ask(new AdminRequest.SuspendProcedure(overtaken, false)));
+    scene.stage.until("its end", () -> scene.stage.ledger().result(overtaken) != null);
+    assertThat(String.valueOf(scene.stage.ledger().result(overtaken).failure()))
+        .contains("another backup");
+    assertThat(scene.numbers()).containsExactly(3);
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+  }
+
+  @Test
+  void aCleanUpThatIsRepeatedLateDeletesNothingOfTheNextBackup() throws IOException {
+    for (int entries = 0; ; entries++) {
+      Scene scene = new Scene(9, folders.resolve("after-" + entries));
+      Stage stage = scene.stage;
+      scene.write("east", "t", 0, 100);
+      Set<Path> deleted = new HashSet<>();
+      int[] left = {entries};
+      stage.atCommit(
+          () -> stage.running("backup") != null && left[0]-- == 0,
+          () -> EveryStepTest.strike(stage, Fault.CANCEL, stage.running("backup").id()));
+      long id = stage.await(stage.start(scene.add("east", 1))).id();
+      stage.until(
+          "its end",
+          () -> {
+            deleted.addAll(filesIn(scene.folder));
+            return stage.ledger().result(id) != null;
+          });
+      if (stage.ledger().result(id).failure() == null) {
+        assertThat(entries).isGreaterThan(2);
+        return;
+      }
+      deleted.removeAll(filesIn(scene.folder));
+
+      assertThat(scene.run(scene.add("east", 1))).isEmpty();
+      for (Path file : deleted) {
+        Files.deleteIfExists(file);
+      }
+      assertThat(scene.restore(0, null)).as("after %s", deleted).isEqualTo("[[100]]");
+    }
+  }
+
+  private static List<Path> filesIn(String folder) {
+    try (Stream<Path> files = Files.walk(Path.of(folder))) {
+      return files.filter(Files::isRegularFile).toList();
+    } catch (IOException notYetMade) {
+      return List.of();
+    }
+  }
+
+  @Test
+  void aLaterBackupMendsADamagedObjectAndRefusesAnotherUnderItsName() throws IOException {
+    Scene scene = new Scene(10, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    List<Path> objects = scene.objects().keySet().stream().sorted().toList();
+    Files.write(objects.getFirst(), new byte[0]);
+    flipABit(objects.getLast());
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+
+    // As after a return to a cold copy of the cluster, which gives the same names to other rows.
+    byte[] other = Files.readAllBytes(objects.getLast());
+    Files.write(objects.getFirst(), other);
+    assertThat(scene.run(scene.add("east", 1))).contains("use a new folder");
+    assertThat(objects.getFirst()).hasBinaryContent(other);
+    assertThat(scene.numbers()).containsExactly(2);
+  }
+
+  @Test
+  void aDamagedHeaderCostsOnlyItsOwnBackup() throws IOException {
+    Scene scene = new Scene(11, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 2))).isEmpty();
+    assertThat(scene.run(scene.add("east", 2))).isEmpty();
+    flipABit(folders.resolve("data/headers/2"));
+    assertThat(
+            scene
+                .stage
+                .await(scene.stage.ask(new AdminRequest.ListBackups(scene.folder)))
+                .backups())
+        .extracting(Reports.Backup::tables)
+        .containsExactly(1, 0);
+    assertThat(scene.restore(0, null)).contains("headers/2 is damaged");
+
+    assertThat(scene.run(scene.add("east", 2))).isEmpty();
+    assertThat(scene.numbers()).as("it does not count as kept").containsExactly(1, 2, 3);
+    filesIn(scene.folder + "/data/tables").forEach(BackupsTest::flipABit);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(scene.numbers()).containsExactly(4);
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+  }
+
+  private static void flipABit(Path file) {
+    try {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[0] ^= 1;
+      Files.write(file, bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables change their ids, names, regions and columns while a backup copies them. */
 final class BackupsUnderChangeTest {
@@ -75,6 +77,43 @@ final class BackupsUnderChangeTest {
     assertThat(scene.sql("SELECT count(*) FROM copy.fresh")).isEqualTo("[[8]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE %s", "DROP TABLE %s PURGE", "ALTER TABLE %s DROP COLUMN v"})
+  void rowsThatMoveToATableThatWasCopiedAreInTheBackup(String removal) {
+    for (String source : List.of("east.recent", "west.recent")) {
+      Scene scene = new Scene(source.startsWith("east") ? -5 : -6);
+      scene.sql("CREATE DATABASE west");
+      scene.sql("CREATE TABLE east.middle " + COLUMNS);
+      scene.sql("CREATE TABLE " + source + " " + COLUMNS);
+      scene.sql("INSERT INTO " + source + " VALUES ('2021-01-01', 'moved', 7)");
+      long middle = scene.stage.state().catalog().findTable(scene.eastId(), "middle").id();
+      scene.begin(source.startsWith("east") ? "east" : null);
+      while (!(scene.stage.running("backup").step() instanceof Backup.Copy copy
+          && copy.tableId() >= middle)) {
+        scene.step(1);
+      }
+      scene.sql("INSERT INTO t0 SELECT time, k, v FROM " + source);
+      scene.sql(removal.formatted(source));
+      scene.finish();
+      scene.halfwayAtTheEnd = "t0";
+      scene.assertRestoresWhole();
+      assertThat(scene.sql("SELECT v FROM copy.t0 WHERE k = 'moved'")).isEqualTo("[[7]]");
+    }
+  }
+
+  @Test
+  void aBackupFailsIfRowsNeverStopMoving() {
+    Scene scene = new Scene(-7);
+    scene.begin("east");
+    for (int round = 0; scene.isRunning(); round++) {
+      assertThat(round).isLessThan(1000);
+      scene.detour(DETOURS.get(4), "t0", () -> {});
+      scene.step(2);
+    }
+    assertThat(String.valueOf(scene.stage.ledger().result(scene.backup).failure()))
+        .contains("rows may have moved");
+  }
+
   @Test
   void aDatabaseThatIsMadeAgainIsInABackupOfTheCluster() {
     Scene scene = new Scene(-1);
@@ -102,23 +141,35 @@ final class BackupsUnderChangeTest {
     scene.assertRestoresWhole();
   }
 
-  @Test
-  void aBackupEndsThoughTablesNeverStopChanging() {
+  /**
+   * After a migration, tables that are made and dropped in turn could be handing its rows along, so
+   * then they are only made.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupEndsThoughTablesNeverStopChanging(boolean migrates) {
     Scene scene = new Scene(-3);
     scene.begin("east");
     boolean tiredOfNewTables = false;
     for (int round = 0; scene.isRunning(); round++) {
       assertThat(round).isLessThan(500);
-      scene.sql("CREATE TABLE new" + (round + 1) + " " + COLUMNS + " WITH (regions = 1)");
-      scene.sql("DROP TABLE IF EXISTS new" + round + " PURGE");
-      scene.sql("ALTER TABLE t0 ADD COLUMN spare BIGINT");
-      scene.sql("ALTER TABLE t0 DROP COLUMN spare");
+      if (migrates && tiredOfNewTables) {
+        scene.sql("ALTER TABLE t0 ADD COLUMN spare" + round + " BIGINT");
+        if (round % 8 == 0) {
+          scene.sql("CREATE TABLE late" + round + " " + COLUMNS + " WITH (regions = 1)");
+        }
+      } else {
+        scene.sql("CREATE TABLE new" + (round + 1) + " " + COLUMNS + " WITH (regions = 1)");
+        scene.sql("DROP TABLE IF EXISTS new" + round + " PURGE");
+      }
       if (!tiredOfNewTables
           && scene.stage.running("backup").step() instanceof Backup.Copy copy
           && copy.job().catchUps() >= 64) {
         tiredOfNewTables = true;
-        scene.detour(DETOURS.get(3), "t1", () -> {});
-        scene.detour(DETOURS.get(1), "t2", () -> {});
+        if (migrates) {
+          scene.detour(DETOURS.get(3), "t1", () -> {});
+          scene.detour(DETOURS.get(1), "t2", () -> {});
+        }
       }
       scene.step(1);
     }

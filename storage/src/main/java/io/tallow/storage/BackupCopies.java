@@ -10,8 +10,11 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -22,8 +25,12 @@ final class BackupCopies {
   /** Not the request, whose table version may differ from one try to the next. */
   private record Export(Region region, String backupId) {}
 
+  /** What a region's latest backup has found or put in its folder, and need not read again. */
+  private record Checked(String backupId, Set<ObjectName> objects) {}
+
   private final Services services;
   private final CopyMemory memory;
+  private final Map<Region, Checked> checked = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
   private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
@@ -103,14 +110,35 @@ final class BackupCopies {
     if (region.state() == RegionState.CLOSED) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "region " + regionId + " has closed");
     }
+    Set<ObjectName> known = checkedFor(region, backupId);
+    if (known.contains(object)) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
     String file = BackupFolder.objectFile(regionId, object);
-    return to.has(file)
-        .thenCompose(present ->
-            present
-                ? CompletableFuture.completedFuture(Done.DONE)
-                : memory.copy(
-                    () -> region.folder().read(object, 0, -1),
-                    bytes -> to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))));
+    return memory
+        .copy(
+            () -> region.folder().read(object, 0, -1),
+            bytes ->
+                to.holds(file, bytes)
+                    .thenCompose(held ->
+                        held
+                            ? CompletableFuture.completedFuture(Done.DONE)
+                            : to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))))
+        .thenApply(done -> {
+          known.add(object);
+          return done;
+        });
+  }
+
+  private Set<ObjectName> checkedFor(Region region, String backupId) {
+    return checked
+        .compute(
+            region,
+            (_, last) ->
+                last != null && last.backupId().equals(backupId)
+                    ? last
+                    : new Checked(backupId, new HashSet<>()))
+        .objects();
   }
 
   private CompletableFuture<RegionRequest.Oldest> readManifests(RegionRequest.FindOldest request) {

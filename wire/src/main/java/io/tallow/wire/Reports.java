@@ -141,5 +141,10 @@ public final class Reports {
 
   /** A complete backup. One of 0.1.0 has the time 0. */
   public record Backup(
-      int number, long startedAtMillis, boolean wholeCluster, List<String> databases, int tables) {}
+      int number, long startedAtMillis, boolean wholeCluster, List<String> databases, int tables) {
+    /** One whose header cannot be read. No sound backup is of one database and names none. */
+    public static Backup damaged(int number) {
+      return new Backup(number, 0, false, List.of(), 0);
+    }
+  }
 }

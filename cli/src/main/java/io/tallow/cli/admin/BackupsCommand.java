@@ -10,7 +10,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Lists what can be restored. */
 @Command(
@@ -28,11 +30,22 @@ public final class BackupsCommand implements Callable<Integer> {
   @Mixin AdminApi api = new AdminApi();
   @Mixin Output output = new Output();
 
+  @Spec
+  @SuppressWarnings("NullAway.Init") // Picocli sets it.
+  CommandSpec command;
+
   @Override
   public Integer call() throws IOException {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (Reports.Backup backup :
         AdminApi.read(api.get("backups", "folder", folder), Reports.Backups.class).backups()) {
+      if (backup.equals(Reports.Backup.damaged(backup.number()))) {
+        command
+            .commandLine()
+            .getErr()
+            .println("Backup " + backup.number() + " cannot be restored: its header is damaged.");
+        continue;
+      }
       String started =
           backup.startedAtMillis() == 0
               ? ""

@@ -22,8 +22,10 @@ import io.tallow.wire.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -34,9 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a database, or all, to a folder, with every write acknowledged before it began. It locks
- * no table, so that schemas can go on changing. It copies the tables that were there at its start,
- * and then catches up with what has become of them ({@link BackupContents}). Stored data is keyed
- * by column id, and the schemas are read last, so they describe everything that was copied.
+ * no table, so that schemas can go on changing. It copies all tables ({@link BackupPass}), and then
+ * catches up with what has become of them ({@link BackupContents}). Stored data is keyed by column
+ * id, and the schemas are read last, so they describe everything that was copied.
  */
 public sealed interface Backup extends Task {
   int REGIONS_AT_ONCE = 16;
@@ -66,6 +68,7 @@ public sealed interface Backup extends Task {
    * @param idBound tables and regions with lower ids were there at its start
    * @param earlier the number of the backup before it in the folder, or 0
    * @param catchUps how often it has gone back for what it lacked
+   * @param pass null if a release before 0.4.0 has worked on it
    */
   record Job(
       long databaseId,
@@ -76,16 +79,25 @@ public sealed interface Backup extends Task {
       long startedAtMillis,
       int earlier,
       int keep,
-      @Since(value = 3, hint = true) int catchUps) {
+      @Since(value = 3, hint = true) int catchUps,
+      @Since(value = 4, hint = true) @Nullable BackupPass pass) {
     boolean isWholeCluster() {
       return databaseId == 0;
     }
 
     Job after(int number) {
-      return new Job(databaseId, folder, id, idBound, expiryTime, startedAtMillis, number, keep, 0);
+      return with(number, catchUps, pass);
     }
 
     Job catchingUp() {
+      return with(earlier, catchUps + 1, pass);
+    }
+
+    Job withNewPass(Context context) {
+      return with(earlier, catchUps, BackupPass.next(context, this));
+    }
+
+    private Job with(int earlier, int catchUps, @Nullable BackupPass pass) {
       return new Job(
           databaseId,
           folder,
@@ -95,7 +107,8 @@ public sealed interface Backup extends Task {
           startedAtMillis,
           earlier,
           keep,
-          catchUps + 1);
+          catchUps,
+          pass);
     }
 
     List<Database> databases(Context context) {
@@ -134,15 +147,17 @@ public sealed interface Backup extends Task {
       long now = TimeUnit.NANOSECONDS.toMillis(context.wallNanos());
       Job job =
           new Job(
-              databaseId,
-              folder,
-              id,
-              context.state().nextId(),
-              context.expiryTime(),
-              now,
-              0,
-              keep,
-              0);
+                  databaseId,
+                  folder,
+                  id,
+                  context.state().nextId(),
+                  context.expiryTime(),
+                  now,
+                  0,
+                  keep,
+                  0,
+                  null)
+              .withNewPass(context);
       String clusterId = context.config().clusterId();
       FolderCalls calls = context.folders();
       return calls.call(
@@ -159,22 +174,36 @@ public sealed interface Backup extends Task {
       return index
           .folder()
           .create()
-          .thenCompose(_ -> index.numbers())
-          .thenCompose(numbers ->
-              numbers.isEmpty() || !incremental
-                  ? completedFuture(0)
-                  : index
-                      .readHeader(numbers.getLast())
-                      .thenApply(header -> {
-                        long itsDatabase = header.database() == null ? 0 : header.database().id();
-                        if (!clusterId.equals(header.clusterId()) || itsDatabase != databaseId) {
-                          throw index
-                              .folder()
-                              .unusable(
-                                  "its backups are of another cluster or database, or were made by 0.1.0; use a new folder");
-                        }
-                        return numbers.getLast();
-                      }));
+          .thenCompose(_ ->
+              incremental
+                  ? index
+                      .headersAfter(0)
+                      .thenApply(all -> latest(index, all, clusterId, databaseId))
+                  : index.numbers().thenApply(_ -> 0));
+    }
+
+    private static int latest(
+        BackupIndex index,
+        SortedMap<Integer, Optional<BackupIndex.Header>> headers,
+        String clusterId,
+        long databaseId) {
+      if (headers.isEmpty()) {
+        return 0;
+      }
+      BackupIndex.Header header =
+          headers.reversed().values().stream()
+              .flatMap(Optional::stream)
+              .findFirst()
+              .orElseThrow(
+                  () -> index.folder().unusable("every header in it is damaged; use a new folder"));
+      long itsDatabase = header.database() == null ? 0 : header.database().id();
+      if (!clusterId.equals(header.clusterId()) || itsDatabase != databaseId) {
+        throw index
+            .folder()
+            .unusable(
+                "its backups are of another cluster or database, or were made by 0.1.0; use a new folder");
+      }
+      return headers.lastKey();
     }
   }
 
@@ -278,6 +307,9 @@ public sealed interface Backup extends Task {
               job.folder(),
               index -> index.progress(job),
               progress -> {
+                if (job.pass() == null || !job.pass().holds(context, job)) {
+                  return tableAfter(context, job.catchingUp().withNewPass(context), 0);
+                }
                 var contents = new BackupContents(context, job, progress);
                 return contents
                     .lacking()
@@ -326,25 +358,18 @@ public sealed interface Backup extends Task {
           index ->
               index
                   .leave(job)
-                  .thenCompose(
-                      _ -> job.keep() == 0 ? completedFuture(Done.DONE) : index.prune(job.keep())));
+                  .thenCompose(_ ->
+                      job.keep() == 0
+                          ? completedFuture(Done.DONE)
+                          : new BackupPruning(index).keep(job.keep())));
     }
   }
 
-  /**
-   * A folder that cannot be cleaned up is left as it is: without its header this is no backup.
-   * Objects that it added to earlier backups' stay, for the next try.
-   */
+  /** A folder that cannot be cleaned up is left as it is: without its header this is no backup. */
   record Rollback(Job job) implements Backup, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return tidy(
-          context,
-          job,
-          index ->
-              job.earlier() == 0
-                  ? index.folder().discard(job.id())
-                  : index.deleteHeader(job.earlier() + 1).thenCompose(_ -> index.leave(job)));
+      return tidy(context, job, index -> index.withdraw(job));
     }
   }
 
@@ -368,12 +393,12 @@ public sealed interface Backup extends Task {
         _ -> context.done());
   }
 
-  /** The next of the tables that were there at the start, until it is catching up. */
+  /** The next table of the pass, until it is catching up. */
   private static Outcome<Task, Change> tableAfter(Context context, Job job, long tableId) {
     return context.next(
         job.tables(context)
-            .filter(
-                table -> job.catchUps() == 0 && tableId < table.id() && table.id() < job.idBound())
+            .filter(table ->
+                tableId < table.id() && job.pass() != null && job.pass().visits(job, table))
             .min(Comparator.comparingLong(Table::id))
             .<Task>map(table -> Copy.of(context, job, table))
             .orElse(new WriteSchemas(job)));

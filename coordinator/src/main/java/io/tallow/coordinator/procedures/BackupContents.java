@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +25,7 @@ final class BackupContents {
   /** After so many catch-ups, a table that is new in every respect waits for the next backup. */
   private static final int CATCH_UPS_FOR_NEW_TABLES = 64;
 
-  /** A table that keeps changing is held as its last copy found it. */
+  /** A table that is newer than the pass and keeps changing is held as its last copy found it. */
   private static final int COPIES_OF_A_TABLE = 16;
 
   /** Hashes of a table's name and of its changes. */
@@ -64,7 +63,7 @@ final class BackupContents {
       if (source.id() <= table.id()) {
         TableSchema schema = source.schema();
         long version = schema.isView() ? schema.version() : schema.additiveSince();
-        changes += new SplittableRandom((source.id() << Integer.SIZE) + version).nextLong();
+        changes += BackupPass.hash(source, version);
       }
     }
     return new Stamp(table.schema().name().hashCode(), changes);

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.procedures;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.disk.backup.BackupFolder;
@@ -16,16 +18,18 @@ import io.tallow.wire.Reports;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,7 @@ record BackupIndex(BackupFolder folder) {
   private static final int FORMAT = 2;
   private static final String FIRST_HEADER = "header";
   private static final String LATER_HEADERS = "headers";
+  private static final String RETIRED_NUMBERS = "retired";
   private static final String NAMES_AT_START = "names";
   private static final CompletableFuture<Done> DONE = CompletableFuture.completedFuture(Done.DONE);
 
@@ -46,7 +51,8 @@ record BackupIndex(BackupFolder folder) {
    *
    * @param database null for a backup of the whole cluster
    * @param edition names the table files of one attempt, so that a deposed leader that goes on
-   *     writing its own cannot mix them with its successor's
+   *     writing its own cannot mix them with its successor's. From 0.4.0 on it begins with the
+   *     backup's id.
    * @param members the databases of a whole cluster, in the order of their tables
    */
   record Header(
@@ -62,6 +68,10 @@ record BackupIndex(BackupFolder folder) {
       return database != null
           ? List.of(new Member(database, tables))
           : requireNonNullElse(members, List.of());
+    }
+
+    boolean isOf(Backup.Job job) {
+      return edition.startsWith(job.id() + "-");
     }
 
     List<String> names() {
@@ -167,7 +177,7 @@ record BackupIndex(BackupFolder folder) {
       SequencedMap<Database, List<TableSchema>> databases,
       LongFunction<Copied> copies,
       List<Token> tokens) {
-    String edition = Long.toHexString(folder.loop().random().nextLong());
+    String edition = job.id() + "-" + Long.toHexString(folder.loop().random().nextLong());
     List<Member> members = new ArrayList<>();
     CompletableFuture<Done> written = DONE;
     int tables = 0;
@@ -203,10 +213,84 @@ record BackupIndex(BackupFolder folder) {
     return written.thenApply(_ -> header);
   }
 
+  /**
+   * Writes the header, unless an earlier try of this backup has. It fails if another backup has
+   * ended since this one began, for that may have deleted objects that this one counts on.
+   */
   CompletableFuture<Done> complete(Backup.Job job, Header header) {
     return folder
         .checkClaim(job.id())
-        .thenCompose(_ -> folder.write(headerFile(job.earlier() + 1), Codec.encode(header)));
+        .thenCompose(_ -> retiredNumbers())
+        .thenCompose(retired -> {
+          int number =
+              Stream.concat(retired.stream(), Stream.of(job.earlier()))
+                      .max(Integer::compare)
+                      .orElseThrow()
+                  + 1;
+          return headersSince(job)
+              .thenCompose(since ->
+                  since.isEmpty()
+                      ? folder.writeIfAbsent(headerFile(number), Codec.encode(header))
+                      : DONE);
+        })
+        .thenCompose(_ -> headersSince(job))
+        .thenCompose(since -> {
+          Header own =
+              since.values().stream()
+                  .flatMap(Optional::stream)
+                  .filter(each -> each.isOf(job))
+                  .findFirst()
+                  .orElseThrow(() ->
+                      folder.unusable(
+                          "another backup was added to it while this one ran; run this one again"));
+          return own.edition().equals(header.edition()) ? DONE : deleteTables(header);
+        });
+  }
+
+  /**
+   * Undoes a backup that has failed. Any of these requests may reach the store much later, so they
+   * delete only under names that no other backup will ever use. Its objects therefore stay, and the
+   * number of a header that it has written is retired first.
+   */
+  CompletableFuture<Done> withdraw(Backup.Job job) {
+    return folder
+        .release(job.id())
+        .thenCompose(_ -> leave(job))
+        .thenCompose(_ -> headersSince(job))
+        .thenCompose(since ->
+            inTurn(
+                since.keySet(),
+                number ->
+                    requireNonNull(since.get(number))
+                        .filter(header -> header.isOf(job))
+                        .map(header ->
+                            folder
+                                .write(RETIRED_NUMBERS + "/" + number, job.id().getBytes(UTF_8))
+                                .thenCompose(_ -> deleteHeader(number))
+                                .thenCompose(_ -> deleteTables(header)))
+                        .orElse(DONE)));
+  }
+
+  private CompletableFuture<List<Integer>> retiredNumbers() {
+    return folder.list(RETIRED_NUMBERS).thenApply(names -> numbersIn(names).toList());
+  }
+
+  private CompletableFuture<SortedMap<Integer, Optional<Header>>> headersSince(Backup.Job job) {
+    return headersAfter(job.earlier());
+  }
+
+  /** By number. One that is damaged is empty. */
+  CompletableFuture<SortedMap<Integer, Optional<Header>>> headersAfter(int earlier) {
+    SortedMap<Integer, Optional<Header>> headers = new TreeMap<>();
+    return numbers()
+        .thenCompose(numbers ->
+            inTurn(
+                numbers.stream().filter(number -> number > earlier).toList(),
+                number ->
+                    readIfSound(headerFile(number), Header.class)
+                        .thenAccept(
+                            header -> headers.put(number, header.map(BackupIndex::ofKnownFormat)))))
+        .thenApply(_ -> headers);
   }
 
   CompletableFuture<Done> deleteTables(Header header) {
@@ -227,11 +311,13 @@ record BackupIndex(BackupFolder folder) {
             (top, later) ->
                 Stream.concat(
                         top.contains(FIRST_HEADER) ? Stream.of(1) : Stream.empty(),
-                        later.stream()
-                            .filter(name -> name.matches("\\d{1,9}"))
-                            .map(Integer::valueOf))
+                        numbersIn(later))
                     .sorted()
                     .toList());
+  }
+
+  private static Stream<Integer> numbersIn(List<String> names) {
+    return names.stream().filter(name -> name.matches("\\d{1,9}")).map(Integer::valueOf);
   }
 
   /** For 0, the latest. */
@@ -245,103 +331,56 @@ record BackupIndex(BackupFolder folder) {
             throw folder.unusable(
                 "it has no backup number " + wanted + "; tallow backups lists them");
           }
-          return header(wanted == 0 ? numbers.getLast() : wanted);
+          return read(headerFile(wanted == 0 ? numbers.getLast() : wanted), Header.class)
+              .thenApply(BackupIndex::ofKnownFormat);
         });
   }
 
   CompletableFuture<Reports.Backups> list() {
-    List<Reports.Backup> all = new ArrayList<>();
-    return numbers()
-        .thenCompose(numbers ->
-            inTurn(
-                numbers,
-                number ->
-                    header(number)
-                        .thenApply(header ->
-                            all.add(
-                                new Reports.Backup(
-                                    number,
-                                    header.startedAtMillis(),
-                                    header.database() == null,
-                                    header.names(),
-                                    header.tables())))))
-        .thenApply(_ -> new Reports.Backups(all));
+    return headersAfter(0)
+        .thenApply(headers ->
+            new Reports.Backups(
+                headers.entrySet().stream()
+                    .map(each -> report(each.getKey(), each.getValue()))
+                    .toList()));
+  }
+
+  /** A damaged one is listed too, or a restore of the latest would quietly take an older one. */
+  private static Reports.Backup report(int number, Optional<Header> sound) {
+    return sound
+        .map(header ->
+            new Reports.Backup(
+                number,
+                header.startedAtMillis(),
+                header.database() == null,
+                header.names(),
+                header.tables()))
+        .orElse(Reports.Backup.damaged(number));
   }
 
   CompletableFuture<TableCopy> readTable(String edition, int number) {
     return read(tableFile(edition, number), TableCopy.class);
   }
 
+  CompletableFuture<Optional<TableCopy>> readTableIfSound(String edition, int number) {
+    return readIfSound(tableFile(edition, number), TableCopy.class);
+  }
+
   CompletableFuture<Done> deleteHeader(int number) {
     return folder.delete(List.of(headerFile(number)));
   }
 
-  /**
-   * Deletes the backups before the last few, and the objects that only they name. An object that a
-   * running backup adds is named by none of them, so even a deposed leader cannot take it.
-   */
-  CompletableFuture<Done> prune(int keep) {
-    return numbers()
-        .thenCompose(numbers -> {
-          int expired = Math.max(0, numbers.size() - keep);
-          Set<String> needed = new HashSet<>();
-          return expired == 0
-              ? DONE
-              : inTurn(
-                      numbers.subList(expired, numbers.size()),
-                      number ->
-                          header(number).thenCompose(this::objectsOf).thenApply(needed::addAll))
-                  .thenCompose(
-                      _ -> inTurn(numbers.subList(0, expired), number -> delete(number, needed)));
-        });
+  private static Header ofKnownFormat(Header header) {
+    if (header.format() > FORMAT) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "the backup has format " + header.format() + "; this version reads up to " + FORMAT);
+    }
+    return header;
   }
 
-  /** The header goes first, so that no backup is listed without its objects. */
-  private CompletableFuture<Done> delete(int number, Set<String> needed) {
-    return header(number)
-        .thenCompose(header ->
-            objectsOf(header)
-                .thenCompose(objects -> {
-                  objects.removeAll(needed);
-                  return deleteHeader(number).thenCompose(_ -> folder.delete(objects));
-                })
-                .thenCompose(_ -> deleteTables(header)));
-  }
-
-  private CompletableFuture<Set<String>> objectsOf(Header header) {
-    Set<String> files = new HashSet<>();
-    return inTurn(
-            IntStream.range(0, header.tables()).boxed().toList(),
-            number ->
-                readTable(header.edition(), number)
-                    .thenAccept(table -> {
-                      for (Part part : table.parts()) {
-                        part.contents()
-                            .objects()
-                            .forEach(object ->
-                                files.add(BackupFolder.objectFile(part.regionId(), object)));
-                      }
-                    }))
-        .thenApply(_ -> files);
-  }
-
-  private CompletableFuture<Header> header(int number) {
-    return read(headerFile(number), Header.class)
-        .thenApply(header -> {
-          if (header.format() > FORMAT) {
-            throw new TallowException(
-                ErrorCode.NOT_SUPPORTED,
-                "the backup has format "
-                    + header.format()
-                    + "; this version reads up to "
-                    + FORMAT);
-          }
-          return header;
-        });
-  }
-
-  private static CompletableFuture<Done> inTurn(
-      List<Integer> numbers, IntFunction<CompletableFuture<?>> work) {
+  static CompletableFuture<Done> inTurn(
+      Collection<Integer> numbers, IntFunction<CompletableFuture<?>> work) {
     CompletableFuture<Done> done = DONE;
     for (int number : numbers) {
       done = done.thenCompose(_ -> work.apply(number)).thenApply(_ -> Done.DONE);
@@ -360,6 +399,12 @@ record BackupIndex(BackupFolder folder) {
 
   private static String tableFile(String edition, int number) {
     return "tables/" + edition + "/" + number;
+  }
+
+  private <T> CompletableFuture<Optional<T>> readIfSound(String file, Class<T> type) {
+    return folder
+        .readIfSound(file)
+        .thenApply(sound -> sound.map(bytes -> Codec.decode(bytes, type)));
   }
 
   private <T> CompletableFuture<T> read(String file, Class<T> type) {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.disk.backup.BackupFolder;
 import io.tallow.procedure.Lock;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,12 @@ public final class Locks {
     return List.copyOf(locks);
   }
 
-  /** A backup may delete earlier ones from its folder, so it is alone there. Restores share it. */
+  /**
+   * A backup may delete earlier ones from its folder, so it is alone there. Restores share it. One
+   * that comes under another name, as through a link, is stopped by {@link BackupIndex#complete}.
+   */
   static Lock folder(String folder, boolean exclusive) {
-    String name = "folder/" + folder.replaceFirst("/+$", "");
+    String name = "folder/" + BackupFolder.plainName(folder);
     return exclusive ? Lock.exclusive(name) : Lock.shared(name);
   }
 

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +35,23 @@ public record BackupFolder(Loop loop, String path) {
   /** Names the cluster that has the folder. It stays when a first backup fails. */
   private static final String CLUSTER = "cluster";
 
+  private static final Pattern OWN_NAME =
+      Pattern.compile(DATA + "|" + CLUSTER + "(\\.\\p{XDigit}+\\.partial)?");
+  private static final Pattern MARK = Pattern.compile("(backup|adding)-[0-9a-f]{1,16}");
+
   private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private interface Work<T> {
     T on(Store store) throws IOException;
+  }
+
+  /** One spelling for those that differ only in dots and slashes. Links are not followed. */
+  public static String plainName(String path) {
+    try {
+      return Path.of(path).normalize().toString();
+    } catch (InvalidPathException _) {
+      return path;
+    }
   }
 
   /** Where a region's object is kept. */
@@ -63,8 +78,11 @@ public record BackupFolder(Loop loop, String path) {
     return run(store -> {
       List<String> present = store.list("");
       boolean isNamed = present.contains(CLUSTER);
-      if (!present.isEmpty() && !isNamed && !present.contains(mark)) {
-        throw new IOException("it is not empty");
+      for (String name : present) {
+        boolean isOwn = OWN_NAME.matcher(name).matches() || isMark(store, name);
+        if (!isOwn || !(isNamed || present.contains(mark) || name.startsWith(CLUSTER))) {
+          throw new IOException("it is not empty: it holds " + name);
+        }
       }
       if (clusterId != null && !isNamed) {
         store.writeIfAbsent(CLUSTER, clusterId.getBytes(UTF_8));
@@ -82,13 +100,13 @@ public record BackupFolder(Loop loop, String path) {
       // Not every server heeds a condition. Of two that mark and then look, one sees the other.
       if (!rivals(store.list(""), mark).isEmpty()) {
         store.deleteFile(mark);
-        throw new IOException("another cluster has claimed it");
+        throw new IOException("another cluster or backup has claimed it");
       }
       return Done.DONE;
     });
   }
 
-  /** Lets a backup add to those that are there. It owns nothing, so it can discard none of them. */
+  /** Lets a backup add to those that are there. */
   public CompletableFuture<Done> join(String backupId) {
     return run(store -> {
       store.write(guestsMark(backupId), new byte[0]);
@@ -101,7 +119,8 @@ public record BackupFolder(Loop loop, String path) {
     return run(store -> {
       List<String> present = store.list("");
       if (!present.contains(ownersMark(backupId)) && !present.contains(guestsMark(backupId))) {
-        throw new IOException("it is not the same folder on all nodes");
+        throw new IOException(
+            "it is not the same folder on all nodes, or another backup has claimed it");
       }
       return Done.DONE;
     });
@@ -115,17 +134,10 @@ public record BackupFolder(Loop loop, String path) {
     });
   }
 
-  /** Deletes what a backup wrote, if the folder is that backup's own. */
-  public CompletableFuture<Done> discard(String backupId) {
+  /** Undoes {@link #claim}. The cluster keeps the folder, with the objects that it has copied. */
+  public CompletableFuture<Done> release(String backupId) {
     return run(store -> {
-      String mark = ownersMark(backupId);
-      List<String> present = store.list("");
-      if (present.contains(mark)) {
-        if (rivals(present, mark).isEmpty()) {
-          store.deleteFolder(DATA);
-        }
-        store.deleteFile(mark);
-      }
+      store.deleteFile(ownersMark(backupId));
       return Done.DONE;
     });
   }
@@ -134,29 +146,53 @@ public record BackupFolder(Loop loop, String path) {
     return run(store -> store.list(folder.isEmpty() ? DATA : DATA + "/" + folder));
   }
 
-  public CompletableFuture<Boolean> has(String file) {
-    return run(store -> store.has(DATA + "/" + file));
-  }
-
   public CompletableFuture<Done> write(String file, byte[] bytes) {
     return run(store -> {
-      byte[] stored = Arrays.copyOf(bytes, bytes.length + CHECKSUM_BYTES);
-      ByteBuffer.wrap(stored).putInt(bytes.length, checksum(bytes));
-      store.write(DATA + "/" + file, stored);
+      store.write(DATA + "/" + file, withChecksum(bytes));
       return Done.DONE;
+    });
+  }
+
+  /** Leaves a file that is there as it is. The caller reads whose it is. */
+  public CompletableFuture<Done> writeIfAbsent(String file, byte[] bytes) {
+    return run(store -> {
+      store.writeIfAbsent(DATA + "/" + file, withChecksum(bytes));
+      return Done.DONE;
+    });
+  }
+
+  /**
+   * Whether the object is there, whole. A sound file with other bytes is an error: an earlier
+   * backup may need it, so it cannot be replaced.
+   */
+  public CompletableFuture<Boolean> holds(String file, byte[] bytes) {
+    return run(store -> {
+      byte[] stored = soundOrNull(store, file);
+      if (stored != null
+          && !Arrays.equals(stored, 0, stored.length - CHECKSUM_BYTES, bytes, 0, bytes.length)) {
+        throw new IOException(
+            file
+                + " differs from the cluster's object of that name, as after a return to an older"
+                + " copy of the cluster; use a new folder");
+      }
+      return stored != null;
     });
   }
 
   public CompletableFuture<byte[]> read(String file) {
     return run(store -> {
       byte[] stored = store.read(DATA + "/" + file);
-      int length = stored.length - CHECKSUM_BYTES;
-      byte[] bytes = Arrays.copyOf(stored, Math.max(length, 0));
-      if (length < 0 || ByteBuffer.wrap(stored).getInt(length) != checksum(bytes)) {
+      if (!isSound(stored)) {
         throw new IOException(file + " is damaged");
       }
-      return bytes;
+      return withoutChecksum(stored);
     });
+  }
+
+  /** Empty if the file is missing or damaged. Any other failure says nothing about the file. */
+  public CompletableFuture<Optional<byte[]>> readIfSound(String file) {
+    return run(
+        store -> Optional.ofNullable(soundOrNull(store, file)).map(BackupFolder::withoutChecksum));
   }
 
   /** In order. Those that are missing are passed over. */
@@ -185,7 +221,9 @@ public record BackupFolder(Loop loop, String path) {
     return loop.offload(() -> {
       try {
         return work.on(
-            path.startsWith("s3:") ? S3Store.at(path) : new FolderStore(Path.of(path), writer));
+            path.startsWith("s3:")
+                ? S3Store.at(path)
+                : new FolderStore(Path.of(path).normalize(), writer));
       } catch (Store.AwayException away) {
         throw new TallowException(
             ErrorCode.UNAVAILABLE, unusable(String.valueOf(away.getMessage())).getMessage());
@@ -211,13 +249,43 @@ public record BackupFolder(Loop loop, String path) {
         .toList();
   }
 
+  /** A name is no proof: backup-2027 may be somebody's folder. */
+  private static boolean isMark(Store store, String name) throws IOException {
+    return MARK.matcher(name).matches() && store.isEmptyFile(name);
+  }
+
   private static String guestsMark(String backupId) {
     return "adding-" + backupId;
   }
 
-  private static int checksum(byte[] bytes) {
+  private static byte @Nullable [] soundOrNull(Store store, String file) throws IOException {
+    try {
+      byte[] stored = store.read(DATA + "/" + file);
+      return isSound(stored) ? stored : null;
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** No file is empty, and four zeros would pass for the checksum of one. */
+  private static boolean isSound(byte[] stored) {
+    int length = stored.length - CHECKSUM_BYTES;
+    return length > 0 && ByteBuffer.wrap(stored).getInt(length) == checksum(stored, length);
+  }
+
+  private static byte[] withChecksum(byte[] bytes) {
+    byte[] stored = Arrays.copyOf(bytes, bytes.length + CHECKSUM_BYTES);
+    ByteBuffer.wrap(stored).putInt(bytes.length, checksum(bytes, bytes.length));
+    return stored;
+  }
+
+  private static byte[] withoutChecksum(byte[] stored) {
+    return Arrays.copyOf(stored, stored.length - CHECKSUM_BYTES);
+  }
+
+  private static int checksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
+    checksum.update(bytes, 0, length);
     return (int) checksum.getValue();
   }
 }

@@ -87,10 +87,11 @@ record S3Store(String bucket, String prefix) implements Store {
   }
 
   @Override
-  public boolean has(String file) throws IOException {
+  public boolean isEmptyFile(String name) throws IOException {
     try {
-      call(file, s3 -> s3.headObject(request -> request.bucket(bucket).key(prefix + file)));
-      return true;
+      return call(name, s3 -> s3.headObject(request -> request.bucket(bucket).key(prefix + name)))
+              .contentLength()
+          == 0;
     } catch (NoSuchFileException _) {
       return false;
     }

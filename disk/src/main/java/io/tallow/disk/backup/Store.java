@@ -23,14 +23,15 @@ interface Store {
   /** The names directly in a folder, or at the top for the empty name. */
   List<String> list(String folder) throws IOException;
 
-  boolean has(String file) throws IOException;
+  /** False for a folder too. */
+  boolean isEmptyFile(String name) throws IOException;
 
   byte[] read(String file) throws IOException;
 
   /** The file appears whole or not at all, and is durable on return. */
   void write(String file, byte[] bytes) throws IOException;
 
-  /** Of several that try at once, one writes the file. The others leave it as it is. */
+  /** Like {@link #write}, but of several that try, one writes the file and the others leave it. */
   void writeIfAbsent(String file, byte[] bytes) throws IOException;
 
   void deleteFile(String file) throws IOException;

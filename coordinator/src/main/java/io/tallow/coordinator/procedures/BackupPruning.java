@@ -1,0 +1,85 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.coordinator.procedures.BackupIndex.Header;
+import io.tallow.disk.backup.BackupFolder;
+import io.tallow.wire.Done;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Deletes the backups before the last few, and the objects that only they name. An object that a
+ * running backup adds is named by none of them, so even a deposed leader cannot take it.
+ */
+record BackupPruning(BackupIndex index) {
+  /** The objects that a backup names, as far as its header and tables can be read. */
+  private record Named(Set<String> objects, boolean isWhole) {}
+
+  /** One whose header or tables are damaged does not count, and goes when its turn comes. */
+  CompletableFuture<Done> keep(int count) {
+    return index.headersAfter(0).thenCompose(headers -> keep(headers, count, new HashSet<>()));
+  }
+
+  private CompletableFuture<Done> keep(
+      SortedMap<Integer, Optional<Header>> headers, int count, Set<String> needed) {
+    if (headers.size() <= count) {
+      return completedFuture(Done.DONE);
+    }
+    if (count == 0) {
+      return BackupIndex.inTurn(
+          List.copyOf(headers.keySet()),
+          number -> delete(number, requireNonNull(headers.get(number)), needed));
+    }
+    return named(headers.lastEntry().getValue())
+        .thenCompose(named -> {
+          needed.addAll(named.objects());
+          return keep(
+              headers.headMap(headers.lastKey()), named.isWhole() ? count - 1 : count, needed);
+        });
+  }
+
+  /** The header goes first, so that no backup is listed without its objects. */
+  private CompletableFuture<Done> delete(int number, Optional<Header> header, Set<String> needed) {
+    return named(header)
+        .thenCompose(named -> {
+          named.objects().removeAll(needed);
+          return index
+              .deleteHeader(number)
+              .thenCompose(_ -> index.folder().delete(named.objects()));
+        })
+        .thenCompose(done -> header.map(index::deleteTables).orElse(completedFuture(done)));
+  }
+
+  private CompletableFuture<Named> named(Optional<Header> sound) {
+    Set<String> objects = new HashSet<>();
+    if (sound.isEmpty()) {
+      return completedFuture(new Named(objects, false));
+    }
+    Header header = sound.get();
+    Set<Integer> damaged = new HashSet<>();
+    return BackupIndex.inTurn(
+            IntStream.range(0, header.tables()).boxed().toList(),
+            number ->
+                index
+                    .readTableIfSound(header.edition(), number)
+                    .thenAccept(table ->
+                        table.ifPresentOrElse(
+                            copy -> addObjects(copy, objects), () -> damaged.add(number))))
+        .thenApply(_ -> new Named(objects, damaged.isEmpty()));
+  }
+
+  private static void addObjects(BackupIndex.TableCopy table, Set<String> files) {
+    for (BackupIndex.Part part : table.parts()) {
+      part.contents()
+          .objects()
+          .forEach(object -> files.add(BackupFolder.objectFile(part.regionId(), object)));
+    }
+  }
+}

@@ -1,6 +1,5 @@
 package io.tallow.gateway;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -51,12 +50,19 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * large sorts go to the loop's workers. Closing the loop stops it.
  */
 public final class Gateway {
-  /** Requests' bodies and batches get a third of the heap, and so do queries. */
+  /**
+   * Requests' bodies and batches get a third of the heap, and so do queries. Connections get half
+   * as much, mostly outside the heap.
+   */
   private static final int HEAP_PER_BUDGET = 3;
 
   private final Loop loop;
   private final GatewayConfig config;
   private final Resources resources;
+
+  /** For what waits in clients' connections: bytes not yet decoded, and unread replies. */
+  private final MemoryBudget buffers;
+
   private final Latencies latencies;
   private final Statements statements;
   private final Router router;
@@ -91,6 +97,9 @@ public final class Gateway {
         new MemoryBudget("a gateway's memory for request bodies", budget, ErrorCode.TOO_LARGE);
     var queries =
         new MemoryBudget("a gateway's memory for queries", budget, ErrorCode.LIMIT_EXCEEDED);
+    buffers =
+        new MemoryBudget(
+            "a gateway's memory for connections", budget / 2, ErrorCode.LIMIT_EXCEEDED);
     resources = new Resources(door, turns, workers, bodies, queries);
     statements = new Statements(router, latencies, config.slowQuery());
     backends = new Backends(router, writer, authenticator, resources, statements);
@@ -109,11 +118,11 @@ public final class Gateway {
     http =
         new HttpServer(
             loop,
-            turns,
+            resources,
+            buffers,
             endpoints,
             new BrowserGuard(localOnly),
             authenticator,
-            bodies,
             config.clientTls());
     http.keepClientsWhile(router::keepsClient);
   }
@@ -132,7 +141,8 @@ public final class Gateway {
     listen(
         sockets,
         config.postgres(),
-        new PostgresServer(engine, backends::open, backends.needsToken(), config.clientTls()));
+        new PostgresServer(
+            engine, backends::open, backends.needsToken(), buffers, config.clientTls()));
   }
 
   /** Starts all that needs no port, which is all that the simulator runs. Call it on the loop. */
@@ -176,6 +186,7 @@ public final class Gateway {
     List<Metric> metrics = new ArrayList<>(writer.counts().metrics());
     metrics.addAll(latencies.metrics());
     metrics.addAll(resources.metrics());
+    metrics.add(Resources.held("connections", buffers));
     metrics.add(statements.refusals());
     return metrics;
   }
@@ -186,14 +197,7 @@ public final class Gateway {
     new SqlEndpoint(engine, backends).addTo(onlySql);
     var anyone = new Authenticator(router.mirror(), null);
     WarmUp.run(
-        new HttpServer(
-            loop,
-            new SharedLoop(loop),
-            onlySql,
-            new BrowserGuard(true),
-            anyone,
-            resources.bodies(),
-            null),
+        new HttpServer(loop, resources, buffers, onlySql, new BrowserGuard(true), anyone, null),
         loop);
   }
 
@@ -203,9 +207,6 @@ public final class Gateway {
         Sockets.listener(sockets)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(1024, 8192, 1 << 18))
             .childHandler(stalls.guarding(initializer))
             .bind(address)
             .awaitUninterruptibly();

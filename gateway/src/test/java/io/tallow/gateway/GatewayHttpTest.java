@@ -9,27 +9,17 @@ import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.wire.Address;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
-import io.tallow.wire.Role;
 import io.tallow.wire.Token;
-import io.tallow.wire.netty.FreePorts;
-import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Transport;
-import io.tallow.wire.runtime.Network;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -48,66 +37,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.xerial.snappy.Snappy;
 
-/** A real gateway on a loopback port, in front of stand-in nodes. */
-class GatewayHttpTest {
-  private static final int MEBIBYTE = 1 << 20;
-
-  private final NettyLoop loop = new NettyLoop("test");
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final int port = FreePorts.next().port();
-  private final int postgresPort = FreePorts.next().port();
-  private StandInStorage storage;
-  private StandInCoordinator coordinator;
-  private Database north;
-  private Gateway gateway;
-  private Network leader;
-
-  private void start(String rootToken, long memoryBytes) throws IOException {
-    Transport transport = new Transport(Optional.empty());
-    transport.join("test");
-    Address coordinatorAddress = new Address(Transport.IN_PROCESS, 1);
-    var owner =
-        new NodeIdentity("storage", Role.STORAGE, "h", new Address(Transport.IN_PROCESS, 2), 1);
-    var self =
-        new NodeIdentity("gateway", Role.GATEWAY, "h", new Address(Transport.IN_PROCESS, 3), 1);
-    onLoop(() -> {
-      storage = new StandInStorage(transport.network(loop, owner.address()));
-      leader = transport.network(loop, coordinatorAddress);
-      coordinator = new StandInCoordinator(loop, leader, List.of(owner));
-      north = coordinator.addDatabase("north", Database.Options.DEFAULT);
-      coordinator.addDatabase("south", Database.Options.DEFAULT);
-    });
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    var config =
-        new GatewayConfig(
-            new InetSocketAddress(loopback, port),
-            new InetSocketAddress(loopback, postgresPort),
-            rootToken,
-            null,
-            memoryBytes,
-            Runtime.getRuntime().availableProcessors(),
-            GatewayConfig.DEFAULT_SLOW_QUERY);
-    gateway =
-        new Gateway(
-            loop,
-            transport.network(loop, self.address()),
-            self,
-            List.of(coordinatorAddress),
-            config);
-    gateway.start(loop);
-  }
-
-  @AfterEach
-  void stop() {
-    client.shutdownNow();
-    loop.close();
-  }
-
+class GatewayHttpTest extends GatewayOnPorts {
   @Test
   void takesPlainGzippedAndChunkedLines() throws Exception {
     start(null, 1024L * MEBIBYTE);
@@ -219,23 +152,6 @@ class GatewayHttpTest {
     post("/write?db=north", text("m v=2 2"));
 
     assertThat(storage.firstValues()).isEqualTo(Map.of(1L, 0.0, 2L, 2.0));
-  }
-
-  private static byte[] sized(String type, String body) {
-    return ByteBuffer.allocate(type.length() + Integer.BYTES + body.length())
-        .put(type.getBytes(UTF_8))
-        .putInt(Integer.BYTES + body.length())
-        .put(body.getBytes(UTF_8))
-        .array();
-  }
-
-  private static void readThrough(Socket socket, String end) throws IOException {
-    var read = new StringBuilder();
-    while (!read.toString().endsWith(end)) {
-      int next = socket.getInputStream().read();
-      assertThat(next).as("after %s", read).isNotNegative();
-      read.append((char) next);
-    }
   }
 
   @Test
@@ -584,33 +500,6 @@ class GatewayHttpTest {
     }
   }
 
-  private static void assertError(HttpResponse<String> reply, int status, String cause) {
-    assertThat(reply.body()).startsWith("{\"error\":").contains(cause);
-    assertThat(reply.statusCode()).isEqualTo(status);
-  }
-
-  private HttpResponse<String> post(String target, BodyPublisher body, String... headers)
-      throws Exception {
-    var request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + target)).POST(body);
-    if (headers.length > 0) {
-      request.headers(headers);
-    }
-    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-  }
-
-  private String raw(String requests) throws IOException {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write(requests.getBytes(UTF_8));
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
-    }
-  }
-
-  private static BodyPublisher text(String body) {
-    return BodyPublishers.ofString(body);
-  }
-
   private static BodyPublisher chunked(byte[] body) {
     return BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body));
   }
@@ -621,9 +510,5 @@ class GatewayHttpTest {
       stream.write(text.getBytes(UTF_8));
     }
     return packed.toByteArray();
-  }
-
-  private void onLoop(Runnable task) {
-    CompletableFuture.runAsync(task, loop).join();
   }
 }

@@ -40,6 +40,11 @@ public final class StandInCoordinator {
   public static final int MAX_COLUMNS = 8;
 
   public final List<SchemaChange> changes = new ArrayList<>();
+  public final List<AdminRequest.ListProcedures> listings = new ArrayList<>();
+
+  /** Listings of procedures are answered once this is complete. */
+  public CompletableFuture<Void> listingGate = completedFuture(null);
+
   private final Loop loop;
   private final List<NodeIdentity> owners;
   private final TreeMap<Long, Object> entries = new TreeMap<>();
@@ -71,9 +76,13 @@ public final class StandInCoordinator {
     put(id, new Token(id, "token-" + id, databaseId, right, Secrets.hash(secret)));
   }
 
+  public void dropTokens() {
+    all(Token.class, 0).forEach(token -> put(token.id(), null));
+  }
+
   /** Drops a database that has no tables, and all tokens, and makes another of its name. */
   public void replace(Database database) {
-    all(Token.class, 0).forEach(token -> put(token.id(), null));
+    dropTokens();
     put(database.id(), null);
     addDatabase(database.name(), database.options());
   }
@@ -154,6 +163,10 @@ public final class StandInCoordinator {
       return loop.sleep(Duration.ofMillis(10))
           .thenRun(() -> ensure((SchemaChange.EnsureTable) change.change()))
           .thenApply(_ -> new CoordinatorRequest.Changed(1, index));
+    }
+    if (request instanceof AdminRequest.ListProcedures listing) {
+      listings.add(listing);
+      return listingGate.thenApply(_ -> new Reports.Procedures(List.of(), List.of(), List.of(), 0));
     }
     if (request instanceof AdminRequest.ListNodes) {
       return completedFuture(new Reports.Nodes(List.of(), null));

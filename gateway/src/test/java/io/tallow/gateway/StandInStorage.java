@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -26,7 +28,7 @@ public final class StandInStorage {
   public final List<Batch> received = new CopyOnWriteArrayList<>();
   public final List<Batch> stored = new CopyOnWriteArrayList<>();
 
-  /** Writes are answered once this is complete. */
+  /** Writes and flushes are answered once this is complete. */
   public volatile CompletableFuture<Void> gate = completedFuture(null);
 
   public volatile CompletableFuture<?> lastReply;
@@ -41,7 +43,13 @@ public final class StandInStorage {
                 lastReply = gate.thenApply(_ -> new StorageRequest.Written(outcomes));
                 return lastReply;
               }
-              return completedFuture(nextAnswer());
+              if (request instanceof StorageRequest.Scan) {
+                var noRows = new ScanResult.Page(List.of(), 0, List.of(), ScanStatistics.NONE);
+                return completedFuture(new StorageRequest.Scanned(nextAnswer(), noRows));
+              }
+              return request instanceof StorageRequest.Flush
+                  ? gate.thenApply(_ -> nextAnswer())
+                  : completedFuture(nextAnswer());
             }));
   }
 

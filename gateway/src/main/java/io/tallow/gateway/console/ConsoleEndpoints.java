@@ -97,12 +97,14 @@ public final class ConsoleEndpoints {
   private CompletableFuture<Response> catalog(HttpCall call) {
     return Deadline.after(loop, CONFIRM_LIMIT)
         .bound(mirror.confirmed(), "no coordinator answered in time")
-        .handle((_, failure) -> {
-          if (failure != null && !mirror.isLoaded()) {
-            throw TallowException.of(failure);
-          }
-          return Response.json(200, list(mirror.current(), failure == null, call));
-        });
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null && !mirror.isLoaded()) {
+                throw TallowException.of(failure);
+              }
+              return Response.json(200, list(mirror.current(), failure == null, call));
+            },
+            call.turns());
   }
 
   private static Endpoint file(String path, String resource) {

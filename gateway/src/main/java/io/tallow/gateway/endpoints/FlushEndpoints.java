@@ -13,6 +13,7 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Flushes or compacts a table or a whole database, and answers once that is committed. */
 public final class FlushEndpoints {
   private static final Duration LIMIT = Duration.ofMinutes(10);
+
+  /** A flush holds these until its last region is done, even if its client has left. */
+  private static final long BYTES_PER_TABLE = 2048;
+
+  private static final long BYTES_PER_REGION = 512;
 
   private final Router router;
 
@@ -39,23 +45,34 @@ public final class FlushEndpoints {
   private CompletableFuture<Response> handle(HttpCall call, boolean compact) {
     String database = call.required("db");
     call.principal().require(database, Access.ADMIN);
-    return flush(database, call.parameter("table"), compact, Deadline.after(router.loop(), LIMIT))
+    return flush(
+            call.job(),
+            database,
+            call.parameter("table"),
+            compact,
+            Deadline.after(router.loop(), LIMIT))
         .thenApply(regions -> Response.json(200, Map.of("regions", regions)));
   }
 
   private CompletableFuture<Integer> flush(
-      String database, @Nullable String table, boolean compact, Deadline deadline) {
+      Job job, String database, @Nullable String table, boolean compact, Deadline deadline) {
     return router
         .mirror()
         .confirmed()
         .thenCompose(catalog -> {
+          Collection<TableView> tables = select(catalog.database(database), table);
+          job.memory().charge(tables.stream().mapToLong(FlushEndpoints::bytesToFlush).sum());
           List<CompletableFuture<Integer>> flushes = new ArrayList<>();
-          for (TableView view : select(catalog.database(database), table)) {
+          for (TableView view : tables) {
             flushes.add(flushTable(view, compact, deadline));
           }
           return CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new))
               .thenApply(_ -> flushes.stream().mapToInt(CompletableFuture::join).sum());
         });
+  }
+
+  private static long bytesToFlush(TableView table) {
+    return BYTES_PER_TABLE + BYTES_PER_REGION * table.routes().size();
   }
 
   /** Follows a table by its id through changes. One that is dropped meanwhile has no regions. */

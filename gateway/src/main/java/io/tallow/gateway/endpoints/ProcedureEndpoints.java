@@ -101,7 +101,7 @@ public final class ProcedureEndpoints {
                         call.idempotencyKey(wanted.toString()), router.randomKey());
                 return ask(new AdminRequest.StartOperation(wanted, key));
               })
-              .thenCompose(started -> follow(started, deadline))
+              .thenCompose(started -> follow(call, started, deadline))
               .thenApply(procedure -> Response.json(statusOf(procedure), procedure));
         });
   }
@@ -200,7 +200,7 @@ public final class ProcedureEndpoints {
   private CompletableFuture<Response> show(HttpCall call) {
     Deadline deadline = deadlineOf(call, 0);
     return find(call)
-        .thenCompose(procedure -> follow(procedure, deadline))
+        .thenCompose(procedure -> follow(call, procedure, deadline))
         .thenApply(procedure -> Response.json(200, procedure));
   }
 
@@ -234,14 +234,15 @@ public final class ProcedureEndpoints {
     return Deadline.after(router.loop(), Duration.ofSeconds(seconds));
   }
 
-  /** Gives the procedure once it has finished, or as it stands at the deadline. */
-  private CompletableFuture<Procedure> follow(Procedure procedure, Deadline deadline) {
-    if (!UNFINISHED.contains(procedure.state()) || deadline.hasPassed()) {
+  /** Gives the procedure once it has finished, or as it stands when nobody waits any longer. */
+  private CompletableFuture<Procedure> follow(
+      HttpCall call, Procedure procedure, Deadline deadline) {
+    if (!UNFINISHED.contains(procedure.state()) || deadline.hasPassed() || call.hasEnded()) {
       return completedFuture(procedure);
     }
     int millis = Math.clamp(deadline.remaining().toMillis(), 1, (int) POLL_MILLIS);
     return ask(new AdminRequest.AwaitProcedure(procedure.id(), millis))
-        .thenCompose(latest -> follow(latest, deadline));
+        .thenCompose(latest -> follow(call, latest, deadline));
   }
 
   private <R> CompletableFuture<R> ask(AdminRequest<R> request) {

@@ -39,7 +39,8 @@ public final class SqlEndpoint {
   }
 
   public void addTo(Endpoints endpoints) {
-    endpoints.add(new Endpoint("POST", "/sql", true, MAX_BODY_BYTES, _ -> {}, this::execute));
+    endpoints.add(
+        new Endpoint("POST", "/sql", Endpoint.Kind.DATA, MAX_BODY_BYTES, _ -> {}, this::execute));
   }
 
   private CompletableFuture<Response> execute(HttpCall call) {
@@ -51,6 +52,7 @@ public final class SqlEndpoint {
     Backend backend = backends.of(call.principal());
     backend.begin(call.database(), statement, Duration.ZERO);
     call.atEnd(backend::close);
+    call.chargeReplyUntil(backend.interruption());
     Session session = Session.ofOneRequest(backend, call.database());
     return backend
         .step(() -> engine.execute(session, statement, key))
@@ -60,6 +62,26 @@ public final class SqlEndpoint {
         .exceptionallyCompose(failure ->
             failedFuture(
                 session.isSafeToRepeat() ? HttpRefusal.safeToRepeat(failure, false) : failure));
+  }
+
+  /** Lets go of a result as soon as its statement is stopped, even if the client reads nothing. */
+  private static final class Interruptible implements Response.Rest {
+    private Response.Rest rest;
+
+    Interruptible(Backend backend, Response.Rest result) {
+      rest = result;
+      backend
+          .interruption()
+          .thenAccept(reason -> {
+            rest = () -> failedFuture(reason);
+            backend.close();
+          });
+    }
+
+    @Override
+    public CompletableFuture<Optional<ByteBuffer>> next() {
+      return rest.next();
+    }
   }
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */
@@ -79,7 +101,9 @@ public final class SqlEndpoint {
       json.fill(HELD_BACK_BYTES);
       return json.needsPage() && json.size() < HELD_BACK_BYTES
           ? backend.step(pages::next).thenCompose(this::begin)
-          : completedFuture(Response.encodedJson(json.take(), json.isComplete() ? null : this));
+          : completedFuture(
+              Response.encodedJson(
+                  json.take(), json.isComplete() ? null : new Interruptible(backend, this)));
     }
 
     @Override

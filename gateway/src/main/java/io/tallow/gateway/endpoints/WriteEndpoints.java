@@ -54,7 +54,7 @@ public final class WriteEndpoints {
   }
 
   private Endpoint endpoint(String path, Function<HttpCall, CompletableFuture<Response>> handler) {
-    return new Endpoint("POST", path, true, MAX_BODY_BYTES, this::admit, handler);
+    return new Endpoint("POST", path, Endpoint.Kind.DATA, MAX_BODY_BYTES, this::admit, handler);
   }
 
   private void admit(HttpCall call) {

@@ -15,6 +15,8 @@ import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A request, as an endpoint sees it. */
@@ -27,6 +29,8 @@ public final class HttpCall {
   private final long declaredLength;
   private @Nullable Job job;
   private @Nullable BodyBuffer body;
+  private @Nullable Executor turns;
+  private @Nullable CompletableFuture<?> endOfCharge;
   private boolean ended;
   private Runnable atEnd = () -> {};
 
@@ -124,12 +128,32 @@ public final class HttpCall {
     }
   }
 
+  /** Whether the reply is sent, or the client has gone. */
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Says that the endpoint has reserved memory for its reply, and when it will give that up. */
+  public void chargeReplyUntil(CompletableFuture<?> end) {
+    endOfCharge = end;
+  }
+
+  @Nullable CompletableFuture<?> endOfCharge() {
+    return endOfCharge;
+  }
+
+  /** Runs work on the loop in the request's turn, so that much of it delays no other tenant. */
+  public Executor turns() {
+    return requireNonNull(turns);
+  }
+
   void end() {
     ended = true;
     atEnd.run();
   }
 
-  void receiveInto(Job owner, BodyBuffer buffer) {
+  void receiveInto(Job owner, BodyBuffer buffer, Executor ownTurns) {
+    turns = ownTurns;
     job = owner;
     body = buffer;
   }

@@ -1,5 +1,6 @@
 package io.tallow.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,9 +13,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.tallow.gateway.connection.Holding;
+import io.tallow.gateway.connection.Intake;
 import io.tallow.gateway.http.HttpServer.Admitted;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,10 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client's connection. It serves one request at a time, and stops reading while it does. */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Intake.Reader {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
   private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
+  private static final int FREE_HEAD_BYTES = 4 << 10;
 
   private enum State {
     IDLE,
@@ -40,7 +45,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Watchdog watchdog;
   private final ResponseSender sender;
-  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private final Intake intake;
+  private final RequestFraming framing = new RequestFraming();
+  private final Holding head;
+
+  /** The end of a request without a body is decoded together with its head. */
+  private final Queue<HttpObject> backlog = new ArrayDeque<>(2);
+
   private State state = State.IDLE;
   private @Nullable Admitted admitted;
   private @Nullable HttpCall answering;
@@ -50,14 +61,44 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean influxV2;
   private boolean takingBacklog;
 
-  HttpConnection(HttpServer server, Channel channel) {
+  HttpConnection(HttpServer server, Channel channel, MemoryBudget buffers) {
     this.server = server;
     this.channel = channel;
     watchdog = new Watchdog(channel);
-    sender = new ResponseSender(channel, watchdog);
+    sender = new ResponseSender(channel, watchdog, buffers);
+    intake = new Intake(channel, buffers, 0, this);
+    head = new Holding(buffers, channel, FREE_HEAD_BYTES);
     watchdog.closeAfter(IDLE_LIMIT);
     // Sooner than channelInactive, which Netty puts behind the tasks that are already queued.
     channel.closeFuture().addListener(_ -> endCall());
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  @Override
+  public int wanted(ByteBuf arrived) {
+    return switch (state) {
+      case BUSY -> 0;
+      case RECEIVING, DISCARDING -> framing.ofBody(arrived);
+      case IDLE -> {
+        int length = framing.ofHead(arrived);
+        head.holdOrClose(framing.headBytes());
+        yield channel.isOpen() ? length : 0;
+      }
+    };
+  }
+
+  @Override
+  public long paidFor() {
+    return state == State.RECEIVING ? framing.bodyLeft() : 0;
+  }
+
+  private void chargeTo(String tenant) {
+    intake.chargeTo(tenant);
+    head.chargeTo(tenant);
+    sender.chargeTo(tenant);
   }
 
   @Override
@@ -102,7 +143,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     takingBacklog = false;
-    channel.config().setAutoRead(backlog.isEmpty());
+    intake.feed();
   }
 
   private void take(HttpObject message) {
@@ -117,7 +158,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       influxV2 = request.uri().startsWith("/api/v2/");
       state = State.BUSY;
       arrival = server.now();
-      server.admit(request).whenComplete((entry, failure) -> begin(request, entry, failure));
+      framing.beginBody(request);
+      server
+          .admit(request, this::chargeTo)
+          .whenComplete((entry, failure) -> begin(request, entry, failure));
     } else if (message instanceof HttpContent content) {
       receive(content);
     }
@@ -167,12 +211,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           .whenComplete((response, failure) -> {
             releaseBody();
             if (failure == null) {
-              reply(response, State.IDLE);
+              answer(request, response);
             } else {
               refuse(failure, State.IDLE);
             }
           });
     }
+  }
+
+  /** What has changed nothing is refused, rather than broken off, if its reply finds no room. */
+  private void answer(Admitted request, Response response) {
+    try {
+      if (request.endpoint().onlyReads()) {
+        request.call().principal().requireValid();
+        sender.reserve(response);
+      }
+    } catch (TallowException refusal) {
+      refuse(refusal, State.IDLE);
+      return;
+    }
+    reply(response, State.IDLE);
   }
 
   private void refuse(Throwable failure, State next) {
@@ -186,6 +244,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.BUSY;
 
     keepAlive &= server.keepsClient() && (readsChunks || response.rest() == null);
+    sender.leaveChargeUntil(answering == null ? null : answering.endOfCharge());
     sender.send(response, keepAlive, readsChunks, () -> enter(next));
   }
 
@@ -204,6 +263,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     state = next;
+    if (next == State.IDLE) {
+      framing.endRequest();
+      head.holdOrClose(framing.headBytes());
+    }
     watchdog.closeAfter(next == State.IDLE ? IDLE_LIMIT : BODY_LIMIT);
     takeBacklog();
   }

@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.tallow.gateway.connection.Holding;
+import io.tallow.gateway.query.Resources;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up clients' connections, and decides from a request's head whether to read its body. */
@@ -39,6 +42,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   /** Time for regular clients to send one more request, and for balancers to check the health. */
   private static final Duration NOTICE = Duration.ofSeconds(2);
+
+  /** A long request gives up its place at the door, so this bounds how many a tenant has. */
+  private static final int BYTES_PER_ADMIN_REQUEST = 64 << 10;
 
   private static final Duration EARLIEST_REFUSAL = Duration.ofSeconds(1);
   private static final int LONGEST_RETRY_AFTER_SECONDS = 2;
@@ -51,7 +57,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Endpoints endpoints;
   private final BrowserGuard guard;
   private final Authenticator authenticator;
+  private final Door door;
   private final MemoryBudget bodies;
+  private final MemoryBudget buffers;
   private final SpareArrays spare;
   private final @Nullable SslContext tls;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
@@ -63,18 +71,20 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   public HttpServer(
       Loop loop,
-      SharedLoop turns,
+      Resources resources,
+      MemoryBudget buffers,
       Endpoints endpoints,
       BrowserGuard guard,
       Authenticator authenticator,
-      MemoryBudget bodies,
       @Nullable SslContext tls) {
     this.loop = loop;
-    this.turns = turns;
+    this.turns = resources.loop();
+    this.door = resources.door();
     this.endpoints = endpoints;
     this.guard = guard;
     this.authenticator = authenticator;
-    this.bodies = bodies;
+    this.bodies = resources.bodies();
+    this.buffers = buffers;
     this.spare = new SpareArrays(Math.min(bodies.largest() / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
@@ -85,7 +95,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       channel.close();
       return;
     }
-    var connection = new HttpConnection(this, channel);
+    var connection = new HttpConnection(this, channel, buffers);
     connections.add(connection);
     channel
         .closeFuture()
@@ -101,8 +111,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setTrailersFactory(new DroppedTrailers())
             .setMaxChunkSize(1 << 20);
-    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+    channel.pipeline().addLast(connection.intake(), new HttpServerCodec(limits), connection);
   }
 
   /**
@@ -142,9 +153,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     }
   }
 
-  CompletableFuture<Admitted> admit(HttpRequest request) {
+  /** {@code payer} hears whose request it is, before any wait for memory. */
+  CompletableFuture<Admitted> admit(HttpRequest request, Consumer<String> payer) {
     try {
-
       guard.check(request.headers());
       var uri = new QueryStringDecoder(request.uri());
       Endpoint endpoint = endpoints.find(request.method().name(), uri.rawPath());
@@ -157,19 +168,23 @@ public final class HttpServer extends ChannelInitializer<Channel> {
                       "no coordinator answered in time")
               : completedFuture(Principal.ANONYMOUS);
 
-      return principal.thenCompose(who -> admit(endpoint, new HttpCall(request, parameters, who)));
+      return principal.thenCompose(
+          who -> admit(endpoint, new HttpCall(request, parameters, who), payer));
     } catch (RuntimeException refusal) {
       return failedFuture(refusal);
     }
   }
 
   /** A body is read only once there is memory for it, and TCP holds the client back meanwhile. */
-  private CompletableFuture<Admitted> admit(Endpoint endpoint, HttpCall call) {
-    String tenant = endpoint.needsCredentials() ? call.principal().tenant(call.database()) : "";
+  private CompletableFuture<Admitted> admit(
+      Endpoint endpoint, HttpCall call, Consumer<String> payer) {
+    String tenant =
+        endpoint.needsCredentials() ? call.principal().tenant(call.database()) : Holding.STRANGERS;
+    payer.accept(tenant);
     Job job = new Job(loop, tenant, ++requests, bodies);
     job.received(call.declaredLength());
     var body = new BodyBuffer(job.memory(), spare, endpoint.maxBodyBytes());
-    call.receiveInto(job, body);
+    call.receiveInto(job, body, turns.of(job));
     endpoint.permission().accept(call);
     CompletableFuture<?> room = body.reserveWhenFree(call.declaredLength());
     if (room.isDone()) {
@@ -217,6 +232,27 @@ public final class HttpServer extends ChannelInitializer<Channel> {
    * whose client has already left is not begun.
    */
   CompletableFuture<Response> answer(Admitted request) {
+    if (request.endpoint().kind() != Endpoint.Kind.ADMIN) {
+      return run(request);
+    }
+    Job job = request.call().job();
+    return door.admitAdmin(job)
+        .thenApply(pass -> charged(job, pass))
+        .exceptionallyCompose(refusal -> failedFuture(HttpRefusal.safeToRepeat(refusal, false)))
+        .thenCompose(pass -> run(request).whenComplete((_, _) -> pass.leave()));
+  }
+
+  private static Door.Pass charged(Job job, Door.Pass pass) {
+    try {
+      job.memory().charge(BYTES_PER_ADMIN_REQUEST);
+      return pass;
+    } catch (TallowException full) {
+      pass.leave();
+      throw full;
+    }
+  }
+
+  private CompletableFuture<Response> run(Admitted request) {
     Job job = request.call().job();
     return completedFuture(request.call())
         .thenComposeAsync(

@@ -3,31 +3,65 @@ package io.tallow.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tallow.gateway.connection.Holding;
+import io.tallow.model.memory.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Writes replies. A long one is fetched a piece at a time, as the client takes it. */
+/**
+ * Writes replies, and charges for what the socket does not take at once. A long one is fetched a
+ * piece at a time, as the client takes it.
+ */
 final class ResponseSender {
   private static final Duration READ_LIMIT = Duration.ofSeconds(60);
+  private static final int FREE_BYTES = 4 << 10;
 
   private final Channel channel;
   private final Watchdog watchdog;
+  private final Holding holding;
+  private @Nullable CompletableFuture<?> endOfOtherCharge;
+  private long unsentBytes;
 
-  ResponseSender(Channel channel, Watchdog watchdog) {
+  ResponseSender(Channel channel, Watchdog watchdog, MemoryBudget buffers) {
     this.channel = channel;
     this.watchdog = watchdog;
+    this.holding = new Holding(buffers, channel, FREE_BYTES);
+  }
+
+  void chargeTo(String tenant) {
+    holding.chargeTo(tenant);
+  }
+
+  /** Charges for the next reply ahead of sending it, or throws. */
+  void reserve(Response response) {
+    holding.hold(response.content().remaining());
+  }
+
+  /** Says for how long the next reply's maker pays for it, if at all. */
+  void leaveChargeUntil(@Nullable CompletableFuture<?> end) {
+    endOfOtherCharge = end;
+    if (end != null) {
+      end.thenRun(this::charge);
+    }
+  }
+
+  private void charge() {
+    boolean paid = endOfOtherCharge != null && !endOfOtherCharge.isDone();
+    holding.holdOrClose(paid ? 0 : unsentBytes);
   }
 
   /** Without {@code chunked}, a long reply ends with its connection. */
@@ -49,7 +83,7 @@ final class ResponseSender {
     }
     if (rest == null) {
       HttpUtil.setContentLength(head, content.readableBytes());
-      write(head, done);
+      write((HttpContent) head, done);
     } else {
       HttpUtil.setTransferEncodingChunked(head, chunked);
       channel.write(head);
@@ -78,16 +112,21 @@ final class ResponseSender {
     return new DefaultHttpContent(Unpooled.wrappedBuffer(content));
   }
 
-  private void write(HttpObject message, Runnable then) {
+  private void write(HttpContent message, Runnable then) {
     watchdog.closeAfter(READ_LIMIT);
-    channel
-        .writeAndFlush(message)
-        .addListener(written -> {
-          if (written.isSuccess()) {
-            then.run();
-          } else {
-            channel.close();
-          }
-        });
+    unsentBytes = message.content().readableBytes();
+    ChannelFuture sending = channel.writeAndFlush(message);
+    if (!sending.isDone()) {
+      charge();
+    }
+    sending.addListener(written -> {
+      unsentBytes = 0;
+      charge();
+      if (written.isSuccess()) {
+        then.run();
+      } else {
+        channel.close();
+      }
+    });
   }
 }

@@ -1,36 +1,84 @@
 package io.tallow.gateway.postgres;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.tallow.gateway.connection.Holding;
+import io.tallow.gateway.connection.Intake;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Hands a client's messages to its stage one at a time, and stops reading while they pile up. */
-final class Connection extends ChannelInboundHandlerAdapter {
-  private static final int MOST_WAITING_BYTES = 256 << 10;
-  private static final int BYTES_TO_HOLD_A_MESSAGE = 96;
+/**
+ * Hands a client's messages to its stage one at a time, and only while the client reads the
+ * replies. It charges for what piles up in either direction.
+ */
+final class Connection extends ChannelInboundHandlerAdapter implements Intake.Reader {
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** Short messages are many times as large once they are decoded. */
+  private static final int DECODED_AT_ONCE_BYTES = 512;
+
+  private static final int FREE_UNSENT_BYTES = 16 << 10;
 
   private final Channel channel;
   private final MessageDecoder decoder;
+  private final Intake intake;
+  private final Holding unsent;
   private final Deque<Message> waiting = new ArrayDeque<>();
-  private long waitingBytes;
   private Stage stage;
   private boolean busy;
 
-  Connection(Channel channel, MessageDecoder decoder, Stage first) {
+  Connection(
+      Channel channel,
+      MessageDecoder decoder,
+      MemoryBudget buffers,
+      Function<Connection, Stage> first) {
     this.decoder = decoder;
     this.channel = channel;
-    this.stage = first;
+    this.intake = new Intake(channel, buffers, READ_AHEAD_BYTES, this);
+    this.unsent = new Holding(buffers, channel, FREE_UNSENT_BYTES);
+    this.stage = first.apply(this);
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(FREE_UNSENT_BYTES / 2, FREE_UNSENT_BYTES));
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  /** From now on, all that the connection holds is charged to the tenant of this account. */
+  void loggedIn(Reservation memory) {
+    decoder.loggedIn(memory);
+    intake.chargeTo(memory.tenant());
+    unsent.chargeTo(memory.tenant());
+  }
+
+  @Override
+  public int wanted(ByteBuf arrived) {
+    int unfinished = decoder.missingBytes();
+    if (unfinished > 0) {
+      return unfinished;
+    }
+    return waiting.isEmpty() ? DECODED_AT_ONCE_BYTES : 0;
+  }
+
+  @Override
+  public long paidFor() {
+    return decoder.missingBytes();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object read) {
-    Message message = (Message) read;
-    waiting.add(message);
-    waitingBytes += message.length() + BYTES_TO_HOLD_A_MESSAGE;
+    waiting.add((Message) read);
     advance();
   }
 
@@ -42,16 +90,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure.getCause() instanceof TallowException refusal) {
-      new Replies(channel).fatal(refusal);
+      end(refusal);
     } else {
       channel.close();
     }
   }
 
+  private void end(TallowException reason) {
+    new Replies(channel).fatal(reason);
+    chargeUnsent();
+  }
+
+  private void chargeUnsent() {
+    unsent.holdOrClose(channel.isOpen() ? channel.bytesBeforeWritable() : 0);
+  }
+
   private void advance() {
     while (!busy && !waiting.isEmpty() && channel.isWritable()) {
       Message message = waiting.remove();
-      waitingBytes -= message.length() + BYTES_TO_HOLD_A_MESSAGE;
       busy = true;
       CompletableFuture<Stage> handled =
           CompletableFuture.completedFuture(message)
@@ -59,7 +115,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean later = !handled.isDone();
       handled.whenComplete((next, failure) -> {
         if (failure != null) {
-          new Replies(channel).fatal(TallowException.of(failure));
+          end(TallowException.of(failure));
           return;
         }
         decoder.handled(message);
@@ -73,6 +129,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!channel.isWritable()) {
       channel.flush();
     }
-    channel.config().setAutoRead(waitingBytes < MOST_WAITING_BYTES);
+    chargeUnsent();
+    intake.feed();
   }
 }

@@ -63,7 +63,7 @@ final class Conversation implements Stage {
     this.session = session;
     this.transaction = session.transaction();
     this.replies = replies;
-    this.cursors = new Cursors(engine, session, replies, registry);
+    this.cursors = new Cursors(engine, session, replies, registry, kept);
   }
 
   @Override
@@ -95,11 +95,6 @@ final class Conversation implements Stage {
             fail(failure);
             skippingToSync = type != 'Q';
           }
-          if (type == 'Q' || type == 'S' || kept.isWorthCounting()) {
-            kept.settle(
-                registry.statementBytes() + (batch == null ? 0 : batch.bytes()),
-                registry.argumentBytes());
-          }
           current = null;
           busy = false;
           if (disconnected) {
@@ -108,6 +103,9 @@ final class Conversation implements Stage {
             ready();
           } else if (failure != null || type == 'H') {
             replies.flush();
+          }
+          if (kept.isWorthCounting(registry.size(), type == 'Q' || type == 'S')) {
+            kept.settle(registry.bytes() + (batch == null ? 0 : KeptMemory.ofTree(batch.bytes())));
           }
           return this;
         })
@@ -240,7 +238,7 @@ final class Conversation implements Stage {
   }
 
   private CompletableFuture<?> parse(Message message) {
-    kept.addStatement(message.length());
+    kept.add(KeptMemory.ofStatement(message.length()));
     String name = message.text();
     String sql = message.text();
     List<Integer> types = new ArrayList<>();
@@ -261,7 +259,7 @@ final class Conversation implements Stage {
   }
 
   private void bind(Message message) {
-    kept.addArguments(message.length());
+    kept.add(KeptMemory.ofPortal(message.length()));
     String portalName = message.text();
     Prepared prepared = registry.statement(message.text());
     transaction.requireUsableFor(prepared.statement());
@@ -289,6 +287,9 @@ final class Conversation implements Stage {
                 : engine.describe(describing, prepared.statement(), prepared.declaredArguments()))
         .whenComplete((_, _) -> describing.backend().close())
         .thenAccept(description -> {
+          kept.add(
+              KeptMemory.ofColumns(
+                  description.columns().size() + prepared.parameterCount(description)));
           replies.parameterDescription(prepared.adopt(description));
           replies.rowDescription(description.columns(), List.of());
         });
@@ -312,7 +313,7 @@ final class Conversation implements Stage {
   private CompletableFuture<?> executeOrDefer(Portal portal, int mostRows) {
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
       batch = batch != null ? batch : new InsertBatch(session, replies, registry);
-      kept.addStatement(portal.batchBytes());
+      kept.add(KeptMemory.ofTree(portal.batchBytes()));
       return portal.executeIn(batch, insert);
     }
     return storeBatch().thenCompose(_ -> execute(portal, mostRows));
@@ -338,6 +339,7 @@ final class Conversation implements Stage {
       throw load.abandon(refusal);
     }
     copy = begun;
+    own.backend().interruption().thenAccept(begun::stop);
     replies.beginCopy(Replies.COPY_IN, format, load.columns().size());
     replies.flush();
     if (disconnected) {

@@ -27,11 +27,13 @@ final class Cursors implements Portal.Starter {
   private final Session session;
   private final Replies replies;
   private final Registry registry;
+  private final KeptMemory kept;
 
   /** The cursor that the running statement waits for. */
   private @Nullable Portal awaited;
 
-  Cursors(SqlEngine engine, Session session, Replies replies, Registry registry) {
+  Cursors(SqlEngine engine, Session session, Replies replies, Registry registry, KeptMemory kept) {
+    this.kept = kept;
     this.engine = engine;
     this.session = session;
     this.replies = replies;
@@ -40,6 +42,14 @@ final class Cursors implements Portal.Starter {
 
   @Override
   public CompletableFuture<Result> start(Session own, Prepared prepared, List<Argument> arguments) {
+    return run(own, prepared, arguments)
+        .thenApply(result -> {
+          kept.add(KeptMemory.ofColumns(result.columns().size()));
+          return result;
+        });
+  }
+
+  private CompletableFuture<Result> run(Session own, Prepared prepared, List<Argument> arguments) {
     CompletableFuture<Result> admitted = engine.execute(own, prepared.statement(), arguments);
     return switch (prepared.statement()) {
       case SessionCommand.Declare declare ->
@@ -71,8 +81,10 @@ final class Cursors implements Portal.Starter {
 
   private CompletableFuture<?> declare(
       SessionCommand.Declare declare, Prepared prepared, List<Argument> arguments) {
-    Prepared query = new Prepared(declare.query(), prepared.text(), List.of(), prepared.length());
+    Prepared query =
+        new Prepared(declare.query(), prepared.text(), List.of(), prepared.text().length());
     Portal cursor = new Portal(this, session, replies, query, arguments, List.of());
+    kept.add(query.keptBytes() + cursor.keptBytes(declare.cursor()));
     registry.addCursor(declare.cursor(), cursor, declare.withHold());
     return await(cursor, Portal::columns);
   }

@@ -22,13 +22,15 @@ final class Login implements Stage {
   private static final int SECONDS_TO_LOG_IN = 30;
 
   private final PostgresServer server;
+  private final Connection connection;
   private final MessageDecoder decoder;
   private final Channel channel;
   private final Replies replies;
   private final Future<?> deadline;
   private final Map<String, String> parameters = new LinkedHashMap<>();
 
-  Login(PostgresServer server, MessageDecoder decoder, Channel channel) {
+  Login(PostgresServer server, Connection connection, MessageDecoder decoder, Channel channel) {
+    this.connection = connection;
     this.server = server;
     this.decoder = decoder;
     this.channel = channel;
@@ -91,7 +93,7 @@ final class Login implements Stage {
     deadline.cancel(false);
     Reservation memory = backend.reserve(session.database());
     channel.closeFuture().addListener(_ -> memory.close());
-    decoder.loggedIn(memory);
+    connection.loggedIn(memory);
     Conversation conversation = new Conversation(server.engine, session, replies, memory);
     channel.closeFuture().addListener(_ -> conversation.disconnected());
     replies.authenticated(server.allowCancel(channel, conversation::cancel));

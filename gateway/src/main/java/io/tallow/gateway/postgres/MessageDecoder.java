@@ -48,6 +48,11 @@ final class MessageDecoder extends ByteToMessageDecoder {
     longest = LONGEST;
   }
 
+  /** What is still to come of a long message, for which there is room already. */
+  int missingBytes() {
+    return unfinished == null ? 0 : unfinished.writableBytes();
+  }
+
   void handled(Message message) {
     if (memory != null && message.length() + Integer.BYTES > LONGEST_BEFORE_LOGIN) {
       memory.release((long) HELD_PER_BYTE * message.length());

@@ -2,6 +2,7 @@ package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
@@ -35,7 +36,7 @@ final class Portal {
   private List<ResultColumn> columns = List.of();
   private int position;
   private boolean finished;
-  private boolean cancelled;
+  private @Nullable TallowException stopped;
   private CompletableFuture<?> awaited = completedFuture(this);
 
   Portal(
@@ -51,6 +52,10 @@ final class Portal {
     this.prepared = prepared;
     this.arguments = arguments;
     this.formats = formats;
+  }
+
+  Prepared prepared() {
+    return prepared;
   }
 
   Statement statement() {
@@ -164,7 +169,13 @@ final class Portal {
     return prepared.length() + argumentBytes();
   }
 
-  long argumentBytes() {
+  /** Without its statement, which it may share. */
+  long keptBytes(String name) {
+    return KeptMemory.ofPortal(name.length() + formats.size() + argumentBytes())
+        + KeptMemory.ofColumns(columns.size());
+  }
+
+  private long argumentBytes() {
     long length = 0;
     for (Argument argument : arguments) {
       length += Long.BYTES + (argument.text() == null ? 0 : argument.text().length());
@@ -176,11 +187,25 @@ final class Portal {
     if (session != null && prepared.statement() instanceof Statement.InsertQuery) {
       // It stops between two writes, and says how far it got.
       session.cancel();
-    } else if (session != null
+    } else {
+      stop(Session.cancelled());
+    }
+  }
+
+  /** Drops a query's rows at once. The client hears the reason now, or when it asks for more. */
+  private void stop(TallowException reason) {
+    if (session != null
         && (prepared.returnsRows() || prepared.statement() instanceof Statement.CopyOut)) {
-      cancelled = true;
+      stopped = reason;
       session.cancel();
-      awaited.completeExceptionally(Session.cancelled());
+      awaited.completeExceptionally(reason);
+      close();
+    }
+  }
+
+  private void requireNotStopped() {
+    if (stopped != null) {
+      throw stopped;
     }
   }
 
@@ -202,9 +227,11 @@ final class Portal {
   }
 
   private CompletableFuture<Result> start() {
+    requireNotStopped();
     if (started == null) {
       Session own = connection.forStatement(prepared.text());
       session = own;
+      own.backend().interruption().thenAccept(this::stop);
       started =
           step(() -> starter.start(own, prepared, arguments))
               .thenApply(result -> {
@@ -233,9 +260,7 @@ final class Portal {
       long sentBefore,
       long mostRows,
       CompletableFuture<Long> done) {
-    if (cancelled) {
-      throw Session.cancelled();
-    }
+    requireNotStopped();
     Page rows = Objects.requireNonNull(page);
     int end = position + (int) Math.min(rows.size() - position, mostRows - sentBefore);
     int count = replies.dataRows(encoder, rows, position, end);
@@ -244,8 +269,8 @@ final class Portal {
     if (isExhausted() || sent == mostRows) {
       done.complete(sent);
     } else {
-      replies
-          .drained()
+      awaited = replies.drained();
+      awaited
           .thenCompose(
               _ -> position < rows.size() ? step(() -> completedFuture(this)) : turnPage(result))
           .thenRun(() -> send(result, encoder, sent, mostRows, done))
@@ -274,7 +299,8 @@ final class Portal {
   }
 
   private <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
-    if (session == null || cancelled) {
+    requireNotStopped();
+    if (session == null) {
       throw Session.cancelled();
     }
     CompletableFuture<T> copy = session.backend().step(work).copy();

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import java.security.SecureRandom;
@@ -26,6 +27,7 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
   final SqlEngine engine;
   final Doorkeeper doorkeeper;
   final boolean needsToken;
+  private final MemoryBudget buffers;
   private final @Nullable SslContext tls;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Runnable> cancellers = new HashMap<>();
@@ -33,7 +35,12 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
 
   /** With a TLS context, clients that do not use it are refused. */
   public PostgresServer(
-      SqlEngine engine, Doorkeeper doorkeeper, boolean needsToken, @Nullable SslContext tls) {
+      SqlEngine engine,
+      Doorkeeper doorkeeper,
+      boolean needsToken,
+      MemoryBudget buffers,
+      @Nullable SslContext tls) {
+    this.buffers = buffers;
     this.engine = engine;
     this.doorkeeper = doorkeeper;
     this.needsToken = needsToken;
@@ -52,9 +59,9 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
     MessageDecoder decoder = new MessageDecoder(tls);
-    channel
-        .pipeline()
-        .addLast(decoder, new Connection(channel, decoder, new Login(this, decoder, channel)));
+    var connection =
+        new Connection(channel, decoder, buffers, own -> new Login(this, own, decoder, channel));
+    channel.pipeline().addLast(connection.intake(), decoder, connection);
   }
 
   /** Returns the secret by which the action can be run, for as long as the channel is open. */

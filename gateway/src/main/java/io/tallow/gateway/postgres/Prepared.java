@@ -56,6 +56,11 @@ final class Prepared {
     return length;
   }
 
+  long keptBytes() {
+    int shown = shownColumns == null ? 0 : shownColumns.size();
+    return KeptMemory.ofStatement(length) + KeptMemory.ofColumns(shown + agreedTypes.size());
+  }
+
   boolean returnsRows() {
     return switch (statement) {
       case Query _, Statement.Explain _, Statement.Show _, SessionCommand.ShowSetting _ -> true;
@@ -91,12 +96,17 @@ final class Prepared {
     return new Argument(isArray ? declared.valueType.array() : declared.valueType, text);
   }
 
-  /** Notes what the client is about to be told, and returns the type of every parameter. */
-  List<Integer> adopt(Description description) {
+  int parameterCount(Description description) {
     int count = declaredTypes.size();
     for (int index : description.parameters().keySet()) {
       count = Math.max(count, index + 1);
     }
+    return count;
+  }
+
+  /** Notes what the client is about to be told, and returns the type of every parameter. */
+  List<Integer> adopt(Description description) {
+    int count = parameterCount(description);
     List<Integer> types = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       PgType implied = PgType.of(description.parameters().getOrDefault(i, ValueType.TEXT));

@@ -7,8 +7,10 @@ import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +69,22 @@ final class Registry {
     }
   }
 
-  long statementBytes() {
-    return statementBytes;
+  int size() {
+    return statements.size() + portals.size();
   }
 
-  long argumentBytes() {
-    return portals.values().stream().mapToLong(Portal::argumentBytes).sum();
+  /** All that it keeps. A portal keeps its statement, also once that is closed or read. */
+  long bytes() {
+    Set<Prepared> kept = new HashSet<>(statements.values());
+    long bytes = 0;
+    for (Map.Entry<String, Portal> portal : portals.entrySet()) {
+      kept.add(portal.getValue().prepared());
+      bytes += portal.getValue().keptBytes(portal.getKey());
+    }
+    for (Prepared statement : kept) {
+      bytes += statement.keptBytes();
+    }
+    return bytes;
   }
 
   Prepared statement(String name) {

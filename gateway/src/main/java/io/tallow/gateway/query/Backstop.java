@@ -201,7 +201,7 @@ final class Backstop {
     for (RunningStatement statement : running) {
       TallowException banned = bans.refusalOf(statement.origin());
       if (banned != null) {
-        statement.job().stop(banned);
+        statement.interrupt(banned);
       }
     }
   }

@@ -14,6 +14,7 @@ import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -161,6 +162,11 @@ final class ClusterBackend implements Backend {
   @Override
   public void keepCancellable() {
     statement().keepCancellable();
+  }
+
+  @Override
+  public CompletableFuture<TallowException> interruption() {
+    return statement().interruption();
   }
 
   @Override

@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param database the one that the request or the connection names, or else the token's
  */
-record Origin(Token token, @Nullable String database, String text) {
+record Origin(Principal principal, Token token, @Nullable String database, String text) {
   private static final int SHOWN_CHARACTERS = 1024;
 
   Origin(Principal principal, @Nullable String database, String text) {
     this(
+        principal,
         principal.token(),
         principal.ownDatabase() == null ? database : principal.ownDatabase(),
         text);

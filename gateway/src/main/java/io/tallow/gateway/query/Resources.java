@@ -23,7 +23,7 @@ public record Resources(
         .toList();
   }
 
-  private static Metric held(String use, MemoryBudget budget) {
+  public static Metric held(String use, MemoryBudget budget) {
     return new Metric(
         "tallow_gateway_held_bytes",
         "Memory that requests hold",

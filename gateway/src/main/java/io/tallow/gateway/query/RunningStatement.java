@@ -5,6 +5,7 @@ import io.tallow.gateway.routing.Errand;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.Done;
@@ -40,6 +41,7 @@ final class RunningStatement {
 
   private final Loop loop;
   private final Job job;
+  private final MemoryBudget memory;
   private final Origin origin;
   private final Set<String> nodes = new TreeSet<>();
   private Latencies.Kind kind = Latencies.Kind.QUERY;
@@ -50,10 +52,13 @@ final class RunningStatement {
   private final Executor turns;
   private final Executor workers;
   private final AtomicLong keptBytes = new AtomicLong();
+  private final IdleResults idleResults;
+  private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
   private long heldBytes;
   private long limitNanos;
   private long workedNanos;
   private long stepStart;
+  private long stepEnd;
   private Deadline patience;
 
   /** It is set while a step runs. */
@@ -70,6 +75,9 @@ final class RunningStatement {
     this.workers = resources.workers().of(job);
     this.limitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
     this.stepStart = loop.nanoTime();
+    this.stepEnd = stepStart;
+    this.idleResults = shared.statements.idleResults();
+    this.memory = resources.queries();
     this.patience = Deadline.after(loop, Router.PATIENCE);
   }
 
@@ -123,6 +131,21 @@ final class RunningStatement {
     return timer != null;
   }
 
+  /** How long it has waited for its client. */
+  long idleNanosAt(long now) {
+    return isWorking() ? 0 : now - stepEnd;
+  }
+
+  /** Stops it, also between two steps, when only its client's connection can free its rows. */
+  void interrupt(TallowException reason) {
+    job.stop(reason);
+    loop.execute(() -> interruption.complete(reason));
+  }
+
+  CompletableFuture<TallowException> interruption() {
+    return interruption;
+  }
+
   /** Whether it has done all that was asked of it, without an error. */
   boolean hasSucceeded() {
     return !failed && !isWorking();
@@ -142,6 +165,7 @@ final class RunningStatement {
     var returned = new AtomicBoolean();
     resume(begun)
         .thenCompose(_ -> {
+          origin.principal().requireValid();
           hold(0);
           return work.get();
         })
@@ -149,7 +173,9 @@ final class RunningStatement {
           stopTimer();
           admission.end();
           failed |= failure != null;
-          workedNanos += loop.nanoTime() - stepStart;
+          stepEnd = loop.nanoTime();
+          workedNanos += stepEnd - stepStart;
+          idleResults.watch(memory);
           // In a turn of its own, so that what the client does next is not charged to this one.
           Runnable answer = () -> turns.execute(() -> complete(done, value, failure));
           if (returned.get()) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Session;
 import io.tallow.wire.Done;
 import io.tallow.wire.GatewayRequest;
@@ -40,6 +41,7 @@ public final class Statements {
   private final OtherGateways others;
   private final Backstop backstop;
   private final Map<Long, RunningStatement> running = new LinkedHashMap<>();
+  private final IdleResults idleResults;
   private final long firstId;
   private long count;
 
@@ -52,7 +54,25 @@ public final class Statements {
     this.others = new OtherGateways(router, name);
     this.backstop = new Backstop(router, this::refuseEverywhere);
     this.firstId = (100_000 + Math.floorMod(self.bootId(), 900_000)) * IDS_PER_GATEWAY;
+    this.idleResults = new IdleResults(router.loop(), running.values());
     router.serveGateways(this::answer);
+    router.mirror().onChange(this::stopThoseOfDroppedTokens);
+  }
+
+  private void stopThoseOfDroppedTokens() {
+    for (RunningStatement statement : List.copyOf(running.values())) {
+      try {
+        statement.origin().principal().requireValid();
+      } catch (TallowException dropped) {
+        if (statement.isCancellable()) {
+          statement.interrupt(dropped);
+        }
+      }
+    }
+  }
+
+  IdleResults idleResults() {
+    return idleResults;
   }
 
   public Metric refusals() {
@@ -164,7 +184,7 @@ public final class Statements {
         || (request.tokenId() != null && request.tokenId() != statement.origin().token().id())) {
       return new Cancelled(false);
     }
-    statement.job().stop(Session.cancelled());
+    statement.interrupt(Session.cancelled());
     return new Cancelled(true);
   }
 

@@ -30,8 +30,7 @@ public record VisibleReports(Router router, Principal principal) {
   }
 
   public CompletableFuture<List<Reports.Region>> regions() {
-    return router
-        .ask(new AdminRequest.ListRegions(principal.ownDatabase()), Router.PATIENCE)
+    return list(new AdminRequest.ListRegions(principal.ownDatabase()))
         .thenApply(all -> all.regions().stream().filter(r -> sees(r.database())).toList());
   }
 
@@ -45,12 +44,13 @@ public record VisibleReports(Router router, Principal principal) {
 
   public CompletableFuture<Reports.Procedures> procedures(
       int finishedLimit, @Nullable String matching, long after) {
-    return router
-        .ask(
-            new AdminRequest.ListProcedures(
-                principal.ownDatabase(), finishedLimit, matching, after),
-            Router.PATIENCE)
+    return list(new AdminRequest.ListProcedures(
+            principal.ownDatabase(), finishedLimit, matching, after))
         .thenApply(this::visible);
+  }
+
+  private <R> CompletableFuture<R> list(AdminRequest<R> request) {
+    return router.askForListing(principal.tenant(null), request);
   }
 
   private Reports.Procedures visible(Reports.Procedures all) {
@@ -74,8 +74,7 @@ public record VisibleReports(Router router, Principal principal) {
   }
 
   CompletableFuture<List<Reports.DroppedTable>> droppedTables() {
-    return router
-        .ask(new AdminRequest.ListDroppedTables(principal.ownDatabase()), Router.PATIENCE)
+    return list(new AdminRequest.ListDroppedTables(principal.ownDatabase()))
         .thenApply(all ->
             all.tables().stream()
                 .filter(table -> principal.may(table.database(), Access.READ))

@@ -53,6 +53,8 @@ public final class Door {
 
   private static final double LEAST_BULK = 0.25;
 
+  private static final int ADMIN_PLACES = 32;
+
   /** Bulk work gives way once this share of the last few dozen live requests was late. */
   private static final double TOLERATED_LATE_SHARE = 0.2;
 
@@ -62,6 +64,7 @@ public final class Door {
   private final Lane live;
   private final Lane backlogs;
   private final Lane wideQueries;
+  private final Lane admin;
   private final Quickest quickestWrite = new Quickest();
   private final Quickest quickestQuery = new Quickest();
   private double lateShare;
@@ -75,6 +78,7 @@ public final class Door {
     live = new Lane("live", LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
     backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    admin = new Lane("admin", LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
     strainedUntil = loop.nanoTime();
     lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
   }
@@ -90,8 +94,13 @@ public final class Door {
     return lane.admit(job, kind);
   }
 
+  /** The same for a listing or an operation. Its lane never narrows, so operators can still act. */
+  public CompletableFuture<Pass> admitAdmin(Job job) {
+    return admin.admit(job, Kind.QUERY);
+  }
+
   public List<Metric> metrics() {
-    return Stream.of(live, backlogs, wideQueries).flatMap(Lane::metrics).toList();
+    return Stream.of(live, backlogs, wideQueries, admin).flatMap(Lane::metrics).toList();
   }
 
   private void noteLateLive() {

@@ -21,6 +21,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.node.WitnessedClock;
@@ -46,6 +47,9 @@ public final class Router {
   /** Work is not begun with less of its patience left, since it might be done in vain. */
   static final Duration TIME_TO_FINISH = Duration.ofSeconds(1);
 
+  /** One tenant gets half. */
+  private static final int LISTINGS_AT_ONCE = 8;
+
   private static final String STILL_CHANGING =
       "the schema change has not finished yet: system.procedures shows what it waits for, unless no"
           + " coordinator can be reached";
@@ -57,6 +61,7 @@ public final class Router {
   private final CatalogMirror mirror;
 
   private final Links links;
+  private final Window listings;
   private final Presence presence;
   private final Fitness fitness;
   private final WitnessedClock clock;
@@ -70,6 +75,7 @@ public final class Router {
     coordinator = new CoordinatorClient(loop, network, coordinators);
     mirror = new CatalogMirror(loop, coordinator);
     links = new Links(mirror, network, new Credit(loop), new OwnerClocks());
+    listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     clock = new WitnessedClock(loop);
     fitness = new Fitness(loop, network, self, mirror);
 
@@ -218,6 +224,20 @@ public final class Router {
 
   public <R> CompletableFuture<R> ask(CoordinatorRequest<R> request, Duration limit) {
     return coordinator.call(request, limit);
+  }
+
+  /**
+   * Asks for a listing that may be long. The leader and this gateway each hold it whole, so only a
+   * few are under way at once, whether or not their clients still wait.
+   */
+  public <R> CompletableFuture<R> askForListing(String tenant, CoordinatorRequest<R> request) {
+    Deadline deadline = Deadline.after(loop, PATIENCE);
+    return listings.run(
+        Job.unmetered(loop, tenant),
+        Window.Kind.QUERY,
+        1,
+        Door.LONGEST_WAIT,
+        () -> ask(request, deadline.remaining()));
   }
 
   private <R> CompletableFuture<Optional<List<R>>> read(

@@ -72,6 +72,11 @@ public final class Principal {
     return name;
   }
 
+  /** Throws UNAUTHENTICATED once the token or its database has been dropped. */
+  public void requireValid() {
+    ownDatabase();
+  }
+
   /** Whose share of the gateway a request uses. A tenant cannot pose as another. */
   public String tenant(@Nullable String namedDatabase) {
     String own = ownDatabase();

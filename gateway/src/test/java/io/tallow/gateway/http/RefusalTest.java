@@ -9,11 +9,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.query.Resources;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.fair.SharedLoop;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
@@ -28,11 +31,16 @@ class RefusalTest {
       new EmbeddedChannel(
           new HttpServer(
               loop,
-              new SharedLoop(loop),
+              new Resources(
+                  new Door(loop, 1),
+                  new SharedLoop(loop),
+                  new SharedWorkers(loop, 1),
+                  bodies,
+                  bodies),
+              bodies,
               endpoints,
               new BrowserGuard(false),
               new Authenticator(new CatalogMirror(loop, null), null),
-              bodies,
               null));
 
   @Test

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.pgcatalog.PgType;
@@ -27,6 +28,8 @@ class PostgresServerTest {
   private static final byte[] LOGIN = join(STARTUP, message('p', "secret"));
 
   private final EmptyCluster cluster = new EmptyCluster();
+  private final MemoryBudget buffers =
+      new MemoryBudget("buffers", 64 << 20, ErrorCode.LIMIT_EXCEEDED);
   private final PostgresServer server =
       new PostgresServer(
           new SqlEngine(SqlLimits.DEFAULT),
@@ -36,6 +39,7 @@ class PostgresServerTest {
                   : CompletableFuture.failedFuture(
                       new TallowException(ErrorCode.UNAUTHENTICATED, "bad token")),
           true,
+          buffers,
           null);
   private EmbeddedChannel channel = new EmbeddedChannel(server);
   private String lastError = "";
@@ -58,6 +62,23 @@ class PostgresServerTest {
     exchange(LOGIN);
     assertThat(exchange(new byte[] {'Q', 0x7f, 0, 0, 0})).isEqualTo("E08P01");
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void messagesBehindUnreadRepliesAreChargedAndLaterAnswered() {
+    exchange(LOGIN);
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    byte[] query = message('Q', "SELECT '" + "x".repeat(8000) + "'");
+    int sent = 0;
+    for (; channel.config().isAutoRead(); sent++) {
+      channel.writeInbound(Unpooled.wrappedBuffer(query));
+    }
+    assertThat(buffers.held()).isGreaterThan(sent * 8000L - (64 << 10)).isPositive();
+
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+
+    assertThat(exchange().split(" ")).filteredOn("D"::equals).hasSize(sent);
+    assertThat(buffers.held()).isZero();
   }
 
   @Test

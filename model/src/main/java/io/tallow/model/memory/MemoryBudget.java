@@ -173,6 +173,10 @@ public final class MemoryBudget {
       this.tenant = tenant;
     }
 
+    public String tenant() {
+      return tenant;
+    }
+
     /** Takes more, or throws: OVERLOADED if others hold it, and the budget's code if none could. */
     public void charge(long bytes) {
       synchronized (MemoryBudget.this) {

@@ -5,6 +5,7 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
@@ -114,6 +115,14 @@ public interface Backend {
 
   /** Lets {@link #cancel} stop the statement even after it has begun to write. */
   default void keepCancellable() {}
+
+  /**
+   * Gives the reason if the statement is stopped from outside, as by a cancel or the end of its
+   * token. Whoever keeps its rows must then drop them and {@link #close}.
+   */
+  default CompletableFuture<TallowException> interruption() {
+    return new CompletableFuture<>();
+  }
 
   /** Runs the work for one page of a result, in the statement's turns, memory and time. */
   default <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {

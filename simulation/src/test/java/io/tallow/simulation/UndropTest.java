@@ -260,6 +260,36 @@ final class UndropTest {
   }
 
   @Test
+  void aTtlThatTheEmptiedTableHadMeanwhileHidesNothing() {
+    Scene scene = new Scene(7);
+    for (String statement :
+        List.of(
+            "TRUNCATE t",
+            "ALTER TABLE t SET (ttl = '1 hour')",
+            "ALTER TABLE t SET (ttl = 'none')",
+            "UNDROP TABLE t")) {
+      scene.run(statement);
+    }
+    scene.expect("t", 0, 200);
+  }
+
+  @Test
+  void aLeaderThatIsBehindDoesNotShortenTheWindow() {
+    for (String statement : List.of("DROP TABLE t", "TRUNCATE t")) {
+      Scene scene = new Scene(5);
+      Stage stage = scene.stage;
+      stage.leader().shiftWallClock(Duration.ofHours(-2));
+      stage.world.runFor(DOWN_TIME);
+      scene.run(statement);
+      stage.leader().shiftWallClock(Duration.ZERO);
+      stage.world.runFor(DOWN_TIME);
+
+      scene.run("UNDROP TABLE t");
+      scene.expect("t", 0, 200);
+    }
+  }
+
+  @Test
   void mistakesAreUndoneLatestFirstAcrossRenamesAndAlters() {
     Scene scene = new Scene(3);
     for (String statement :

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Rows expire only once the clocks of two hosts say so. */
+/** Rows expire only once the clocks of most hosts say so. */
 final class WrongClockTest {
   private static final Duration TTL = Duration.ofDays(30);
   private static final Duration YEAR = Duration.ofDays(365);
@@ -66,6 +66,20 @@ final class WrongClockTest {
         () -> stage.isAt("alter_table", "commit"),
         () -> stage.killForAWhile(leader, Duration.ofSeconds(5)));
     setTtl(YEAR.multipliedBy(2));
+
+    assertThat(cells()).isEmpty();
+  }
+
+  @Test
+  void expiredRowsStayGoneUnderALeaderThatIsBehind() {
+    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(YEAR));
+    stage.leader().shiftWallClock(Duration.ZERO);
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(cells()).isEmpty();
+
+    setTtl(YEAR.multipliedBy(2));
+    stage.leader().shiftWallClock(YEAR);
+    stage.world.runFor(Duration.ofSeconds(1));
 
     assertThat(cells()).isEmpty();
   }

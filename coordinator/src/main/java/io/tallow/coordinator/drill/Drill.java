@@ -3,6 +3,7 @@ package io.tallow.coordinator.drill;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.model.AlterAction;
@@ -57,6 +58,7 @@ public final class Drill {
             1,
             committed,
             new Committed(committed.snapshot()),
+            new HostClocks(loop),
             () -> {});
   }
 

@@ -9,7 +9,6 @@ import io.tallow.disk.client.LogSealer;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
-import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +37,7 @@ public final class Liveness {
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
   final Health health;
-  final WitnessedClock wallClock;
+  final HostClocks clocks;
   private final Loop loop;
   private final ClusterState state;
   private final CoordinatorConfig config;
@@ -58,10 +57,10 @@ public final class Liveness {
   /** An answer from a lease below this shows that there was no blackout. */
   private long survivorsBelow;
 
-  public Liveness(Term term, ClusterState state, CoordinatorConfig config) {
+  public Liveness(Term term, ClusterState state, CoordinatorConfig config, HostClocks clocks) {
     health = new Health(config.silence());
     loop = term.environment().loop();
-    wallClock = new WitnessedClock(loop);
+    this.clocks = clocks;
     this.state = state;
     this.config = config;
     reviewedAt = loop.nanoTime();
@@ -227,16 +226,12 @@ public final class Liveness {
     return returned != null;
   }
 
-  /**
-   * The time by which rows may expire: the leader's, as far as another host has reached it too. It
-   * is unknown until one has answered, unless the leader's host is the only one.
-   */
-  public long expiryTime(String ownHost) {
-    long witnessed = wallClock.wallNanos();
-    return witnessed == Probe.UNKNOWN_TIME
-            && state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost))
-        ? loop.wallNanos()
-        : witnessed;
+  /** The time, by the hosts' clocks. Only a cluster on one host knows it without a second. */
+  public HostClocks.Range time() {
+    String ownHost = config.self().host();
+    return state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost))
+        ? clocks.alone()
+        : clocks.amongHosts();
   }
 
   public void leaseLost(String node, String reason) {

@@ -157,7 +157,7 @@ public final class Prober {
             holdMillis,
             lease,
             committed.index(),
-            liveness.expiryTime(config.self().host()),
+            liveness.time().earliest(),
             advisor.adviceFor(node.identity()),
             committed.version());
     term.call(
@@ -230,7 +230,7 @@ public final class Prober {
     health.answered(line.node, reply, TimeUnit.MILLISECONDS.toNanos(hold));
     line.failuresInARow = 0;
     if (!node.identity().host().equals(config.self().host())) {
-      liveness.wallClock.witness(reply.wallNanos());
+      liveness.clocks.heard(node.identity().host(), reply.wallNanos());
     }
     if (probe.lease() != 0) {
       liveness.leaseAnswered(probe.lease());

@@ -8,6 +8,7 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.SegmentDisks;
+import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
 import io.tallow.coordinator.replica.Committed;
@@ -54,9 +55,10 @@ public final class Leader {
       long termNumber,
       Committed committed,
       Committed copy,
+      HostClocks clocks,
       Runnable restart) {
     term = new Term(environment, restart);
-    workspace = new Workspace(term, config, consensus, termNumber, committed, copy);
+    workspace = new Workspace(term, config, consensus, termNumber, committed, copy, clocks);
     failovers = new FailoverHistory(workspace);
     membership = new Membership(workspace, failovers);
     succession =

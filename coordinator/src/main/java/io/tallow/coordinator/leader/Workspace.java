@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.Task;
@@ -58,12 +59,13 @@ public final class Workspace implements Host<Task, Change> {
       Consensus consensus,
       long termNumber,
       Committed committed,
-      Committed copy) {
+      Committed copy,
+      HostClocks clocks) {
     this.term = term;
     this.committed = committed;
     state = copy.cluster();
     ledger = copy.ledger();
-    liveness = new Liveness(term, state, config);
+    liveness = new Liveness(term, state, config, clocks);
     context = new Context(state, liveness, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =

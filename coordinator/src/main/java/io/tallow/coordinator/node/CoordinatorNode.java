@@ -3,6 +3,7 @@ package io.tallow.coordinator.node;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
+import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.Vigil;
 import io.tallow.coordinator.leader.Leader;
@@ -45,6 +46,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Presence presence;
   private final SyncTimer syncTimer;
   private final Vigil vigil;
+  private final HostClocks clocks;
   private Committed committed = new Committed();
   private CatalogPages pages;
 
@@ -60,6 +62,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     this.config = config;
     this.consensus = consensus;
     Loop loop = environment.loop();
+    clocks = new HostClocks(loop);
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     vigil = new Vigil(environment, config, () -> committed.cluster());
@@ -143,7 +146,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Committed copy = spare == null ? new Committed(committed.snapshot()) : spare;
     spare = null;
     Leader elected =
-        new Leader(environment, config, consensus, term, committed, copy, this::restart);
+        new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);
     leader = elected;
     elected.start(vigil.handOver());
   }

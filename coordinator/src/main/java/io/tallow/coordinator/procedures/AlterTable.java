@@ -71,7 +71,7 @@ sealed interface AlterTable extends Task {
       long now = context.expiryTime();
       TableSchema altered = successor(context, old, actions, now);
       if (now == Probe.UNKNOWN_TIME && altered.ttlNanos() != old.ttlNanos()) {
-        return context.waitForNodes("the clock of a second host");
+        return context.waitForTime();
       }
       List<Change> changes = new ArrayList<>(List.of(new Change.TableAltered(altered)));
       changes.addAll(new Views(context.catalog(), old.databaseId()).follow(old, altered));

@@ -85,8 +85,9 @@ public final class Context {
     return environment.loop().wallNanos();
   }
 
+  /** The time by which rows may expire, or {@code Probe.UNKNOWN_TIME}. */
   public long expiryTime() {
-    return liveness.expiryTime(config.self().host());
+    return liveness.time().earliest();
   }
 
   /** Prepares to place regions on any storage nodes, or returns null if none is usable. */
@@ -163,6 +164,10 @@ public final class Context {
   /** Runs the step again when a node becomes usable, and on a timer. */
   public Outcome<Task, Change> waitForNodes(String reason) {
     return new Outcome.Wait<>(Liveness.CAPACITY, reason);
+  }
+
+  public Outcome<Task, Change> waitForTime() {
+    return waitForNodes("the clock of a second host");
   }
 
   /**

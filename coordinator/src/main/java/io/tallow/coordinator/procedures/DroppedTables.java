@@ -9,6 +9,7 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Probe;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -52,6 +53,11 @@ record DroppedTables(Context context, long databaseId) {
     }
   }
 
+  /** Whether a table that is to be kept cannot be dated yet. */
+  boolean lacksTime(boolean purge) {
+    return keeps(purge) && context.expiryTime() == Probe.UNKNOWN_TIME;
+  }
+
   /**
    * Takes a table's visible regions from it, to be kept or removed. They must be marked (S6). A
    * purge also frees what its truncations left, but spares an earlier table of its name.
@@ -60,8 +66,8 @@ record DroppedTables(Context context, long databaseId) {
     List<Change> changes = new ArrayList<>();
     long keptId = context.state().nextId();
     if (keeps(purge)) {
-      // A leader whose clock is behind must not shorten the window.
-      long now = Math.max(context.wallNanos(), context.expiryTime());
+      // A clock that is behind must not shorten the window.
+      long now = context.liveness().time().latest();
       changes.add(
           new Change.TableKept(
               SchemaEditor.heirOf(table, keptId, table.name()),

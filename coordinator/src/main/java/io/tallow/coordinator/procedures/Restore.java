@@ -253,7 +253,7 @@ public sealed interface Restore extends Task {
     private Outcome<Task, Change> judge(Context context, TableSchema table, long oldestStored) {
       long now = context.expiryTime();
       if (now == Probe.UNKNOWN_TIME) {
-        return context.waitForNodes("the clock of a second host");
+        return context.waitForTime();
       }
       long oldestLive = table.oldestLiveTime(now);
       if (Math.max(oldestStored, table.expiredBefore()) < oldestLive) {

@@ -111,10 +111,10 @@ sealed interface UndropTable extends Task {
       // What had expired by the truncation stays gone, though the TTL may have been lifted since.
       long now = context.expiryTime();
       if (now == Probe.UNKNOWN_TIME && kept.schema().ttlNanos() != 0) {
-        return context.waitForNodes("the clock of a second host");
+        return context.waitForTime();
       }
       long truncatedAt = Math.min(requireNonNull(kept.dropped()).atNanos(), now);
-      long expiredBefore = Math.max(old.expiredBefore(), kept.schema().oldestLiveTime(truncatedAt));
+      long expiredBefore = kept.schema().oldestLiveTime(truncatedAt);
       List<Change> changes = new ArrayList<>();
       context
           .regions()

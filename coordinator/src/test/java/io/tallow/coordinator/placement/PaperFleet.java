@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.drill.InstantLog;
+import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
@@ -98,6 +99,7 @@ final class PaperFleet implements Network {
             1,
             committed,
             new Committed(committed.snapshot()),
+            new HostClocks(loop),
             () -> {});
     leader.start(null);
     await(new CoordinatorRequest.Register(self));

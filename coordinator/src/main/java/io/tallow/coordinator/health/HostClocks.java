@@ -1,0 +1,96 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.wire.Probe;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What time it is, by the middle of the hosts' wall clocks. Each clock is kept as its offset from
+ * this process's monotonic time. A lone host has only its own past to compare with.
+ */
+public final class HostClocks {
+  /** One wrong clock puts neither end on the wrong side of the true time. */
+  public record Range(long earliest, long latest) {
+    static final Range UNKNOWN = new Range(Probe.UNKNOWN_TIME, Probe.UNKNOWN_TIME);
+  }
+
+  /** A host no longer counts once others have answered for this long without it. */
+  private static final Duration FRESHNESS = Duration.ofSeconds(5);
+
+  private static final Duration SORTING_PERIOD = Duration.ofMillis(100);
+
+  /** A lone host's clock is followed at once if it moves by less. */
+  private static final Duration LEAST_JUMP = Duration.ofSeconds(1);
+
+  /** A jump that lasts was a correction, and ignoring it for good would stop all expiry. */
+  private static final Duration UNTIL_A_JUMP_COUNTS = Duration.ofDays(1);
+
+  private record Reading(long offset, long at) {}
+
+  private final Loop loop;
+  private final Map<String, Reading> others = new HashMap<>();
+  private long heardAt;
+  private long[] sorted = {};
+  private long sortedAt;
+  private Reading steady;
+  private boolean jumped;
+
+  public HostClocks(Loop loop) {
+    this.loop = loop;
+    steady = read(loop.wallNanos());
+  }
+
+  void heard(String otherHost, long wallNanos) {
+    if (wallNanos != Probe.UNKNOWN_TIME) {
+      heardAt = loop.nanoTime();
+      if (others.put(otherHost, read(wallNanos)) == null) {
+        sorted = new long[0];
+      }
+    }
+  }
+
+  /** It is unknown until another host has answered. */
+  Range amongHosts() {
+    if (others.isEmpty()) {
+      return Range.UNKNOWN;
+    }
+    Reading own = read(loop.wallNanos());
+    if (sorted.length == 0 || own.at() - sortedAt > SORTING_PERIOD.toNanos()) {
+      others.values().removeIf(reading -> heardAt - reading.at() > FRESHNESS.toNanos());
+      LongStream offsets = others.values().stream().mapToLong(Reading::offset);
+      sorted = LongStream.concat(offsets, LongStream.of(own.offset())).sorted().toArray();
+      sortedAt = own.at();
+    }
+    return new Range(
+        own.at() + sorted[(sorted.length - 1) / 2], own.at() + sorted[sorted.length / 2]);
+  }
+
+  /** Spans this host's clock, and what that would say had it not jumped. */
+  Range alone() {
+    Reading own = read(loop.wallNanos());
+    Duration jump = Duration.ofNanos(own.offset() - steady.offset());
+    if (jump.abs().compareTo(LEAST_JUMP) < 0
+        || own.at() - steady.at() > UNTIL_A_JUMP_COUNTS.toNanos()) {
+      steady = own;
+      jumped = false;
+    } else if (!jumped) {
+      jumped = true;
+      LoggerFactory.getLogger(HostClocks.class)
+          .warn(
+              "The clock has jumped by {} s. For a day, or until a restart, rows expire by the earlier time",
+              jump.toSeconds());
+    }
+    return new Range(
+        own.at() + Math.min(own.offset(), steady.offset()),
+        own.at() + Math.max(own.offset(), steady.offset()));
+  }
+
+  private Reading read(long wallNanos) {
+    long now = loop.nanoTime();
+    return new Reading(wallNanos - now, now);
+  }
+}

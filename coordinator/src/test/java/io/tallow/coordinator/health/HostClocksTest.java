@@ -1,0 +1,75 @@
+package io.tallow.coordinator.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.health.HostClocks.Range;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class HostClocksTest {
+  private static final Duration YEAR = Duration.ofDays(365);
+
+  private final World world = new World(1);
+  private final Machine machine = world.machine("leader");
+  private final Loop loop = machine.boot().loop();
+  private final HostClocks clocks = new HostClocks(loop);
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "2, -1", "3, 1", "3, -1", "4, 1", "4, -1"})
+  void oneWrongClockLeavesTheTrueTimeInRange(int hosts, int years) {
+    long now = world.wallNanos();
+    machine.shiftWallClock(YEAR.multipliedBy(years));
+    for (int host = 2; host <= hosts; host++) {
+      clocks.heard("host-" + host, now);
+    }
+
+    Range range = clocks.amongHosts();
+
+    assertThat(now).isBetween(range.earliest(), range.latest());
+    assertThat(range.equals(new Range(now, now))).isEqualTo(hosts > 2);
+  }
+
+  @Test
+  void hostsThatHaveLeftDoNotOutvoteTheRest() {
+    clocks.heard("gone-1", world.wallNanos() + YEAR.toNanos());
+    clocks.heard("gone-2", world.wallNanos() + YEAR.toNanos());
+    clocks.heard("gone-3", world.wallNanos() + YEAR.toNanos());
+    world.runFor(Duration.ofSeconds(6));
+    clocks.heard("host-2", world.wallNanos());
+
+    assertThat(clocks.amongHosts().latest()).isEqualTo(world.wallNanos());
+  }
+
+  @Test
+  void aLoneHostBelievesAJumpOnlyAfterADay() {
+    machine.shiftWallClock(YEAR);
+    world.runFor(Duration.ofHours(23));
+    assertThat(clocks.alone()).isEqualTo(new Range(world.wallNanos(), loop.wallNanos()));
+
+    world.runFor(Duration.ofHours(2));
+    assertThat(clocks.alone().earliest()).isEqualTo(loop.wallNanos());
+  }
+
+  @Test
+  void aLoneHostThatFallsBehindStillKnowsHowLateItMayBe() {
+    machine.shiftWallClock(YEAR.negated());
+
+    assertThat(clocks.alone()).isEqualTo(new Range(loop.wallNanos(), world.wallNanos()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a long time switched off",
+      withExceptions = AssertionError.class)
+  void aLoneHostThatStartsWithItsClockAheadExpiresNothingEarly() {
+    machine.shiftWallClock(YEAR);
+
+    assertThat(new HostClocks(loop).alone().earliest()).isEqualTo(world.wallNanos());
+  }
+}

@@ -1,0 +1,12 @@
+# A leader whose clock is behind ended the undrop window
+
+**Found by** a model-run outside test of the core.
+
+**How it showed.** The leader's clock was two hours behind at a `DROP TABLE`, and was then set right. The table was purged at once, and `UNDROP` failed.
+
+**Cause.** The drop was dated by the later of the leader's clock and the time of expiry. But that was the earlier of the leader's clock and a witness's, so it could never be later.
+
+**Fix.** The leader keeps every host's clock (`HostClocks`). Things expire by the lower median, and a drop is dated by the upper one, so one wrong clock makes neither early.
+A drop that keeps its table waits until a second host has answered. The second latest clock was weighed and rejected: among 1,000 hosts, two that are ahead are likely.
+
+**Tests.** `UndropTest.aLeaderThatIsBehindDoesNotShortenTheWindow` failed before the fix. `HostClocksTest` covers two to four hosts.

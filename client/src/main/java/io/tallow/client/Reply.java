@@ -61,7 +61,12 @@ public final class Reply {
     return this;
   }
 
-  /** The result of a statement. */
+  /** The result of a statement, to be shown or saved: no numeric is rounded. */
+  public Rows exactRows() throws RefusedException {
+    return ExactRows.read(orThrow().body);
+  }
+
+  /** The result of a statement, with fractions as doubles. */
   public Rows rows() throws RefusedException {
     return Json.MAPPER.readValue(orThrow().body, Rows.class);
   }

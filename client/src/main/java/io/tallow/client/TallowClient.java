@@ -17,7 +17,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +38,10 @@ public final class TallowClient {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
+
+  /** A gateway has a minute to produce each page of a result. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(75);
+
   private static final HttpClient SHARED = newHttpClient().build();
 
   private final HttpClient http;
@@ -137,11 +143,16 @@ public final class TallowClient {
    * that this is safe, and goes without a key, so that it needs no coordinator.
    */
   public Rows execute(@Nullable String database, String statement) throws IOException {
+    return replyTo(database, statement).rows();
+  }
+
+  /** As {@link #execute}, but returns the last reply, of any status. */
+  public Reply replyTo(@Nullable String database, String statement) throws IOException {
     if (!Sql.readsOrDefines(statement)) {
-      return retrying(() -> sql(database, statement), false).rows();
+      return retrying(() -> sql(database, statement), false);
     }
     TallowClient keyed = withHeader("Idempotency-Key", UUID.randomUUID().toString());
-    return retrying(() -> keyed.sql(database, statement)).rows();
+    return retrying(() -> keyed.sql(database, statement));
   }
 
   /** Writes line protocol with times in nanoseconds, and returns once all of it is durable. */
@@ -209,7 +220,8 @@ public final class TallowClient {
 
   private Reply send(HttpRequest.Builder request) throws IOException {
     try {
-      HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
+      Duration silence = Collections.min(List.of(timeout, LONGEST_SILENCE));
+      HttpResponse<byte[]> response = http.send(request.build(), _ -> new WatchedBody(silence));
       hasAnswered.set(true);
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (ConnectException refused) {

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,6 +62,32 @@ class RetryTest {
       } else {
         assertThat(failure).hasMessageContaining("may have taken effect");
       }
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  @Timeout(90)
+  void aReplyThatFallsSilentIsAskedForAgain() throws IOException {
+    var requests = new AtomicInteger();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/sql",
+        exchange -> {
+          answer(exchange, 200, "{\"columns\": [], ");
+          exchange.getResponseBody().flush();
+          if (requests.incrementAndGet() > 1) {
+            exchange.getResponseBody().write("\"rows\": [[]]}".getBytes(UTF_8));
+            exchange.close();
+          }
+        });
+    server.start();
+    try {
+      var client =
+          new TallowClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+              .withTimeout(Duration.ofSeconds(1));
+      assertThat(client.execute("d", "SELECT 1").size()).isOne();
     } finally {
       server.stop(0);
     }

@@ -52,6 +52,19 @@ class SqlCommandTest {
     assertThat(client.execute("d", "SELECT * FROM farms").size()).isZero();
   }
 
+  @Test
+  void numericsKeepEveryDigit() throws IOException {
+    String digits = "1." + "3".repeat(1500);
+    byte[] query =
+        "SELECT 1767607200123456790.50, ARRAY[0.0000000001], '-0'::float8, '%s'::numeric"
+            .formatted(digits)
+            .getBytes(UTF_8);
+    for (String words : List.of("< \"$0\"", "--json < \"$0\"")) {
+      assertThat(sql(words, query))
+          .contains("1767607200123456790.50", "[0.0000000001]", "-0.0", digits);
+    }
+  }
+
   /** Runs the command with some words of a shell, in which $0 is a file of these bytes. */
   private static String sql(String words, byte[] content) throws IOException {
     Path file = Files.write(folder.resolve("script.sql"), content);

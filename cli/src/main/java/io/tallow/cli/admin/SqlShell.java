@@ -92,7 +92,7 @@ final class SqlShell {
     try {
       TypedText.requireDecoded(statement);
       long start = System.nanoTime();
-      Rows rows = client.execute(database, statement);
+      Rows rows = client.replyTo(database, statement).exactRows();
       long millis = (System.nanoTime() - start) / 1_000_000;
       show(rows, output);
       output.remark("(%d rows, %d ms)".formatted(rows.size(), millis));

@@ -6,21 +6,16 @@ import io.tallow.cli.transfer.CsvFile.Line;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Keeps UTC from being assumed for a file that names another zone. */
 final class StatedZone {
-  private static final Pattern NOT_UTC =
-      Pattern.compile(
-          "(?:UTC|GMT)\\h?[-+]\\h?0?[1-9][\\d:]*"
-              + "|(?<!\\p{Alnum})(?:[CE]ES?T|MES?Z|[ECMP][SD]T|[BIJ]ST|AE[SD]T)(?!\\p{Alnum})"
-              + "|(?:Africa|America|Asia|Australia|Europe|Pacific)/\\w+"
-              + "|(?i:local[ _]?time|time[ _(\\[]*local|ortszeit)");
-
+  private static final Pattern SPEAKS_OF_ZONE = Pattern.compile("(?i)zone|offset|\\btz\\b");
   private static final Pattern ZONE_COLUMN =
-      Pattern.compile("(?i)time.?zone|tz|(?:utc|gmt|tz).?offset");
+      Pattern.compile(
+          "(?i)(?:(?:time|zeit).?zone|tz)(?:.?(?:id|name|offset))?|(?:utc|gmt).?offset");
   private static final Pattern UTC = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
 
   private StatedZone() {}
@@ -30,20 +25,27 @@ final class StatedZone {
       return;
     }
     checkColumns(header);
-    Stream<String> titles =
+    Stream<String> inCaptions =
+        Stream.concat(Stream.of(header.line()), header.units().stream())
+            .map(header.time()::text)
+            .flatMap(text -> ZoneNames.inCaption(text).stream());
+    Stream<String> inTitles =
         header.top().lines().stream()
             .filter(line -> line.number() < header.line().number())
-            .flatMap(line -> line.cells().stream());
-    Stream<String> captions =
-        Stream.concat(Stream.of(header.line()), header.units().stream()).map(header.time()::text);
-    for (String text : Stream.concat(captions, titles).toList()) {
-      Matcher zone = NOT_UTC.matcher(text);
-      if (zone.find()) {
-        throw new TransferException(
-            ("the file's heading says %s, and its times have no offset; give their zone with"
-                    + " --zone, such as Europe/Berlin, +01:00 or UTC")
-                .formatted(quote(zone.group())));
-      }
+            .map(line -> String.join(" ", line.cells()))
+            .flatMap(text ->
+                ZoneNames.inProse(text)
+                    .or(() ->
+                        SPEAKS_OF_ZONE.matcher(text).find()
+                            ? ZoneNames.inCaption(text)
+                            : Optional.empty())
+                    .stream());
+    Optional<String> zone = Stream.concat(inCaptions, inTitles).findFirst();
+    if (zone.isPresent()) {
+      throw new TransferException(
+          ("the file's heading says %s, and its times have no offset; give their zone with"
+                  + " --zone, such as Europe/Berlin, +01:00 or UTC")
+              .formatted(quote(zone.get())));
     }
   }
 

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One way to read times. A file's is the one that fits all of its rows. */
 record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
+  static final String UNIX_TIME = "Unix time";
+
   private static final String PART = "(\\d{1,4}|\\p{Alpha}{3,9})(?:st|nd|rd|th)?";
   private static final String ZONE =
       "(Z|(?:UTC|GMT)?(?:[-+]\\d\\d?(?::?\\d\\d)?)?)(?:\\[[\\w/]+])?";
@@ -55,7 +57,7 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
       return List.of(named(format, zone));
     }
     Instant latest = Instant.now().plus(Duration.ofDays(366));
-    var unix = new TimeSpelling("Unix time", text -> recentUnixTime(text, latest));
+    var unix = new TimeSpelling(UNIX_TIME, text -> recentUnixTime(text, latest));
     return List.of(named("ymd", zone), named("dmy", zone), named("mdy", zone), unix);
   }
 

@@ -4,9 +4,11 @@ import static io.tallow.cli.transfer.TransferException.quote;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Narrows the spellings of a time column down to those that fit every row. */
@@ -15,13 +17,22 @@ final class TimeSurvey {
   private static final Instant EARLIEST = Instant.EPOCH.plusNanos(Long.MIN_VALUE + 2);
   private static final Instant LATEST = Instant.EPOCH.plusNanos(Long.MAX_VALUE - 1);
 
+  /** Ten digits that read as Unix seconds may spell a date too. */
+  private static final List<TimeSpelling> LIKE_UNIX_TIME =
+      Stream.of("ddMMyyyyHH", "MMddyyyyHH", "yyMMddHHmm")
+          .flatMap(pattern -> TimeSpelling.candidates(pattern, ZoneOffset.UTC).stream())
+          .toList();
+
   private List<TimeSpelling> spellings;
+  private List<TimeSpelling> rivals;
   private @Nullable String previous;
   private @Nullable String firstAmbiguous;
+  private @Nullable String firstRivalled;
   private boolean hasRepeatedHour;
 
   TimeSurvey(List<TimeSpelling> spellings) {
     this.spellings = spellings;
+    rivals = spellings.size() > 1 ? LIKE_UNIX_TIME : List.of();
   }
 
   /** Returns false, and learns nothing, if no remaining spelling reads the cell. */
@@ -45,7 +56,18 @@ final class TimeSurvey {
     if (firstAmbiguous == null && Set.copyOf(readings.values()).size() > 1) {
       firstAmbiguous = "line %d: %s".formatted(line, quote(cell));
     }
+    if (!rivals.isEmpty()) {
+      boolean unix = spellings.getFirst().name().equals(TimeSpelling.UNIX_TIME);
+      rivals = rivals.stream().filter(rival -> unix && isRecent(rival.read(cell))).toList();
+      firstRivalled =
+          firstRivalled == null ? "line %d: %s".formatted(line, quote(cell)) : firstRivalled;
+    }
     return true;
+  }
+
+  private static boolean isRecent(@Nullable Moment time) {
+    int year = time == null ? 0 : time.earlier().atZone(ZoneOffset.UTC).getYear();
+    return year >= 1970 && year < 2100;
   }
 
   boolean hasRepeatedHour() {
@@ -59,6 +81,12 @@ final class TimeSurvey {
               .formatted(
                   firstAmbiguous,
                   spellings.stream().map(TimeSpelling::name).collect(joining(" or "))));
+    }
+    if (!rivals.isEmpty() && firstRivalled != null) {
+      throw new TransferException(
+          "%s may be Unix time or a date, and no row tells which; give --time-format s or %s"
+              .formatted(
+                  firstRivalled, rivals.stream().map(TimeSpelling::name).collect(joining(" or "))));
     }
     return spellings.getFirst();
   }

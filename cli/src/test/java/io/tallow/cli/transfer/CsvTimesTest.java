@@ -12,8 +12,10 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every row gets its right time, or the file is refused with the option that settles it. */
 class CsvTimesTest {
@@ -117,5 +119,69 @@ class CsvTimesTest {
     }
     assertThat(CsvText.lines(text.toString(), "--tags=site", "--zone=" + zone))
         .isEqualTo(expected.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time_cet",
+        "timestamp_cest",
+        "timeCET",
+        "timepst",
+        "Time (utc+1)",
+        "Time (+01:00)",
+        "Time [-0500]",
+        "Time (US/Eastern)",
+        "Time (NZST)",
+        "Time (Eastern)",
+        "time_utc_plus_1",
+        "Zeit (mez)",
+        "time_berlin",
+        "time_new_york",
+        "Time (europe/oslo)",
+        "ts_local",
+        "Time MSK",
+        "Time (ET)",
+        "Time (GMT\u22125)",
+        "Time (India Standard Time)",
+        "# Time zone: +01:00\ntime",
+        "# Timezone: cet\ntime",
+        "All times in AWST\ntime"
+      })
+  void aHeadingThatMayNameAZoneNeedsTheOption(String heading) throws IOException {
+    String text = heading + ",x\n2023-05-06 08:00,1\n";
+    assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--zone");
+    assertThat(CsvText.lines(text, "--zone=+08:00")).isEqualTo("t x=1 1683331200000000000\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Date and time",
+        "time_utc",
+        "Time (UTC+00:00)",
+        "Time (GMT)",
+        "Time (Etc/UTC)",
+        "Time (ISO-8601)",
+        "Time (yyyy-MM-dd HH:mm)",
+        "created_at",
+        "Date et heure",
+        "Timestamp start",
+        "TS",
+        "# Time zone: UTC\ntime",
+        "Berlin west farm - 1\ntime"
+      })
+  void otherHeadingsAreInUtc(String heading) throws IOException {
+    assertThat(CsvText.lines(heading + ",x\n2023-05-06 00:00,1\n"))
+        .isEqualTo("t x=1 1683331200000000000\n");
+  }
+
+  @Test
+  void digitsThatSpellDatesAreNotTakenForUnixTime() throws IOException {
+    String text = "time,x\n1301202400,1\n1301202401,2\n";
+    assertThatThrownBy(() -> CsvText.lines(text))
+        .hasMessageContaining("give --time-format s or ddMMyyyyHH");
+    assertThat(CsvText.lines(text, "--time-format=ddMMyyyyHH")).contains(" 1705104000000000000");
+    assertThat(CsvText.lines(text + "1301202499,3\n")).contains(" 1301202400000000000");
   }
 }

@@ -1,0 +1,122 @@
+package io.tallow.cli.transfer;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.text.DateFormatSymbols;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds what may be the name of a zone other than UTC. It errs on the side of finding one. */
+final class ZoneNames {
+  private static final String HOURS = "(?:0?[1-9]|1[0-4])(?:[:.]?\\d\\d?)?(?!\\d)";
+  private static final Pattern PLAIN =
+      Pattern.compile(
+          ("(?i)(?:UTC|GMT)[\\h_]?(?:[-+\\u2212\\u2013]|plus|minus|[pm])?[\\h_]?" + HOURS)
+              + "|local[ _]?time|time[ _(\\[]*local|ortszeit");
+  private static final Pattern OFFSET = Pattern.compile("(?<!\\d)[-+\\u2212\\u2013]\\h?" + HOURS);
+  private static final Pattern REGION = Pattern.compile("\\p{Alpha}+/[\\w/]+");
+  private static final Pattern CAPITALS =
+      Pattern.compile("(?<!\\p{Alnum})\\p{Upper}{3,5}(?!\\p{Alnum})");
+  private static final Pattern BETWEEN_WORDS =
+      Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?i:date|time|stamp|zone)");
+  private static final Pattern UTC =
+      Pattern.compile("(?i)(?:etc/)?(?:utc|uct|gmt0?|zulu|.*universal|greenwich.*)");
+
+  /** Loaded only for a file whose headings say more than "time". */
+  private static final class Known {
+    static final Set<String> NAMES = new HashSet<>(Set.of("MEZ", "MESZ", "MET", "MEST"));
+    static final Set<String> PHRASES =
+        new HashSet<>(
+            Set.of(
+                "local",
+                "locale",
+                "lokal",
+                "lokalzeit",
+                "lt",
+                "lst",
+                "dst",
+                "standard",
+                "daylight",
+                "summer",
+                "winter",
+                "sommerzeit",
+                "winterzeit",
+                "et",
+                "ct",
+                "mt",
+                "pt"));
+    static final Set<String> REGIONS =
+        ZoneId.getAvailableZoneIds().stream()
+            .filter(UTC.asMatchPredicate().negate())
+            .filter(id -> id.contains("/"))
+            .map(ZoneNames::area)
+            .collect(toSet());
+
+    static {
+      for (String[] zone : DateFormatSymbols.getInstance(Locale.US).getZoneStrings()) {
+        String city = zone[0].substring(zone[0].lastIndexOf('/') + 1);
+        Stream.concat(Stream.of(city), Arrays.stream(zone, 1, zone.length))
+            .map(name -> name.replaceFirst("( Standard| Daylight| Summer)? Time$", ""))
+            .filter(name -> !UTC.matcher(name).matches() && !name.matches(".*\\d.*"))
+            .forEach(NAMES::add);
+      }
+      NAMES.forEach(name -> PHRASES.add(words(name)));
+      PHRASES.removeAll(Set.of("", "at"));
+    }
+
+    private Known() {}
+  }
+
+  private ZoneNames() {}
+
+  /** For text that may speak of anything, where "west" or "Berlin" is no zone. */
+  static Optional<String> inProse(String text) {
+    return matches(PLAIN, text)
+        .findFirst()
+        .or(() -> matches(REGION, text).filter(ZoneNames::isRegion).findFirst())
+        .or(() -> matches(CAPITALS, text).filter(name -> Known.NAMES.contains(name)).findFirst());
+  }
+
+  /** For text that describes times. */
+  static Optional<String> inCaption(String text) {
+    return inProse(text)
+        .or(() -> matches(OFFSET, text).findFirst())
+        .or(() -> Optional.of(text.strip()).filter(ZoneNames::hasPhrase));
+  }
+
+  /** Two letters count only at the end, since "Date et heure" names no zone. */
+  private static boolean hasPhrase(String text) {
+    String words = " " + words(text) + " ";
+    return !words.isBlank()
+        && Known.PHRASES.stream()
+            .anyMatch(name ->
+                name.length() > 2
+                    ? words.contains(" " + name + " ")
+                    : words.endsWith(" " + name + " "));
+  }
+
+  private static boolean isRegion(String name) {
+    return !UTC.matcher(name).matches() && Known.REGIONS.contains(area(name));
+  }
+
+  private static String area(String region) {
+    return region.substring(0, region.indexOf('/')).toLowerCase(Locale.ROOT);
+  }
+
+  private static Stream<String> matches(Pattern pattern, String text) {
+    return pattern.matcher(text).results().map(MatchResult::group);
+  }
+
+  private static String words(String text) {
+    return String.join(
+            " ", BETWEEN_WORDS.splitAsStream(text).filter(word -> !word.isEmpty()).toList())
+        .toLowerCase(Locale.ROOT);
+  }
+}

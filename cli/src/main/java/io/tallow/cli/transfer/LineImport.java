@@ -1,5 +1,9 @@
 package io.tallow.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.lineprotocol.LineEnds;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.List;
@@ -8,29 +12,17 @@ import java.util.regex.Pattern;
 
 /** Imports a file of line protocol. It only cuts the file between entries; the server parses. */
 final class LineImport {
-  private static final int LONGEST_ENTRY = 16 << 20;
-  private static final Pattern COARSE_TIME = Pattern.compile(" (1\\d{9}((?:\\d{3}){0,2}))\\s*$");
+  /** How far ahead a string's end is looked for. That is far more than any good line takes. */
+  private static final int LOOKAHEAD = 4 << 20;
 
-  /** The parts of an entry. Only inside a string does a newline not end it. */
-  private enum Place {
-    START,
-    COMMENT,
-    KEY,
-    FIELDS,
-    VALUE_START,
-    STRING
-  }
+  private static final Pattern COARSE_TIME = Pattern.compile(" (1\\d{9}((?:\\d{3}){0,2}))\\s*$");
 
   private final LineSender sender;
   private final boolean precisionGiven;
   private final Progress progress;
   private final InfluxDump dump = new InfluxDump();
-  private final StringBuilder entry = new StringBuilder();
-  private Place place = Place.START;
-  private boolean escaped;
-  private boolean afterReturn;
-  private long line = 1;
   private long entryLine = 1;
+  private boolean inEndlessLine;
   private long entries;
 
   LineImport(LineSender sender, boolean precisionGiven, Progress progress) {
@@ -42,41 +34,55 @@ final class LineImport {
   /** Returns the number of entries. */
   long run(SourceFile file) throws IOException {
     char[] buffer = new char[1 << 16];
+    var window = new StringBuilder();
     try (Reader text = file.open()) {
       for (int length; (length = text.read(buffer)) >= 0; ) {
-        int start = 0;
-        for (int index = 0; index < length; index++) {
-          if (endsEntry(buffer[index])) {
-            buffer[index] = '\n';
-            String rest = new String(buffer, start, index + 1 - start);
-            start = index + 1;
-            finishEntry(rest);
-          }
+        window.append(buffer, 0, length);
+        if (window.length() >= 2 * LOOKAHEAD && !Character.isHighSurrogate(buffer[length - 1])) {
+          takeEntries(window, LOOKAHEAD);
+          progress.show("importing", entries, 0);
         }
-        if (entry.append(buffer, start, length - start).length() > LONGEST_ENTRY) {
-          throw new TransferException("line " + entryLine + " does not end; is a quote missing?");
-        }
-        progress.show("importing", entries, 0);
       }
     }
-    finishEntry("\n");
+    takeEntries(window, 0);
     sender.finish();
     return entries;
   }
 
-  private void finishEntry(String rest) throws IOException {
-    String text = entry.isEmpty() ? rest : entry + rest;
-    if (place == Place.COMMENT) {
-      dump.observeComment(text.strip(), entryLine);
-    } else if (place != Place.START && !dump.isStatement(text)) {
+  /** Takes entries out of the window until at most so many bytes are left. */
+  private void takeEntries(StringBuilder window, int kept) throws IOException {
+    Body body = Body.copyOf(window.toString().getBytes(UTF_8));
+    byte[] bytes = body.bytes();
+    var ends = new LineEnds(body);
+    int start = 0;
+    while (start < body.length() - kept) {
+      int end = ends.find(start);
+      String text = new String(bytes, start, end - start, UTF_8);
+      // The server refuses the start of a line that outgrows the window, and the rest is no line.
+      if (!inEndlessLine) {
+        take(text);
+      }
+      inEndlessLine = end >= body.length() - 1;
+      entryLine += text.chars().filter(each -> each == '\n').count() + (inEndlessLine ? 0 : 1);
+      start = inEndlessLine ? end : end + (bytes[end] == '\r' && bytes[end + 1] == '\n' ? 2 : 1);
+      if (inEndlessLine) {
+        break;
+      }
+    }
+    window.setLength(0);
+    window.append(new String(bytes, start, Math.max(0, body.length() - start), UTF_8));
+  }
+
+  private void take(String text) throws IOException {
+    String bare = text.stripLeading();
+    if (bare.startsWith("#")) {
+      dump.observeComment(bare.strip(), entryLine);
+    } else if (!bare.isEmpty() && !dump.isStatement(text)) {
       if (entries++ == 0 && !precisionGiven) {
         refuseCoarseTime(text);
       }
-      sender.add(text, entryLine);
+      sender.add(text + "\n", entryLine);
     }
-    entry.setLength(0);
-    entryLine = line;
-    place = Place.START;
   }
 
   /** As nanoseconds, a time of this century in another unit would land in January 1970. */
@@ -90,27 +96,5 @@ final class LineImport {
                   time.group(1),
                   List.of("s", "ms", "us").get(time.group(2).length() / 3)));
     }
-  }
-
-  private boolean endsEntry(char next) {
-    // Outside strings a backslash does not escape a backslash.
-    boolean plain = !escaped;
-    escaped = next == '\\' && (plain || place != Place.STRING);
-    boolean counted = afterReturn && next == '\n';
-    afterReturn = next == '\r' && place != Place.STRING;
-    if (next == '\n' || afterReturn) {
-      line += counted ? 0 : 1;
-      return place != Place.STRING;
-    }
-    place =
-        switch (place) {
-          case START -> next == '#' ? Place.COMMENT : next == ' ' ? place : Place.KEY;
-          case COMMENT -> place;
-          case KEY -> plain && next == ' ' ? Place.FIELDS : place;
-          case FIELDS -> plain && next == '=' ? Place.VALUE_START : place;
-          case VALUE_START -> next == '"' ? Place.STRING : Place.FIELDS;
-          case STRING -> plain && next == '"' ? Place.FIELDS : place;
-        };
-    return false;
   }
 }

@@ -13,6 +13,7 @@ public final class LineParser {
   public static final int MAX_LINE_BYTES = 1 << 20;
   public static final int MAX_STRING_BYTES = 1 << 16;
   public static final int MAX_TAG_VALUE_BYTES = 4096;
+  public static final int MAX_NAME_BYTES = Names.MAX_NAME_BYTES;
   public static final int MAX_TABLES = 10_000;
   static final int MAX_VALUES_IN_LINE = 8192;
 

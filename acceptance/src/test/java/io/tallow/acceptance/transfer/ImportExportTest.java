@@ -333,6 +333,78 @@ class ImportExportTest {
         .hasMessageNotContaining("has stored");
   }
 
+  @Test
+  void anUnclosedStringCostsOnlyItsLineOfAFile() throws IOException {
+    var lines = new StringBuilder("cut s=\"open 1\ncut x= 2\n");
+    String padding = "p".repeat(1000);
+    for (int row = 0; row < 18_000; row++) {
+      lines.append("cut,t=%s x=1 %d\n".formatted(padding, row));
+    }
+    lines.append("cut s=\"" + "y".repeat(9 << 20) + " x=1\ncut s=\" a\nb\" 1\ncut x= 3\n");
+    assertThatThrownBy(() -> tallow("import", file("cut.lp", lines.toString())))
+        .hasMessageContainingAll("line 1:", "line 2:", "line 18003:", "line 18006:");
+    assertThat(client.execute("d", "SELECT count(*) FROM cut").integer(0, 0)).isEqualTo(18_001);
+  }
+
+  @Test
+  void oddNamesAndLongTextsImportAgain() throws IOException {
+    String wide = "n".repeat(300);
+    for (String statement :
+        List.of(
+            "CREATE TABLE odd1 (\"# at\" TIMESTAMP, \" t\" TEXT, \"# of starts\" BIGINT, body TEXT, PRIMARY KEY (\" t\", \"# at\"))",
+            "INSERT INTO odd1 VALUES ('2026-01-01Z', 'a', 3, repeat('\u00e9', 40000)), ('2026-01-02Z', repeat('t', 5000), 4, '')",
+            "CREATE TABLE odd2 (\"# name\" TEXT PRIMARY KEY, label TEXT)",
+            "INSERT INTO odd2 VALUES ('power', 'kW'), ('# name', 'label')",
+            "CREATE TABLE odd3 (time TIMESTAMP PRIMARY KEY, " + wide + " BIGINT)",
+            "INSERT INTO odd3 VALUES ('2026-01-01Z', 1)")) {
+      client.execute("d", statement);
+    }
+    for (String table : List.of("odd1", "odd2", "odd3")) {
+      Path file = folder.resolve(table + ".csv");
+      tallow("export", file, "--table=" + table, "--with-types");
+      tallow("import", file, "--table=again_" + table);
+      assertThat(all("d", "again_" + table)).isEqualTo(all("d", table));
+    }
+  }
+
+  @Test
+  void anExportKeepsTheDigitsOfNumerics() throws IOException {
+    client.execute("d", "CREATE VIEW exact AS SELECT 1767607200123456790.5 AS n");
+    tallow("export", folder.resolve("exact.csv"), "--table=exact");
+    assertThat(folder.resolve("exact.csv")).hasContent("n\n1767607200123456790.5");
+  }
+
+  @Test
+  void theSeriesOfOneMomentAreExportedInPages() throws IOException {
+    var lines = new StringBuilder();
+    for (int series = 0; series < 110_000; series++) {
+      lines.append("moment,%s=%d x=1 1\n".formatted(series % 2 == 0 ? "a" : "b", series));
+    }
+    client.store("d", lines.toString());
+    Path file = folder.resolve("moment.csv");
+    whileExporting("md5(", file, "moment", List.of());
+    assertThat(Files.readAllLines(file)).hasSize(110_001).doesNotHaveDuplicates();
+  }
+
+  /** Runs statements about the table before an export's first query with that text arrives. */
+  private static void whileExporting(String query, Path file, String table, List<String> statements)
+      throws IOException {
+    try (Relay gateway = new Relay(client.url())) {
+      gateway.holdAt(query);
+      List<String> arguments =
+          List.of(
+              "export", file.toString(), "--db=d", "--table=" + table, "--url=" + gateway.url());
+      Future<String> run = Parallel.start(() -> Programs.run(Programs.tallow(arguments)));
+      Pause.until(query, Duration.ofSeconds(60), () -> gateway.held() > 0 || run.isDone());
+      assertThat(gateway.held()).isPositive();
+      for (String statement : statements) {
+        client.execute("d", statement.formatted(table));
+      }
+      gateway.release();
+      Parallel.join(run);
+    }
+  }
+
   private static Path file(String name, String content) throws IOException {
     return Files.writeString(folder.resolve(name), content);
   }

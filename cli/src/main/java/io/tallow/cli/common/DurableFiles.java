@@ -7,12 +7,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 
-/** Writes small files whole or not at all. */
+/** Writes files whole or not at all. */
 public final class DurableFiles {
   private DurableFiles() {}
 
   public static void replace(Path file, String text) throws IOException {
-    Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text);
+    rename(Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text), file);
+  }
+
+  /** After a loss of power, the name holds what it held before or all of the draft. */
+  public static void rename(Path draft, Path file) throws IOException {
     FileVolume.sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     FileVolume.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));

@@ -26,10 +26,11 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     if (options.noTime && options.header == null) {
       // Without times, nothing tells a title from the names or from a row.
       options.header = 1;
+      options.headerAssumed = true;
     }
     Candidate best = HeaderSearch.find(source, options);
     FileTop top = best.top();
-    List<String> names = names(best.line());
+    List<String> names = distinctNames(best.line(), options);
     if (options.noTime) {
       return new CsvHeader(top, best.line(), names, TimeColumns.NONE, List.of());
     }
@@ -60,8 +61,14 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     return position;
   }
 
-  static String name(String cell) {
-    return Objects.requireNonNullElse(TextCell.read(cell.replaceFirst("^# +", "")), "");
+  /** Some programs write the names as a comment. In an export, they stand as they are. */
+  static List<String> names(List<String> cells, CsvOptions options) {
+    var names = new ArrayList<>(cells);
+    if (!options.hasTypeLine && !options.noTime) {
+      names.set(0, names.getFirst().replaceFirst("^# +", ""));
+    }
+    names.replaceAll(cell -> Objects.requireNonNullElse(TextCell.read(cell), ""));
+    return names;
   }
 
   static String list(List<String> names) {
@@ -73,7 +80,12 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     var spelled = new ArrayList<>(names);
     for (int position = 0; position < names.size(); position++) {
       String name = names.get(position);
-      String column = time.contains(position) ? name : table.columnFor(name).orElse(name);
+      if (time.contains(position)) {
+        continue;
+      }
+      // What looked like the mark of a comment may be part of the name.
+      String whole = Objects.requireNonNullElse(TextCell.read(line.cells().get(position)), "");
+      String column = table.columnFor(whole).orElse(table.columnFor(name).orElse(name));
       if (names.contains(column)) {
         continue;
       }
@@ -100,7 +112,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
       }
     }
     return other.number() <= line.number()
-        || cells.equals(line.cells())
+        || (!time.isNone() && cells.equals(line.cells()))
         || cells.stream().allMatch(String::isBlank)
         || isComment(other);
   }
@@ -118,8 +130,9 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     return list(time.positions().stream().map(names::get).toList());
   }
 
-  private static List<String> names(Line header) throws TransferException {
-    List<String> names = header.cells().stream().map(CsvHeader::name).toList();
+  private static List<String> distinctNames(Line header, CsvOptions options)
+      throws TransferException {
+    List<String> names = names(header.cells(), options);
     var seen = new HashSet<String>();
     for (String name : names) {
       if (!name.isEmpty() && !seen.add(name)) {

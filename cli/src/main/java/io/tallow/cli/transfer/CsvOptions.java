@@ -101,6 +101,11 @@ final class CsvOptions {
 
   @Nullable String firstTag;
 
+  boolean hasTypeLine;
+
+  /** Whether {@link #header} is a default, and not the word of the user or of a type line. */
+  boolean headerAssumed;
+
   ZoneId zoneOrUtc() {
     return zone == null ? ZoneOffset.UTC : zone;
   }

@@ -30,6 +30,7 @@ final class CsvSurvey {
   private final Map<Integer, ValueType> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
   private final BitSet skipped = new BitSet();
+  private final BitSet likeHeader = new BitSet();
   private List<Integer> tags = List.of();
   private long rows;
 
@@ -66,6 +67,9 @@ final class CsvSurvey {
       progress.note("left out %,d bad rows".formatted(skipped.cardinality()));
     }
     Optional<NumberStyle> fileStyle = fileStyle();
+    if (!likeHeader.isEmpty()) {
+      settleLinesLikeHeader(holdsOnlyText(names, existing, fileStyle));
+    }
     var fields = new ArrayList<Field>();
     var sources = new ArrayList<Source>();
     for (int position = 0; position < columns.size(); position++) {
@@ -82,9 +86,7 @@ final class CsvSurvey {
         }
         continue;
       }
-      ValueType known =
-          existing.flatMap(shape -> shape.typeOf(name)).orElse(declared.get(position));
-      ValueType type = known != null ? known : column.type(fileStyle);
+      ValueType type = typeOf(position, name, existing, fileStyle);
       fields.add(new Field(name, type));
       NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
       sources.add(new Source(position, style, column.unit(), column.hasFractions()));
@@ -113,6 +115,43 @@ final class CsvSurvey {
       repeatedHours.survey(surveyed);
     }
     return surveyed;
+  }
+
+  private ValueType typeOf(
+      int position, String name, Optional<TableShape> existing, Optional<NumberStyle> fileStyle)
+      throws TransferException {
+    ValueType known = existing.flatMap(shape -> shape.typeOf(name)).orElse(declared.get(position));
+    ColumnSurvey column = columns.get(position);
+    return known != null ? known : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
+  }
+
+  private boolean holdsOnlyText(
+      List<String> names, Optional<TableShape> existing, Optional<NumberStyle> fileStyle)
+      throws TransferException {
+    for (int position = 0; position < names.size(); position++) {
+      if (!tags.contains(position)
+          && typeOf(position, names.get(position), existing, fileStyle) != ValueType.TEXT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Without a time or a number, nothing tells a repeat of the names from a row. */
+  private void settleLinesLikeHeader(boolean mayBeRows) throws TransferException {
+    if (!mayBeRows || options.skipBadRows) {
+      progress.note("passed over %,d repeats of the header".formatted(likeHeader.cardinality()));
+      skipped.or(likeHeader);
+    } else if (options.headerAssumed) {
+      throw new TransferException(
+          ("line %d may be a row or a repeat of the names; give --header 1 if that is the only"
+                  + " line of names, or --skip-bad-rows to leave it out")
+              .formatted(likeHeader.nextSetBit(0)));
+    } else {
+      for (int number : likeHeader.stream().toArray()) {
+        observe(new Line(number, header.line().cells()));
+      }
+    }
   }
 
   private List<Integer> tagColumns(List<String> names, List<String> tagsOfTable)
@@ -150,7 +189,12 @@ final class CsvSurvey {
   private long observeAll(List<Line> batch) throws TransferException {
     for (Line line : batch) {
       hiddenRows.check(line);
-      if (!header.isDecoration(line)) {
+      if (header.isDecoration(line)) {
+        continue;
+      }
+      if (line.cells().equals(header.line().cells())) {
+        likeHeader.set(Math.toIntExact(line.number()));
+      } else {
         observe(line);
       }
     }

@@ -6,7 +6,6 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallow.client.GatewayOptions;
-import io.tallow.client.TallowClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -85,17 +84,14 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Format chosen = Format.ofExport(file, format);
-    TallowClient client = gateway.client();
-    TableShape shape =
-        TableShape.describe(client, database, table)
-            .orElseThrow(
-                () -> new TransferException("there is no table " + table + " in " + database));
+    OneTable source = OneTable.open(gateway.client(), database, table, filter);
+    TableShape shape = source.shape();
     if (chosen == Format.LINES && shape.time() == null) {
       throw new TransferException(
           table + " has no time column, which line protocol needs; export as CSV");
     }
     var progress = new Progress(command.commandLine().getErr());
-    var reader = new TableReader(client, database, shape, filter, progress);
+    var reader = new TableReader(source, progress);
     // Not System.out, which hides a full disk and a closed pipe.
     long rows =
         file.toString().equals("-")
@@ -168,7 +164,7 @@ public final class ExportCommand implements Callable<Integer> {
       String line = writer.write(row);
       if (line.isEmpty()) {
         throw new TransferException(
-            "line protocol cannot carry the row at %s, which has no field, a number that is not finite, or an unusual tag; export as CSV"
+            "line protocol cannot carry the row at %s, which has no field, a number that is not finite, an unusual tag or too long a text; export as CSV"
                 .formatted(row.time()));
       }
       lines.append(line);

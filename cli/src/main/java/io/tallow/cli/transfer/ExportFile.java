@@ -4,12 +4,12 @@ import static java.nio.file.attribute.PosixFilePermission.GROUP_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
 
+import io.tallow.cli.common.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -50,7 +50,7 @@ final class ExportFile {
       if (keepAccess) {
         copyAccess(target, partial);
       }
-      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.rename(partial, target);
       return rows;
     } finally {
       Files.deleteIfExists(partial);

@@ -116,7 +116,7 @@ final class HeaderSearch {
     if (options.time == null || line.filledCells() < 2) {
       return false;
     }
-    List<String> names = line.cells().stream().map(CsvHeader::name).toList();
+    List<String> names = CsvHeader.names(line.cells(), options);
     return TimeChoice.chosenNames(options.time, names).stream()
         .allMatch(chosen -> names.stream().anyMatch(chosen::equalsIgnoreCase));
   }

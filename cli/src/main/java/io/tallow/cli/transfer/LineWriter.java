@@ -1,6 +1,9 @@
 package io.tallow.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.cli.transfer.TableShape.Field;
+import io.tallow.gateway.lineprotocol.LineParser;
 import java.util.List;
 
 /** Writes a table's rows as line protocol. */
@@ -22,26 +25,29 @@ final class LineWriter {
     namesFit =
         shape.time() != null
             && !shape.name().startsWith("#")
-            && fits(shape.name())
-            && shape.columnNames().stream().allMatch(LineWriter::fits);
+            && fitsName(shape.name())
+            && shape.columnNames().stream().allMatch(LineWriter::fitsName);
   }
 
   /**
    * Returns the empty string if line protocol cannot say the row: it has no field, a number that is
-   * not finite, or a tag that is empty, ends in a backslash or holds a control character.
+   * not finite, a tag that is empty, ends in a backslash or holds a control character, or something
+   * that is too long.
    */
   String write(Row row) {
     var line = new StringBuilder(USUAL_LINE_LENGTH).append(measurement);
-    return namesFit && appendTags(line, row) && appendFields(line, row)
-        ? line.append(' ').append(row.nanos()).append('\n').toString()
-        : "";
+    if (!namesFit || !appendTags(line, row) || !appendFields(line, row)) {
+      return "";
+    }
+    String text = line.append(' ').append(row.nanos()).append('\n').toString();
+    return isWithin(text, LineParser.MAX_LINE_BYTES) ? text : "";
   }
 
   private boolean appendTags(StringBuilder lines, Row row) {
     for (int index = 0; index < tagKeys.size(); index++) {
       String tag = row.tags().get(index);
       if (tag != null) {
-        if (!fits(tag)) {
+        if (!fits(tag) || !isWithin(tag, LineParser.MAX_TAG_VALUE_BYTES)) {
           return false;
         }
         lines.append(tagKeys.get(index)).append(escape(tag));
@@ -61,6 +67,9 @@ final class LineWriter {
       if (field.type() == ValueType.DOUBLE && (value.endsWith("N") || value.endsWith("y"))) {
         return false;
       }
+      if (!isWithin(value, LineParser.MAX_STRING_BYTES)) {
+        return false;
+      }
       lines.append(separator).append(fieldKeys.get(index));
       separator = ',';
       switch (field.type()) {
@@ -72,6 +81,14 @@ final class LineWriter {
       }
     }
     return separator == ',';
+  }
+
+  private static boolean isWithin(String text, int bytes) {
+    return text.length() <= bytes / 3 || text.getBytes(UTF_8).length <= bytes;
+  }
+
+  private static boolean fitsName(String name) {
+    return fits(name) && isWithin(name, LineParser.MAX_NAME_BYTES);
   }
 
   private static boolean fits(String name) {

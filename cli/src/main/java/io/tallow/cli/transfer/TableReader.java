@@ -2,11 +2,11 @@ package io.tallow.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.tallow.client.Parallel;
 import io.tallow.client.Rows;
 import io.tallow.client.Sql;
-import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class TableReader {
   private static final int CELLS_A_PAGE = 200_000;
   private static final int MOST_PARTS = 64;
+  private static final long HASHES = 1L << 32;
 
   /** Spells some rows. Several threads call it at once. */
   interface Speller {
@@ -28,21 +29,17 @@ final class TableReader {
 
   private record Spelled(byte[] text, int rows) {}
 
-  private final TallowClient client;
-  private final String database;
+  private final OneTable table;
   private final TableShape shape;
   private final String filter;
   private final Progress progress;
   private long total;
   private long done;
 
-  /** The filter is a SQL condition. */
-  TableReader(
-      TallowClient client, String database, TableShape shape, String filter, Progress progress) {
-    this.client = client;
-    this.database = database;
-    this.shape = shape;
-    this.filter = filter;
+  TableReader(OneTable table, Progress progress) {
+    this.table = table;
+    this.shape = table.shape();
+    this.filter = table.filter();
     this.progress = progress;
   }
 
@@ -57,19 +54,23 @@ final class TableReader {
               progress.show("exporting", done, total);
             });
     Parallel.Action<String> start = condition -> pages.start(() -> fetch(condition, speller));
-    if (shape.time() == null) {
-      start.apply("(" + filter + ")");
+    if (shape.time() != null) {
+      cut(filter, start);
+    } else if (shape.tags().isEmpty()) {
+      start.apply(filter);
     } else {
-      cut("(" + filter + ")", start);
+      total = table.select("count(*)", filter).integer(0, 0);
+      cutBySeries(filter, pagesFor(total), start);
     }
     pages.finish();
+    table.requireSameTags();
     return done;
   }
 
   /** Cuts a stretch until its parts are small, however unevenly the rows are spread. */
   private void cut(String condition, Parallel.Action<String> pages) throws IOException {
     String time = Sql.name(requireNonNull(shape.time()));
-    Rows extent = select("count(*), min(%s), max(%1$s)".formatted(time), condition);
+    Rows extent = table.select("count(*), min(%s), max(%1$s)".formatted(time), condition);
     long count = extent.integer(0, 0);
     total = Math.max(total, count);
     if (count == 0) {
@@ -77,25 +78,44 @@ final class TableReader {
     }
     Instant first = extent.time(0, 1);
     Duration span = Duration.between(first, extent.time(0, 2));
-    long pageCount = Math.ceilDiv(count * shape.columnNames().size(), CELLS_A_PAGE);
+    long pageCount = pagesFor(count);
     if (pageCount == 1 || span.isZero()) {
-      pages.apply(condition);
+      cutBySeries(condition, pageCount, pages);
       return;
     }
     Duration step = span.dividedBy(Math.min(pageCount * 4 / 3, MOST_PARTS)).plusNanos(1);
     for (Duration start = Duration.ZERO; start.compareTo(span) <= 0; start = start.plus(step)) {
       Duration end = Collections.min(List.of(start.plus(step).minusNanos(1), span));
       cut(
-          "(%s) AND %s BETWEEN %s AND %s"
+          "%s AND %s BETWEEN %s AND %s"
               .formatted(
                   filter, time, Sql.literal(first.plus(start)), Sql.literal(first.plus(end))),
           pages);
     }
   }
 
+  private long pagesFor(long rows) {
+    return Math.ceilDiv(rows * shape.columnNames().size(), CELLS_A_PAGE);
+  }
+
+  /** Cuts the rows of one moment by a hash of their tags, which spreads any names evenly. */
+  private void cutBySeries(String condition, long parts, Parallel.Action<String> pages)
+      throws IOException {
+    if (parts <= 1) {
+      pages.apply(condition);
+      return;
+    }
+    String tags = shape.tags().stream().map(Sql::name).collect(joining(", "));
+    for (long part = 0; part < parts; part++) {
+      pages.apply(
+          "%s AND left(md5(concat_ws(',', %s)), 8) BETWEEN '%08x' AND '%08x'"
+              .formatted(condition, tags, HASHES * part / parts, HASHES * (part + 1) / parts - 1));
+    }
+  }
+
   private Spelled fetch(String condition, Speller speller) throws IOException {
     int firstTag = shape.time() == null ? 0 : 1;
-    Rows page = select(shape.quotedColumns(), condition + " ORDER BY 1");
+    Rows page = table.select(shape.quotedColumns(), condition + " ORDER BY 1");
     var rows = new ArrayList<Row>(page.size());
     int firstField = firstTag + shape.tags().size();
     Instant time = Instant.EPOCH;
@@ -112,10 +132,5 @@ final class TableReader {
               values.subList(firstField, values.size())));
     }
     return new Spelled(speller.spell(rows).getBytes(UTF_8), rows.size());
-  }
-
-  private Rows select(String columns, String rest) throws IOException {
-    return client.execute(
-        database, "SELECT " + columns + " FROM " + Sql.name(shape.name()) + " WHERE " + rest);
   }
 }

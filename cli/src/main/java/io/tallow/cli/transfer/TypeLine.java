@@ -37,9 +37,11 @@ final class TypeLine {
     }
     options.header = 2;
     options.separator = ',';
+    options.hasTypeLine = true;
+    List<String> names = CsvHeader.names(lines.getLast(), options);
     var tags = new ArrayList<String>();
     for (int position = 0; position < lines.getFirst().size(); position++) {
-      String name = CsvHeader.name(lines.getLast().get(position));
+      String name = names.get(position);
       String kind = lines.getFirst().get(position).replace(MARK, "");
       switch (kind) {
         case "time" -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -76,5 +77,12 @@ class CsvLayoutTest {
           """)
   void refuses(String text, @Nullable String options, String message) {
     assertThatThrownBy(() -> CsvText.ofCase(text, options)).hasMessageContaining(message);
+  }
+
+  @Test
+  void aLineLikeTheHeaderIsNotDroppedIfItMayBeARow() {
+    assertThatThrownBy(
+            () -> CsvText.lines("name,label\npower,kW\nname,label\n", "--no-time", "--tags=name"))
+        .hasMessageContaining("line 3 may be a row");
   }
 }

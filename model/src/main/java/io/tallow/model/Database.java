@@ -28,6 +28,15 @@ public record Database(long id, String name, Options options) {
       @Nullable Long undropWindowNanos) {
     public static final Options DEFAULT = new Options(true, 0, 0, 0, 0, 0, 0, 0, null);
 
+    /** Whether both agree on the limits that gateways enforce by themselves. */
+    public boolean limitsRequestsLike(Options other) {
+      return maxSeries == other.maxSeries
+          && maxSamplesPerSecond == other.maxSamplesPerSecond
+          && maxConcurrentQueries == other.maxConcurrentQueries
+          && maxFutureNanos == other.maxFutureNanos
+          && statementTimeoutNanos == other.statementTimeoutNanos;
+    }
+
     public Duration undropWindow() {
       return undropWindowNanos == null ? Duration.ofHours(1) : Duration.ofNanos(undropWindowNanos);
     }

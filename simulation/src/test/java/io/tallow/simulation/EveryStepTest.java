@@ -55,6 +55,12 @@ final class EveryStepTest {
             new Database.OptionChanges(false, null, null, null, null, null, null, null, null)),
         "plan",
         stage -> !stage.state().catalog().database(DATABASE).options().autoCreate()),
+    LIMIT_DATABASE(
+        new SchemaChange.AlterDatabase(
+            DATABASE,
+            new Database.OptionChanges(null, null, null, 1000L, null, null, null, null, null)),
+        "plan await_marks commit publish",
+        stage -> stage.state().catalog().database(DATABASE).options().maxSeries() == 1000),
     DROP_DATABASE(
         new SchemaChange.DropDatabase(DATABASE, false),
         "plan await_marks commit",
@@ -171,6 +177,7 @@ final class EveryStepTest {
   @ParameterizedTest
   @EnumSource(
       names = {
+        "LIMIT_DATABASE",
         "DROP_DATABASE",
         "CREATE_TABLE",
         "ALTER_TABLE",

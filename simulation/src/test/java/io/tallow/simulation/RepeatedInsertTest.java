@@ -3,8 +3,10 @@ package io.tallow.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.StatementKeys;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +116,31 @@ final class RepeatedInsertTest {
     assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[0, 0]]");
     assertThat(stage.await(client.sql(DATABASE, LITERAL)).status()).isEqualTo(200);
     assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[-5, 0]]");
+  }
+
+  @Test
+  void aSuccessIsReportedOnlyOnceItsKeyHoldsIt() {
+    start(5);
+    stage.world.links().allowRelays(false);
+    List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
+    stage.atCommit(
+        () -> isNoted(LITERAL),
+        () ->
+            gateways.forEach(
+                each -> stage.world.links().cut(each.address(), stage.leader().address())));
+    assertThat(stage.await(send(LITERAL)).status()).isEqualTo(503);
+    assertThat(run("SELECT min(n) FROM t")).isEqualTo("[[-5]]");
+    assertThat(stage.await(client.sql(DATABASE, LITERAL.replace("-5", "7"))).status())
+        .isEqualTo(200);
+    stage.world.links().heal();
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(decide(LITERAL).status()).isEqualTo(200);
+    assertThat(run("SELECT n FROM t WHERE farm = 'f1'")).isEqualTo("[[7]]");
+  }
+
+  private boolean isNoted(String statement) {
+    var key = new StatementKeys.Key(DATABASE, "key of " + statement);
+    return stage.state().statementKeys().find(key) != null;
   }
 
   private CompletableFuture<Answer> send(String statement) {

@@ -30,6 +30,7 @@ import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -55,14 +57,24 @@ final class TextClient {
   private record Front(Writer writer, Backends backends) {}
 
   private final World world;
-  private final SimulatedCluster cluster;
+  private final Consumer<Consumer<Router>> onGateway;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final Map<Router, Front> fronts = new HashMap<>();
   private int keys;
 
   TextClient(World world, SimulatedCluster cluster) {
     this.world = world;
-    this.cluster = cluster;
+    this.onGateway = cluster::onAnyGateway;
+  }
+
+  /** A client of one gateway. */
+  TextClient(World world, SimulatedCluster cluster, Machine gateway) {
+    this.world = world;
+    this.onGateway =
+        request -> {
+          Router router = cluster.router(gateway);
+          router.loop().execute(() -> request.accept(router));
+        };
   }
 
   CompletableFuture<Answer> write(String database, String lines) {
@@ -146,7 +158,7 @@ final class TextClient {
   private CompletableFuture<Answer> send(Function<Router, CompletableFuture<Answer>> request) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     world.schedule(TIMEOUT, () -> answer.complete(withoutRows(NO_REPLY, "no reply")));
-    cluster.onAnyGateway(router ->
+    onGateway.accept(router ->
         request.apply(router).exceptionally(TextClient::failed).thenAccept(answer::complete));
     return answer;
   }

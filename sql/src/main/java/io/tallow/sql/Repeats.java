@@ -16,7 +16,6 @@ import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -61,13 +60,18 @@ final class Repeats {
     String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
     KeyedTry own = session.backend().newTry(database, key);
     return own.begin()
-        .exceptionallyCompose(failure ->
-            repeatable && TallowException.of(failure).code() == ErrorCode.NOT_SUPPORTED
-                ? completedFuture(Optional.empty())
-                // The key may have been taken all the same.
-                : own.end(Phase.HARMLESS, "").thenCompose(_ -> failedFuture(failure)))
-        .thenCompose(
-            earlier -> earlier.map(first -> after(first, own)).orElseGet(() -> attempt(own)));
+        .handle((earlier, failure) ->
+            failure == null
+                ? earlier.map(first -> after(first, own)).orElseGet(() -> attempt(own))
+                : withoutKey(own, failure))
+        .thenCompose(result -> result);
+  }
+
+  private CompletableFuture<Result> withoutKey(KeyedTry own, Throwable failure) {
+    return repeatable && TallowException.of(failure).code() == ErrorCode.NOT_SUPPORTED
+        ? attempt()
+        // The key may have been taken all the same.
+        : own.fail(Phase.HARMLESS, "").thenCompose(_ -> failedFuture(failure));
   }
 
   private CompletableFuture<Result> after(StatementTry first, KeyedTry own) {
@@ -90,8 +94,8 @@ final class Repeats {
     return result
         .handle((done, failure) ->
             failure == null
-                ? own.end(Phase.SUCCEEDED, done.command())
-                : own.end(
+                ? own.succeed(done.command())
+                : own.fail(
                     session.transaction().hasChanges() ? Phase.FAILED : Phase.HARMLESS,
                     TallowException.of(failure).getMessage()))
         .thenCompose(noted -> noted)

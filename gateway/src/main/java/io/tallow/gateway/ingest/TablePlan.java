@@ -147,7 +147,7 @@ public final class TablePlan {
   BadLine refuseTime(long time) {
     Instant instant = Instant.EPOCH.plusNanos(time);
     if (time > latestTime) {
-      return new BadLine(
+      return plan.refuseByOption(
           "the time " + instant + " is further ahead than the database's max_future");
     }
     // Seconds, milliseconds and microseconds all land in 1970 when read as nanoseconds.
@@ -164,7 +164,7 @@ public final class TablePlan {
     TableView view = requireNonNull(table);
     if (activeSeries != null
         && !activeSeries.admit(view.schema().id(), row.key(firstTagId), plan.nowNanos())) {
-      throw new BadLine(
+      throw plan.refuseByOption(
           "the series is new, and the database is at its max_series of " + activeSeries.quota());
     }
     int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));

@@ -53,6 +53,7 @@ public final class WritePlan {
   private long samples;
   private int wantedColumns;
   private long censuses;
+  private boolean refusedByOption;
 
   /** {@code unalterable} says, by table, why the coordinator would not make or extend it. */
   public WritePlan(DatabaseView database, long nowNanos, Map<String, String> unalterable) {
@@ -141,6 +142,12 @@ public final class WritePlan {
     return ahead == 0 || ahead > Long.MAX_VALUE - nowNanos ? Long.MAX_VALUE : nowNanos + ahead;
   }
 
+  /** Makes the error for a row that the database's options rule out. */
+  BadLine refuseByOption(String cause) {
+    refusedByOption = true;
+    return new BadLine(cause);
+  }
+
   /** Leaves out the tables that a shipment has stored. What it refused of them stays refused. */
   void follow(Shipment shipped) {
     WritePlan earlier = shipped.plan();
@@ -217,8 +224,12 @@ public final class WritePlan {
     return missing;
   }
 
-  /** Whether some refusal rests on a schema version that no region will confirm (S5). */
+  /**
+   * Whether some refusal rests on what no region will confirm (S5). Any region that takes a batch
+   * confirms the database's options.
+   */
   boolean needsConfirmation() {
-    return tables.values().stream().anyMatch(TablePlan::needsConfirmation);
+    return (refusedByOption && batches.isEmpty())
+        || tables.values().stream().anyMatch(TablePlan::needsConfirmation);
   }
 }

@@ -96,7 +96,7 @@ public final class Writer {
     final List<Target> stored = new ArrayList<>();
     @Nullable Shipment shipped;
     boolean confirmed;
-    boolean charged;
+    long chargedAtRate;
     @Nullable String waitingFor = "admission; the cluster is overloaded";
     Door.@Nullable Pass pass;
     @Nullable WritePlan latest;
@@ -191,9 +191,10 @@ public final class Writer {
     }
 
     void charge(WritePlan plan) {
-      if (!charged) {
+      long rate = plan.database().options().maxSamplesPerSecond();
+      if (rate != chargedAtRate) {
         quotas.charge(plan.database(), plan.samples());
-        charged = true;
+        chargedAtRate = rate;
       }
     }
 

@@ -9,6 +9,11 @@ public interface KeyedTry {
   /** Takes the key, or else gives the earlier try that has it. */
   CompletableFuture<Optional<StatementTry>> begin();
 
-  /** Never fails: an end that cannot be noted leaves the try's outcome unknown to later ones. */
-  CompletableFuture<?> end(StatementTry.Phase phase, String outcome);
+  /**
+   * Completes once every later try will get this tag. If it fails, they may get it all the same.
+   */
+  CompletableFuture<?> succeed(String commandTag);
+
+  /** Notes a failure. It never fails itself: later tries learn of it as soon as they can. */
+  CompletableFuture<?> fail(StatementTry.Phase phase, String outcome);
 }

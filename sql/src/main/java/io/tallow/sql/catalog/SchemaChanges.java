@@ -24,16 +24,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs DDL. Unknown names are passed on as written: only the coordinator can refuse them, since a
- * repeated request must get its first outcome.
+ * Runs DDL, with names and rights taken from a confirmed catalog (S5). Unknown names are passed on
+ * as written: only the coordinator can refuse them, since a repeated request must get its first
+ * outcome.
  */
 public final class SchemaChanges {
   private final Backend backend;
   private final Catalog catalog;
   private final @Nullable View view;
-
-  /** Whether the change relies on anything that a newer catalog could show differently. */
-  private boolean guessed;
 
   private SchemaChanges(Session session, @Nullable View view) {
     this.view = view;
@@ -48,11 +46,12 @@ public final class SchemaChanges {
       @Nullable View view,
       @Nullable String idempotencyKey) {
     SchemaChanges changes = new SchemaChanges(session, view);
-    SchemaChange change = changes.bind(definition);
+    // What is refused in any catalog is refused without the coordinators.
+    var _ = changes.bind(definition);
     Backend backend = session.backend();
-    return (changes.guessed
-            ? backend.refreshCatalog().thenApply(_ -> changes.bind(definition))
-            : CompletableFuture.completedFuture(change))
+    return backend
+        .refreshCatalog()
+        .thenApply(_ -> changes.bind(definition))
         .thenCompose(exact -> backend.changeSchema(exact, idempotencyKey))
         .thenApply(_ -> Result.done(command(definition)))
         .exceptionallyCompose(failure ->
@@ -98,9 +97,7 @@ public final class SchemaChanges {
       case Definition.UndropTable(TableName table, Name newName) -> {
         String database = administered(exactly(table));
         yield new SchemaChange.UndropTable(
-            database,
-            table.name().text(),
-            newName == null ? null : newTableName(database, newName));
+            database, table.name().text(), newName == null ? null : tableName(database, newName));
       }
       case Definition.PurgeTable(TableName table) ->
           new SchemaChange.PurgeTable(administered(exactly(table)), table.name().text());
@@ -115,7 +112,7 @@ public final class SchemaChanges {
         String database = administered(create.name());
         yield new SchemaChange.CreateView(
             database,
-            newTableName(database, create.name().name()),
+            tableName(database, create.name().name()),
             requireNonNull(view),
             create.orReplace());
       }
@@ -179,33 +176,23 @@ public final class SchemaChanges {
   }
 
   private String administered(TableName table) {
-    guessed |= !catalog.hasExactDatabase(table);
+
     return catalog.authorize(table, Backend.Access.ADMIN);
   }
 
   private String existingDatabase(Name written) {
-    guessed |= backend.database(written.text()) == null;
+
     return owned(catalog.databaseName(written));
   }
 
-  private String tableName(String database, TableName written) {
-    TableSchema table = catalog.find(database, written.name());
-    return exact(written.name(), table == null ? null : table.name());
-  }
-
-  private String exact(Name written, @Nullable String found) {
-    guessed |= !written.text().equals(found);
+  /** A new name that already means something must clash with it. In lower case it would hide it. */
+  private static String exact(Name written, @Nullable String found) {
     return found == null ? written.text() : found;
   }
 
-  /** A name that already means something must clash with it. In lower case it would hide it. */
-  private String newName(Name written, @Nullable String existing) {
-    return existing == null ? written.text() : exact(written, existing);
-  }
-
-  private String newTableName(String database, Name written) {
+  private String tableName(String database, Name written) {
     TableSchema existing = catalog.find(database, written);
-    return newName(written, existing == null ? null : existing.name());
+    return exact(written, existing == null ? null : existing.name());
   }
 
   private SchemaChange createTable(Definition.CreateTable create) {
@@ -218,7 +205,7 @@ public final class SchemaChanges {
     options.refuseOthers("regions, ttl");
     return new SchemaChange.CreateTable(
         database,
-        newTableName(database, create.name().name()),
+        tableName(database, create.name().name()),
         table.columns(),
         table.firstTag(),
         regions,
@@ -236,14 +223,14 @@ public final class SchemaChanges {
     List<AlterAction> actions = new ArrayList<>();
     alter.actions().forEach(action -> actions.add(action(action, database, columns)));
     return new SchemaChange.AlterTable(
-        database, tableName(database, alter.name()), actions, alter.ifExists());
+        database, tableName(database, alter.name().name()), actions, alter.ifExists());
   }
 
   /** Keeps {@code columns} as the statement's next action will find them. */
   private AlterAction action(Definition.Action action, String database, ColumnNames columns) {
     return switch (action) {
       case Definition.AddColumn add -> {
-        String name = newName(add.column().name(), columns.find(add.column().name()));
+        String name = exact(add.column().name(), columns.find(add.column().name()));
         columns.add(name);
         ColumnDefinition column = NewTable.column(name, add.column(), add.column().isTag(), false);
         if (column.role() == ColumnRole.TIME) {
@@ -276,7 +263,7 @@ public final class SchemaChanges {
   }
 
   private long ttlOf(String databaseName) {
-    guessed = true;
+
     Database database = backend.database(databaseName);
     return database == null ? 0 : database.options().ttlNanos();
   }

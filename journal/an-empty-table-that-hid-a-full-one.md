@@ -9,6 +9,6 @@
 
 **Fix.** Every schema change is bound against a confirmed catalog, so the list of guesses is gone.
 
-**Test.** `LaggingGatewayTest.ifNotExistsHidesNothing`.
+**Test.** `LaggingGatewayTest.ifNotExistsHidesNothing` failed before the fix. So did `RaceTest` with the new `LagRace`, which `tallow check promises` runs too.
 
 **Cost.** One more round to the coordinators for each schema change. Changes that arrive together share it.

@@ -24,7 +24,7 @@ Waiting for every gateway to acknowledge was rejected: only a lease could tell a
 | A known token, for a write or a query | Nothing: a dropped one works until the gateway hears |
 | The time-out of a statement that reads no table | Nothing, unless it strikes |
 
-**Tests.** `LaggingGatewayTest`, whose cases of `max_future`, `max_series` and the rate failed before the fix, and `EveryStepTest`.
+**Tests.** `LaggingGatewayTest`, whose cases of `max_future`, `max_series` and the rate failed before the fix, and `EveryStepTest`. `LagRace`, in the simulator and in `tallow check promises`, writes right after a change. In the simulator it caught a planted one-step commit.
 
 **Cost.** New steps, so it needs cluster version 4. Before that the new versions commit without marks, which only narrows the gap.
 A write of which these options refuse every line takes one round to the coordinators, and gets a 503 while they are away. A backup that is running copies the tables again.

@@ -1,6 +1,7 @@
 package io.tallow.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,26 @@ public sealed interface SchemaChange {
     }
   }
 
-  record CreateView(String database, String name, View view, boolean orReplace)
-      implements SchemaChange {}
+  /**
+   * Makes a view from a query that a gateway has bound.
+   *
+   * @param sourceIds the tables and views that it was bound against, in the order of its sources
+   */
+  record CreateView(
+      String database,
+      String name,
+      View view,
+      boolean orReplace,
+      @Since(value = 4, hint = true) @Nullable List<Long> sourceIds)
+      implements SchemaChange {
+    public CreateView(String database, String name, View view, boolean orReplace) {
+      this(database, name, view, orReplace, null);
+    }
+  }
+
+  /** Fails as a view's query failed to bind, unless its key already has another outcome. */
+  @Since(4)
+  record RefuseView(String database, String code, String message) implements SchemaChange {}
 
   record DropView(String database, String name, boolean ifExists, boolean cascade)
       implements SchemaChange {}

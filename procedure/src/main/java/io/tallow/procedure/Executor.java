@@ -65,7 +65,12 @@ public final class Executor<P extends Step<P>, C> {
   /** Starts a procedure, unless its key is known, and returns the id of the one that counts. */
   public long submit(Submission<P> submission) {
     Long known = submission.key() == null ? null : ledger.idOf(submission.key());
-    return known != null ? known : add(submission, Procedure.NO_PARENT);
+    return known != null ? known : submitAnew(submission);
+  }
+
+  /** Starts a procedure, which takes its key over from any earlier one. */
+  public long submitAnew(Submission<P> submission) {
+    return add(submission, Procedure.NO_PARENT);
   }
 
   /** Calls the listener once the procedure's end has committed, or can no longer be another. */

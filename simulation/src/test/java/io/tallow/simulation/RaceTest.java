@@ -2,11 +2,16 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.check.promises.load.LagRace;
 import io.tallow.check.promises.load.Race;
+import io.tallow.client.Rows;
 import io.tallow.coordinator.state.Region;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +34,44 @@ final class RaceTest {
     assertThat(
             SimulationTest.failuresOf(SimulationTest.seeds("1-16"), seed -> new Run(seed).play()))
         .isEmpty();
+  }
+
+  @Test
+  void noGatewayJudgesByWhatWasTrueBeforeAnAcknowledgedChange() throws IOException {
+    var stage = new Stage(1);
+    stage.stopLoad();
+    var client = new TextClient(stage.world, stage.cluster);
+    client.decide(null, "CREATE DATABASE south WITH (regions = 2)");
+    Machine laggard = stage.cluster.machines(Role.GATEWAY).getLast();
+    for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+      stage
+          .world
+          .links()
+          .impair(coordinator.address(), laggard.address(), Duration.ofMillis(100), 0);
+    }
+    var sender =
+        new LagRace.Client() {
+          @Override
+          public boolean change(String statement) {
+            return client.decide("south", statement).succeeded();
+          }
+
+          @Override
+          public Rows query(String statement) {
+            return client.decide("south", statement).rows();
+          }
+
+          @Override
+          public int write(String lines) {
+            return stage.await(client.write("south", lines)).status();
+          }
+        };
+    List<String> violations = new ArrayList<>();
+    for (int round = 0; round < 30; round++) {
+      violations.addAll(LagRace.run(sender, "south", round));
+    }
+    assertThat(violations).isEmpty();
+    assertThat(stage.results("alter_database")).hasSize(60);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An INSERT that is sent again under its idempotency key, to any gateway, takes effect once. */
@@ -136,6 +137,26 @@ final class RepeatedInsertTest {
     stage.world.runFor(Duration.ofSeconds(10));
     assertThat(decide(LITERAL).status()).isEqualTo(200);
     assertThat(run("SELECT n FROM t WHERE farm = 'f1'")).isEqualTo("[[7]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "VALUES ('2026-01-01', 'serviced today', 1); 200",
+        "(farm, time) VALUES ('now'::text, '2026-01-01'); 200",
+        "(farm, time) VALUES ('now'::timestamptz::text, '2026-01-01'); 409",
+        "(farm, time) VALUES ('a', 'today'); 409"
+      })
+  void aWordForATimeIsALiteralInAText(String rows, int status) {
+    start(7);
+    String statement = "INSERT INTO t " + rows;
+    stage.cut(stage.cluster.machines(Role.GATEWAY), Role.STORAGE);
+    stage.world.links().allowRelays(false);
+    assertThat(stage.await(send(statement)).status()).isEqualTo(503);
+    stage.world.links().heal();
+    assertThat(decide(statement).status()).isEqualTo(status);
   }
 
   private boolean isNoted(String statement) {

@@ -13,12 +13,9 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.syntax.Statement;
-import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,28 +26,14 @@ import org.jspecify.annotations.Nullable;
  * that is too old to keep keys runs it without one.
  */
 final class Repeats {
-  private static final Pattern MOVING_TIME =
-      Pattern.compile("\\b(now|today|tomorrow|yesterday)\\b", Pattern.CASE_INSENSITIVE);
-
   private final Session session;
-  private final boolean repeatable;
+  private final LiteralRows rows;
   private final Supplier<CompletableFuture<Result>> work;
 
   Repeats(Session session, Statement insert, Supplier<CompletableFuture<Result>> work) {
     this.session = session;
     this.work = work;
-    repeatable =
-        insert instanceof Statement.Insert values
-            && values.rows().stream().flatMap(List::stream).allMatch(Repeats::isLiteral);
-  }
-
-  private static boolean isLiteral(Syntax value) {
-    return switch (value) {
-      case Syntax.Numeral _ -> true;
-      case Syntax.Untyped(String text) -> text == null || !MOVING_TIME.matcher(text).find();
-      case Syntax.Cast cast -> isLiteral(cast.value());
-      default -> false;
-    };
+    rows = new LiteralRows(insert);
   }
 
   CompletableFuture<Result> run(TableName table, @Nullable String key) {
@@ -68,7 +51,8 @@ final class Repeats {
   }
 
   private CompletableFuture<Result> withoutKey(KeyedTry own, Throwable failure) {
-    return repeatable && TallowException.of(failure).code() == ErrorCode.NOT_SUPPORTED
+    return rows.isRepeatable(session)
+            && TallowException.of(failure).code() == ErrorCode.NOT_SUPPORTED
         ? attempt()
         // The key may have been taken all the same.
         : own.fail(Phase.HARMLESS, "").thenCompose(_ -> failedFuture(failure));
@@ -78,10 +62,14 @@ final class Repeats {
     if (first.phase() == Phase.SUCCEEDED) {
       return completedFuture(Result.done(first.outcome()));
     }
-    if (repeatable) {
-      return attempt(own);
-    }
-    throw new TallowException(
+    CompletableFuture<?> current =
+        rows.dependsOnTable() ? session.backend().refreshCatalog() : completedFuture(this);
+    return current.thenCompose(
+        _ -> rows.isRepeatable(session) ? attempt(own) : failedFuture(notRunAgain(first)));
+  }
+
+  private static TallowException notRunAgain(StatementTry first) {
+    return new TallowException(
         ErrorCode.OUTCOME_UNKNOWN,
         "this statement was not run again, since its first try under this Idempotency-Key "
             + (first.phase() == Phase.FAILED
@@ -103,10 +91,12 @@ final class Repeats {
   }
 
   private CompletableFuture<Result> attempt() {
+    boolean repeatable = rows.isRepeatable(session);
     session.setSafeToRepeat(repeatable);
     return completedFuture(work)
         .thenCompose(Supplier::get)
-        .whenComplete(
-            (_, _) -> session.setSafeToRepeat(repeatable || !session.transaction().hasChanges()));
+        .whenComplete((_, _) ->
+            session.setSafeToRepeat(
+                !session.transaction().hasChanges() || (repeatable && rows.isRepeatable(session))));
   }
 }

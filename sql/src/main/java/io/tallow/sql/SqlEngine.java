@@ -3,7 +3,6 @@ package io.tallow.sql;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TallowException;
-import io.tallow.model.View;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Description;
@@ -15,6 +14,7 @@ import io.tallow.sql.bind.InsertSelect;
 import io.tallow.sql.bind.InsertValues;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.ViewBinder;
+import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Listings;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.SchemaChanges;
@@ -208,14 +208,18 @@ public final class SqlEngine {
         .backend()
         .refreshCatalog()
         .thenCompose(_ ->
-            Replanning.<View>run(
+            Replanning.<BoundView>run(
                 session,
                 tables -> {
-                  View view =
+                  BoundView view =
                       ViewBinder.define(Context.running(session, List.of()), tables, create);
                   return () -> completedFuture(view);
                 }))
-        .thenCompose(view -> SchemaChanges.run(session, definition, view, idempotencyKey));
+        .handle((view, failure) ->
+            failure == null
+                ? SchemaChanges.run(session, definition, view, idempotencyKey)
+                : SchemaChanges.refuse(session, create, failure, idempotencyKey))
+        .thenCompose(result -> result);
   }
 
   private static CompletableFuture<Description> describeInsert(

@@ -105,10 +105,11 @@ final class Reporter {
     String database = request.database();
     Predicate<Reports.Procedure> matches = matcher(request.matching());
     Predicate<@Nullable String> shown = tenant -> database == null || database.equals(tenant);
+    long lastDrop = database == null ? 0 : Tenancies.lastDrop(workspace.ledger(), database);
     List<Reports.Procedure> rows = new ArrayList<>();
     List<Reports.Lock> locks = new ArrayList<>();
     for (Procedure<Task> procedure : workspace.ledger().unfinished()) {
-      if (shown.test(procedure.tenant())) {
+      if (shown.test(procedure.tenant()) && procedure.id() > lastDrop) {
         Progress progress = workspace.executor().progress(procedure);
         rows.add(describe(procedure, progress));
         for (Lock lock : procedure.locks()) {
@@ -123,7 +124,7 @@ final class Reporter {
       results = results.dropWhile(result -> result.id() != request.after()).skip(1);
     }
     results
-        .filter(result -> shown.test(result.tenant()))
+        .filter(result -> shown.test(result.tenant()) && result.id() > lastDrop)
         .map(Reporter::describe)
         .filter(matches)
         .limit(Math.max(0, request.finishedLimit()))

@@ -42,10 +42,10 @@ final class SchemaRequests {
 
   CompletableFuture<CoordinatorRequest.Changed> change(CoordinatorRequest.ChangeSchema request) {
     SchemaChange change = request.change();
+    CatalogLimits.checkName("database", change.database());
     if (change instanceof SchemaChange.EnsureTable ensure) {
       return ensure(ensure);
     }
-    CatalogLimits.checkName("database", change.database());
     CatalogLimits.checkCount(
         "characters in an idempotency key",
         request.idempotencyKey().length(),
@@ -54,7 +54,19 @@ final class SchemaRequests {
     String database = change.database();
     String key = database.length() + ":" + database + request.idempotencyKey();
     Long known = workspace.ledger().idOf(key);
-    return outcome(known != null ? known : submit(change, key));
+    return outcome(known != null && !isInherited(known, change) ? known : submit(change, key));
+  }
+
+  /** Whether a procedure acted within an earlier database of the present one's name. */
+  private boolean isInherited(long id, SchemaChange change) {
+    return isWithinDatabase(change)
+        && workspace.state().catalog().findDatabase(change.database()) != null
+        && id < Tenancies.lastDrop(workspace.ledger(), change.database());
+  }
+
+  private static boolean isWithinDatabase(SchemaChange change) {
+    return !(change instanceof SchemaChange.CreateDatabase
+        || change instanceof SchemaChange.DropDatabase);
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> ensure(SchemaChange.EnsureTable request) {
@@ -86,6 +98,9 @@ final class SchemaRequests {
   private long submit(SchemaChange change, @Nullable String key) {
     Submission<Task> submission = SchemaChanges.submission(change).withKey(key);
     String tenant = change.database();
+    if (isWithinDatabase(change)) {
+      Tenancies.requireNoDrop(workspace.ledger(), tenant);
+    }
     if (!executor.hasRoomFor(tenant)
         || !workspace
             .context()
@@ -99,7 +114,7 @@ final class SchemaRequests {
           ErrorCode.OVERLOADED,
           "too many schema changes are queued or have lately run; try again later");
     }
-    return executor.submit(submission);
+    return executor.submitAnew(submission);
   }
 
   private static boolean frees(SchemaChange change) {

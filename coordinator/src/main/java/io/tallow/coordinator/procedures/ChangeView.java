@@ -2,7 +2,9 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
@@ -17,6 +19,9 @@ sealed interface ChangeView extends Task {
   record Plan(SchemaChange request) implements ChangeView, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      if (request instanceof SchemaChange.RefuseView(_, String code, String message)) {
+        throw new TallowException(ErrorCode.valueOf(code), message);
+      }
       List<Change> changes = changesFor(context, request);
       Views views = viewsOf(context, request);
       Table old = context.catalog().findTable(views.databaseId(), nameIn(request));

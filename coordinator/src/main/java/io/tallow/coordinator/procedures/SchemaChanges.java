@@ -19,6 +19,8 @@ public final class SchemaChanges {
   public static final List<String> STEPS =
       List.of("plan", "await_marks", "await_regions", "commit", "publish", "rollback");
 
+  public static final String DROP_DATABASE = "drop_database";
+
   private SchemaChanges() {}
 
   public static Submission<Task> submission(SchemaChange change) {
@@ -27,7 +29,7 @@ public final class SchemaChanges {
           onDatabase("create_database", c, new CreateDatabase.Plan(c));
       case SchemaChange.AlterDatabase c ->
           onDatabase("alter_database", c, new AlterDatabase.Plan(c));
-      case SchemaChange.DropDatabase c -> onDatabase("drop_database", c, new DropDatabase.Plan(c));
+      case SchemaChange.DropDatabase c -> onDatabase(DROP_DATABASE, c, new DropDatabase.Plan(c));
       case SchemaChange.CreateTable c ->
           onTables("create_table", c, List.of(c.table()), new CreateTable.Plan(c));
       case SchemaChange.EnsureTable c ->
@@ -47,6 +49,14 @@ public final class SchemaChanges {
       case SchemaChange.PurgeTable c ->
           onTables("purge_table", c, List.of(c.table()), new PurgeTable(c));
       case SchemaChange.CreateView c -> onDatabase("create_view", c, new ChangeView.Plan(c));
+      case SchemaChange.RefuseView c ->
+          new Submission<>(
+              "create_view",
+              c.database(),
+              c.database(),
+              null,
+              Locks.tables(c.database(), List.of()),
+              new ChangeView.Plan(c));
       case SchemaChange.DropView c -> onDatabase("drop_view", c, new ChangeView.Plan(c));
     };
   }

@@ -11,6 +11,7 @@ import io.tallow.wire.CatalogBytes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the changes that make or drop a view, or throws the error that a user should see. */
@@ -31,7 +32,11 @@ record ViewEditor(Views views) {
     if (old != null && !request.orReplace()) {
       throw SchemaChanges.duplicateTable(name);
     }
-    List<TableSchema> sources = view.sources().stream().map(this::unchanged).toList();
+    List<Long> ids = request.sourceIds();
+    List<TableSchema> sources =
+        IntStream.range(0, view.sources().size())
+            .mapToObj(i -> unchanged(view.sources().get(i), ids == null ? null : ids.get(i)))
+            .toList();
     TableSchema made = TableSchema.ofView(newId, views.databaseId(), name, 1, view);
     room.require(
         views.databaseId(), CatalogBytes.of(made) - (old == null ? 0 : CatalogBytes.of(old)));
@@ -70,14 +75,18 @@ record ViewEditor(Views views) {
     return views.removalOf(List.of(old));
   }
 
-  /** The gateway bound the query before the lock was taken. */
-  private TableSchema unchanged(View.Source source) {
+  /**
+   * The gateway bound the query before the lock was taken. In one table, a column's id fixes its
+   * type.
+   */
+  private TableSchema unchanged(View.Source source, @Nullable Long boundId) {
     TableSchema table = find(source.table());
     if (table == null) {
       throw SchemaChanges.unknownTable(source.table());
     }
     Set<View.Input> present = new HashSet<>(View.inputsOf(table, _ -> true));
-    if (!source.columns().stream().filter(View.Input::used).allMatch(present::contains)) {
+    if ((boundId != null && boundId != table.id())
+        || !source.columns().stream().filter(View.Input::used).allMatch(present::contains)) {
       throw invalid(
           "\""
               + table.name()

@@ -63,6 +63,13 @@ public final class StatementKeys {
     }
   }
 
+  /** A later database of that name starts with no keys. */
+  void forget(String database) {
+    if (countByDatabase.remove(database) != null) {
+      noted.keySet().removeIf(key -> key.database().equals(database));
+    }
+  }
+
   void age() {
     generation++;
     while (!noted.isEmpty()

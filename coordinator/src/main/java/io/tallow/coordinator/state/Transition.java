@@ -287,6 +287,7 @@ final class Transition {
         removeToken(token.id());
       }
     }
+    state.statementKeys().forget(database.name());
     catalog.remove(database);
     observer.published(database.id());
   }

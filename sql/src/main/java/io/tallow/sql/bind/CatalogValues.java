@@ -58,6 +58,10 @@ final class CatalogValues {
         || (value instanceof Constant text && text.hasValue() && text.asText().matches("\\d+"))) {
       return label.on(binder.convert(value, OID));
     }
+    ViewBinder view = binder.context().view();
+    if (view != null && label == Label.REGCLASS && value instanceof Constant) {
+      view.noteRegclass();
+    }
     Expression oid = oid(label, value);
     if (value instanceof Constant name
         && name.hasValue()

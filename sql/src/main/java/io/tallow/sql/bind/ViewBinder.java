@@ -10,6 +10,7 @@ import io.tallow.model.View;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.plan.ColumnIds;
@@ -52,10 +53,13 @@ public abstract sealed class ViewBinder {
     return true;
   }
 
+  /** Called if the query finds a table by a name in a text. */
+  void noteRegclass() {}
+
   /** Called with each column that the query names. */
   void note(Expression.Column column) {}
 
-  public static View define(Context context, Tables tables, Definition.CreateView create) {
+  public static BoundView define(Context context, Tables tables, Definition.CreateView create) {
     Defining defining = new Defining(tables.homeOf(create.name()).id(), context.zone());
     Relation rows =
         defining
@@ -72,7 +76,9 @@ public abstract sealed class ViewBinder {
         rows.resultColumns().stream()
             .map(each -> new View.Output(each.name(), each.type().sqlName()))
             .toList();
-    return new View(create.text(), context.zone().getId(), outputs, defining.sources());
+    return new BoundView(
+        new View(create.text(), context.zone().getId(), outputs, defining.sources()),
+        defining.reads.values().stream().map(read -> read.table().id()).toList());
   }
 
   static Relation use(Scope scope, Tables.Viewed viewed) {
@@ -129,6 +135,12 @@ public abstract sealed class ViewBinder {
     @Override
     void note(Expression.Column column) {
       named.add(column);
+    }
+
+    @Override
+    void noteRegclass() {
+      throw Errors.unsupported(
+          "a cast of a name to regclass in a view, where it could not follow a rename,");
     }
 
     List<View.Source> sources() {

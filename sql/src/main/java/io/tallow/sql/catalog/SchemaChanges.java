@@ -10,10 +10,10 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.View;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.Transaction;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
   private final Backend backend;
   private final Catalog catalog;
-  private final @Nullable View view;
+  private final @Nullable BoundView view;
 
-  private SchemaChanges(Session session, @Nullable View view) {
+  private SchemaChanges(Session session, @Nullable BoundView view) {
     this.view = view;
     this.backend = session.backend();
     this.catalog = new Catalog(session);
@@ -43,7 +43,7 @@ public final class SchemaChanges {
   public static CompletableFuture<Result> run(
       Session session,
       Definition definition,
-      @Nullable View view,
+      @Nullable BoundView view,
       @Nullable String idempotencyKey) {
     SchemaChanges changes = new SchemaChanges(session, view);
     // What is refused in any catalog is refused without the coordinators.
@@ -57,6 +57,31 @@ public final class SchemaChanges {
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 destroys(definition) ? withAdviceOnCase(failure) : failure));
+  }
+
+  /**
+   * Ends a CREATE VIEW whose query did not bind. An earlier try under its key may have had another
+   * outcome, and a later one must have this one.
+   */
+  public static CompletableFuture<Result> refuse(
+      Session session,
+      Definition.CreateView create,
+      Throwable failure,
+      @Nullable String idempotencyKey) {
+    TallowException error = TallowException.of(failure);
+    if (idempotencyKey == null || Transaction.leavesDoubt(error)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    String database = new SchemaChanges(session, null).administered(create.name());
+    var refusal = new SchemaChange.RefuseView(database, error.code().name(), error.getMessage());
+    return session
+        .backend()
+        .changeSchema(refusal, idempotencyKey)
+        .thenApply(_ -> Result.done(command(create)))
+        // A cluster that is too old to take the refusal says so.
+        .exceptionallyCompose(outcome ->
+            CompletableFuture.failedFuture(
+                TallowException.of(outcome).code() == ErrorCode.NOT_SUPPORTED ? failure : outcome));
   }
 
   private static String command(Definition definition) {
@@ -113,8 +138,9 @@ public final class SchemaChanges {
         yield new SchemaChange.CreateView(
             database,
             tableName(database, create.name().name()),
-            requireNonNull(view),
-            create.orReplace());
+            requireNonNull(view).view(),
+            create.orReplace(),
+            view.sourceIds());
       }
       case Definition.DropView drop ->
           new SchemaChange.DropView(

@@ -5,6 +5,7 @@ import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 /** Runs one {@link Race} after another against real gateways. */
 final class Races {
   private static final int WRITERS = 8;
+  private static final int ROUNDS_PER_LAG_RACE = 2;
   private static final Duration HEAD_START = Duration.ofMillis(30);
   private static final int MOST_REQUESTS_EACH = 60;
 
@@ -36,6 +38,7 @@ final class Races {
   }
 
   void createDatabases() throws IOException {
+    gateways.execute(null, "CREATE DATABASE " + prefix + " WITH (regions = 1)");
     for (int i = 0; i < Race.DATABASE_OPTIONS.size(); i++) {
       gateways.execute(
           null,
@@ -46,6 +49,10 @@ final class Races {
   /** Calls must not overlap. */
   void runOne(int gateway) throws IOException {
     int round = rounds++;
+    if (round % ROUNDS_PER_LAG_RACE == 0) {
+      LagRace.run(new LagClient(), prefix, round)
+          .forEach(text -> recorder.report(Promise.ATOMIC_SCHEMA, text));
+    }
     var race = new Race(round, round % 4 == 0 ? PAGED_TIMES : 0);
     String database = prefix + race.database();
     if (!decide(database, race.creation()).call().succeeded()) {
@@ -136,6 +143,23 @@ final class Races {
                     ? client.sql(database, race.insert(request))
                     : client.write(database, race.lines(request)));
     race.answered(request, exchange.call().status());
+  }
+
+  private final class LagClient implements LagRace.Client {
+    @Override
+    public boolean change(String statement) throws IOException {
+      return decide(prefix, statement).call().succeeded();
+    }
+
+    @Override
+    public Rows query(String statement) throws IOException {
+      return decide(prefix, statement).rowsOrNone();
+    }
+
+    @Override
+    public int write(String lines) {
+      return gateways.once(gateways.next(), client -> client.write(prefix, lines)).call().status();
+    }
   }
 
   private Exchange decide(String database, String statement) throws IOException {

@@ -1,0 +1,41 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.procedures.SchemaChanges;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Ledger;
+import io.tallow.procedure.Result;
+import io.tallow.procedure.Status;
+
+/**
+ * Tells a database from earlier ones of its name. Procedures know it by name, but take its lock in
+ * the order of their ids. So those up to its last drop were another tenant's.
+ */
+final class Tenancies {
+
+  private Tenancies() {}
+
+  /** The id of that drop, or 0. Results expire in the order in which they came. */
+  static long lastDrop(Ledger<Task> ledger, String database) {
+    return ledger.results().stream()
+        .filter(result ->
+            result.type().equals(SchemaChanges.DROP_DATABASE)
+                && result.status() == Status.SUCCEEDED
+                && database.equals(result.tenant()))
+        .mapToLong(Result::id)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Refuses what would be queued for one tenant, and might run on the next. */
+  static void requireNoDrop(Ledger<Task> ledger, String database) {
+    for (var procedure : ledger.unfinished()) {
+      if (procedure.type().equals(SchemaChanges.DROP_DATABASE)
+          && database.equals(procedure.tenant())) {
+        throw new TallowException(
+            ErrorCode.UNAVAILABLE, "the database is being dropped by procedure " + procedure.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.tallow.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Reports;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What was meant for a database or a table does not reach a later one of its name. */
+final class ReusedNameTest {
+  private static final String DATABASE = "south";
+  private static final String TABLE = "CREATE TABLE t (time TIMESTAMP, n %s, PRIMARY KEY (time))";
+
+  private final Stage stage = new Stage(1);
+  private final TextClient client = new TextClient(stage.world, stage.cluster);
+
+  ReusedNameTest() {
+    stage.stopLoad();
+    run("CREATE DATABASE south WITH (regions = 1)");
+  }
+
+  @Test
+  void aNewDatabaseInheritsNoKeys() {
+    for (int tenant = 0; tenant < 2; tenant++) {
+      assertThat(keyed(TABLE.formatted("BIGINT")).error()).isEmpty();
+      assertThat(keyed(TABLE.formatted("BIGINT")).error()).isEmpty();
+      assertThat(keyed("INSERT INTO t VALUES ('2026-01-01', 1)").error()).isEmpty();
+      assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+      replaceDatabase();
+    }
+  }
+
+  @Test
+  void aNewDatabaseSeesNoProcedureOfTheOld() {
+    run(TABLE.formatted("BIGINT"));
+    replaceDatabase();
+    assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures(DATABASE, 100))).procedures())
+        .extracting(Reports.Procedure::type)
+        .containsExactly("create_database");
+  }
+
+  @Test
+  void aRepeatedDropSparesTheNewDatabase() {
+    assertThat(keyed("DROP DATABASE south").error()).isEmpty();
+    run("CREATE DATABASE south");
+    assertThat(keyed("DROP DATABASE south").error()).isEmpty();
+    assertThat(run("SHOW DATABASES")).contains(DATABASE);
+  }
+
+  @Test
+  void nothingIsQueuedForADatabaseBehindItsDrop() {
+    List<Answer> answers =
+        queued("DROP DATABASE south", "CREATE DATABASE south", TABLE.formatted("BIGINT"));
+    assertThat(answers).extracting(Answer::status).containsExactly(200, 200, 503);
+    assertThat(run("SHOW TABLES")).isEqualTo("[]");
+  }
+
+  @Test
+  void aViewIsNotMadeOnATableThatReplacedItsOwn() {
+    run(TABLE.formatted("BIGINT"));
+    List<Answer> answers =
+        queued("DROP TABLE t", TABLE.formatted("TEXT"), "CREATE VIEW v AS SELECT sum(n) FROM t");
+    assertThat(answers.getLast().error()).contains("changed while the view was being made");
+    assertThat(run("SHOW TABLES")).isEqualTo("[[t]]");
+  }
+
+  @Test
+  void aRepeatedViewGetsItsFirstOutcome() {
+    String early = "CREATE VIEW early AS SELECT n FROM t";
+    String late = "CREATE VIEW late AS SELECT n FROM t";
+    Answer refused = keyed(early);
+    assertThat(refused.status()).isEqualTo(404);
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed(early)).isEqualTo(refused);
+    assertThat(keyed(late).error()).isEmpty();
+    run("ALTER TABLE t RENAME COLUMN n TO m");
+    assertThat(keyed(late).error()).isEmpty();
+    assertThat(run("SHOW TABLES")).isEqualTo("[[late], [t]]");
+  }
+
+  @Test
+  void aViewCannotNameATableInAText() {
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed("CREATE VIEW v AS SELECT 't'::regclass::text AS name").error())
+        .contains("regclass");
+  }
+
+  private void replaceDatabase() {
+    run("DROP DATABASE south");
+    run("CREATE DATABASE south WITH (regions = 1)");
+  }
+
+  /** Sends statements in order, while none can start. */
+  private List<Answer> queued(String... statements) {
+    stage.hold("plan", true);
+    List<CompletableFuture<Answer>> answers =
+        List.of(statements).stream()
+            .map(statement -> {
+              var answer = client.sql(DATABASE, statement);
+              stage.world.runFor(Duration.ofMillis(200));
+              return answer;
+            })
+            .toList();
+    stage.hold("plan", false);
+    return answers.stream().map(stage::await).toList();
+  }
+
+  private Answer keyed(String statement) {
+    return stage.await(client.sql(DATABASE, statement, statement, () -> completedFuture(null)));
+  }
+
+  private String run(String statement) {
+    Answer answer = client.decide(DATABASE, statement);
+    assertThat(answer.error()).as(statement).isEmpty();
+    return answer.rows().rows().toString();
+  }
+}

@@ -1,0 +1,7 @@
+package io.tallow.sql.catalog;
+
+import io.tallow.model.View;
+import java.util.List;
+
+/** A new view, and the id that each of its sources had when its query was bound. */
+public record BoundView(View view, List<Long> sourceIds) {}

@@ -18,6 +18,8 @@ public interface LogRecovery {
 
   /**
    * Seals at what the replicas that answer hold, which can lose writes. Only on an operator's word.
+   * Fails unless one answers, and all do that are not given up.
    */
-  CompletableFuture<Segment> sealByForce(Segment open, long trimmedBefore);
+  CompletableFuture<Segment> sealByForce(
+      Segment open, long trimmedBefore, List<NodeIdentity> givenUp);
 }

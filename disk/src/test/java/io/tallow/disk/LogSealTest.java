@@ -12,8 +12,10 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.SimulatedVolume;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule S12. */
 class LogSealTest {
@@ -72,7 +74,65 @@ class LogSealTest {
     cluster.disk(1).kill();
     assertThatThrownBy(cluster::sealAndReplay).hasMessageContaining("too few disk nodes");
     Segment open = cluster.log().segments.getLast();
-    assertThat(cluster.world.await(cluster.recovery.sealByForce(open, 0)).endEntry()).isEqualTo(1);
+    assertThat(
+            cluster.world.await(cluster.recovery.sealByForce(open, 0, open.replicas())).endEntry())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void forceSealsNothingAwayOnSilenceAlone() {
+    writeWithoutDiskTwo();
+    Segment open = cluster.log().segments.getLast();
+    cluster.disk(0).kill();
+    cluster.disk(1).pause();
+    List<NodeIdentity> killed = List.of(cluster.identity(0));
+    assertThatThrownBy(() -> cluster.world.await(cluster.recovery.sealByForce(open, 0, killed)))
+        .hasMessageContaining("disk-1");
+    cluster.disk(2).pause();
+    assertThatThrownBy(
+            () -> cluster.world.await(cluster.recovery.sealByForce(open, 0, open.replicas())))
+        .hasMessageContaining("too few disk nodes");
+
+    cluster.disk(1).resume();
+    cluster.disk(2).resume();
+    assertThat(cluster.world.await(cluster.recovery.sealByForce(open, 0, killed)).endEntry())
+        .isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("they look the same when it was acknowledged and one of them was rolled back")
+  void aDamagedEntryThatTwoRestartedReplicasLackIsLeftOut() {
+    damageAnUnacknowledgedEntry();
+    cluster.restart(1);
+    cluster.restart(2);
+    assertThat(cluster.sealAndReplay()).containsExactly("a");
+  }
+
+  /** Leaves "a" on all disks, and a damaged entry after it on disk 0. */
+  private void damageAnUnacknowledgedEntry() {
+    cluster.write(writer, "a");
+    cluster.feedThirdReplica();
+    cluster.cut(cluster.writerMachine, cluster.coordinatorMachine);
+    cluster.cut(cluster.writerMachine, cluster.disk(1));
+    cluster.cut(cluster.writerMachine, cluster.disk(2));
+    append(writer, "never acknowledged");
+    cluster.run(500);
+    cluster.writerMachine.kill();
+    cluster.damage(0, "never acknowledged");
+    assertThatThrownBy(() -> cluster.replay(DiskCluster.REGION, DiskCluster.EPOCH, 1, 2));
+  }
+
+  @Test
+  void aDamagedEntryThatTwoUnrestartedReplicasLackIsLeftOut() {
+    damageAnUnacknowledgedEntry();
+    // The damaged replica's answer comes first.
+    cluster.disk(2).pause();
+    cluster.disk(1).pause();
+    CompletableFuture<Segment> sealed = cluster.startSeal();
+    cluster.run(50);
+    cluster.disk(1).resume();
+    cluster.disk(2).resume();
+    assertThat(cluster.world.await(sealed).endEntry()).isEqualTo(1);
   }
 
   @Test

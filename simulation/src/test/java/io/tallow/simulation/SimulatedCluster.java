@@ -66,6 +66,9 @@ final class SimulatedCluster {
 
   int mostRegions = 10_000;
 
+  /** For coordinators that start from now on. */
+  int copies = 3;
+
   /** Gives the hosts their racks, for nodes that start from now on. */
   UnaryOperator<String> rackOfHost = _ -> null;
 
@@ -304,7 +307,7 @@ final class SimulatedCluster {
       case COORDINATOR ->
           new CoordinatorNode(
                   environment,
-                  CoordinatorConfig.of(identity, coordinators, 3).withVersions(build),
+                  CoordinatorConfig.of(identity, coordinators, copies).withVersions(build),
                   consensus.join(node.name(), machine, loop))
               .start();
       case DISK ->

@@ -34,6 +34,7 @@ final class DiskStandings {
 
   private final Map<String, Standing> standings = new HashMap<>();
   private final List<Node> usable = new ArrayList<>();
+  private final Set<Integer> cellsBehind = new HashSet<>();
   private final Set<Integer> unsettledCells = new HashSet<>();
 
   DiskStandings(Context context) {
@@ -41,17 +42,18 @@ final class DiskStandings {
     for (Node disk : context.state().nodes(Role.DISK)) {
       Standing standing = judge(disk, liveness);
       standings.put(disk.name(), standing);
-      boolean settled = standing != Standing.AWAY;
+      boolean caughtUp = standing != Standing.AWAY;
+      boolean atEase = true;
       if (standing == Standing.USABLE) {
         usable.add(disk);
         DiskHealth health = health(liveness, disk.name());
-        settled =
-            health != null
-                && health.caughtUp()
-                && !health.slow()
-                && liveness.isTrusted(disk.name());
+        caughtUp = health != null && health.caughtUp();
+        atEase = health != null && !health.slow() && liveness.isTrusted(disk.name());
       }
-      if (!settled) {
+      if (!caughtUp) {
+        cellsBehind.add(disk.cell());
+      }
+      if (!caughtUp || !atEase) {
         unsettledCells.add(disk.cell());
       }
     }
@@ -95,5 +97,10 @@ final class DiskStandings {
    */
   boolean isSettled(int cell) {
     return !unsettledCells.contains(cell);
+  }
+
+  /** Whether no node of a cell is away or catching up. */
+  boolean isCaughtUp(int cell) {
+    return !cellsBehind.contains(cell);
   }
 }

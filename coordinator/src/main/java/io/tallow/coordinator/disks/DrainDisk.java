@@ -151,15 +151,24 @@ public sealed interface DrainDisk extends Task {
     }
   }
 
-  /** A node deletes a region's folder only once the region's disks have all that was in it. */
+  /**
+   * A node deletes a region's folder only once the region's disks have all that was in it. A silent
+   * one cannot say so, and the other disks must then know that they lack nothing.
+   */
   record AwaitHandover(String node) implements DrainDisk, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
       DiskHealth health = DiskStandings.health(context.liveness(), node);
-      boolean lost = new DiskStandings(context).of(node) == DiskStandings.Standing.LOST;
-      return lost || !isDraining(context, node) || (health != null && health.regionFolders() == 0)
+      if (!isDraining(context, node) || (health != null && health.regionFolders() == 0)) {
+        return context.done();
+      }
+      DiskStandings disks = new DiskStandings(context);
+      if (disks.of(node) != DiskStandings.Standing.LOST) {
+        return context.waitForNodes(node + " to hand over its objects");
+      }
+      return disks.isCaughtUp(context.state().cellOf(node))
           ? context.done()
-          : context.waitForNodes(node + " to hand over its objects");
+          : context.waitForNodes(node + " to answer, or the other disk nodes to catch up");
     }
   }
 

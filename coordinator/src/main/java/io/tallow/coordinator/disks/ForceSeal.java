@@ -9,6 +9,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Seals a revoked lease's log at what the disks that answer hold, when too few can vouch for it
  * (S12). Acknowledged writes may be lost, so only an operator starts it. The waiting failover then
- * goes on.
+ * goes on. A disk that has only just fallen silent may be the one that has them, and is waited for.
  */
 public record ForceSeal(long leaseId) implements Task.First {
   private static final Logger LOG = LoggerFactory.getLogger(ForceSeal.class);
@@ -33,9 +34,16 @@ public record ForceSeal(long leaseId) implements Task.First {
     Lease lease = requireUnsealed(context);
     Segment open = Objects.requireNonNull(lease.lastSegment());
     long retainedFrom = context.state().retainedFrom(lease);
+    List<NodeIdentity> givenUp =
+        open.replicas().stream()
+            .filter(disk ->
+                context.liveness().silence(disk.name()).compareTo(DiskStandings.LOST_AFTER) >= 0)
+            .toList();
     return context.call(
-        "fence on the disk nodes that answer",
-        io -> new LogSealer(io.loop(), io.network()).sealByForce(open, retainedFrom),
+        "an answer from one disk node, and from each that was heard in the last "
+            + DiskStandings.LOST_AFTER.toSeconds()
+            + " s",
+        io -> new LogSealer(io.loop(), io.network()).sealByForce(open, retainedFrom, givenUp),
         sealed -> {
           requireUnsealed(context);
           LOG.warn(

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -57,21 +58,50 @@ public sealed interface RestoreCopies extends Task {
     }
   }
 
-  /** A disk that cannot finish goes on trying by itself, and shows as catching up meanwhile. */
+  /**
+   * A disk that cannot finish goes on trying by itself, and shows as catching up meanwhile. That
+   * will not do for a region's only copy: nothing else records that it is still on the former disk.
+   */
   record Fetch(List<Transfer> transfers, int failures) implements RestoreCopies, Final {
     private static final int MOST_FAILURES = 3;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     @Override
     public Outcome<Task, Change> run(Context context) {
+      List<Transfer> onlyCopies =
+          transfers.stream().filter(transfer -> movesOnlyCopy(context, transfer)).toList();
+      for (Transfer transfer : onlyCopies) {
+        for (String disk : List.of(Objects.requireNonNull(transfer.former()), transfer.target())) {
+          if (!context.liveness().isUp(disk)) {
+            return context.waitForNodes(
+                disk + " to answer: the only copy of region " + transfer.regionId() + " is moving");
+          }
+        }
+      }
       Map<Address, List<RegionDuty>> work = work(context);
-      if (work.isEmpty() || failures >= MOST_FAILURES) {
+      if (work.isEmpty() || (failures >= MOST_FAILURES && onlyCopies.isEmpty())) {
         return context.done();
       }
       return context.call(
           "objects of " + transfers.size() + " regions to be copied",
           environment -> restore(environment.network(), work),
-          whole -> whole ? context.done() : context.next(new Fetch(transfers, failures + 1)));
+          whole -> {
+            if (whole) {
+              return context.done();
+            }
+            return failures < MOST_FAILURES
+                ? context.next(new Fetch(transfers, failures + 1))
+                : context.waitForNodes(
+                    "the only copies of " + onlyCopies.size() + " regions to arrive");
+          });
+    }
+
+    private static boolean movesOnlyCopy(Context context, Transfer transfer) {
+      Region region = context.regions().find(transfer.regionId());
+      return region != null
+          && region.contents().disks().size() == 1
+          && transfer.former() != null
+          && context.state().findNode(transfer.former()) != null;
     }
 
     private Map<Address, List<RegionDuty>> work(Context context) {

@@ -62,17 +62,26 @@ public final class LogSealer implements LogRecovery {
   public CompletableFuture<Segment> seal(
       Segment open, long trimmedBefore, List<NodeIdentity> spares) {
     Seal seal = new Seal(open, Math.max(open.firstEntry(), trimmedBefore));
-    return seal.fence(seal::isVouchedFor)
-        .thenCompose(vouched ->
-            vouched
+    // After damage, one more answer may hold the entry, or show that nobody needs it.
+    return seal.fence(() ->
+            seal.isVouchedFor() && seal.longest(Tail::intactEnd) >= seal.longest(Tail::endEntry))
+        .thenCompose(_ ->
+            seal.isVouchedFor()
                 ? seal.secureTail(spares)
                 : CompletableFuture.failedFuture(seal.tooFew("vouch for")));
   }
 
   @Override
-  public CompletableFuture<Segment> sealByForce(Segment open, long trimmedBefore) {
+  public CompletableFuture<Segment> sealByForce(
+      Segment open, long trimmedBefore, List<NodeIdentity> givenUp) {
     Seal seal = new Seal(open, Math.max(open.firstEntry(), trimmedBefore));
-    return seal.fence(() -> false).thenApply(_ -> seal.endAt(seal.longest(Tail::intactEnd)));
+    return seal.fence(() -> false)
+        .thenApply(_ -> {
+          if (!seal.hasHeardAllBut(givenUp)) {
+            throw seal.tooFew("answer for");
+          }
+          return seal.endAt(seal.longest(Tail::intactEnd));
+        });
   }
 
   private final class Seal {
@@ -104,12 +113,36 @@ public final class LogSealer implements LogRecovery {
           open, replica -> tails.containsKey(replica) ? tails.get(replica).bootId() : null);
     }
 
+    boolean hasHeardAllBut(List<NodeIdentity> givenUp) {
+      return !tails.isEmpty()
+          && open.replicas().stream()
+              .allMatch(replica -> tails.containsKey(replica) || givenUp.contains(replica));
+    }
+
+    /**
+     * Where the acknowledged entries end at the latest. An entry that is missing from so many
+     * unrestarted replicas that the rest are no quorum was never acknowledged.
+     */
+    long acknowledgedBound() {
+      int replicas = open.replicas().size();
+      return tails.entrySet().stream()
+          .filter(tail -> tail.getKey().bootId() == tail.getValue().bootId())
+          .mapToLong(tail -> tail.getValue().endEntry())
+          .sorted()
+          .skip(replicas - Quorum.of(replicas))
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
+    }
+
     long longest(ToLongFunction<Tail> length) {
       return tails.values().stream().mapToLong(length).reduce(firstEntry, Math::max);
     }
 
     CompletableFuture<Segment> secureTail(List<NodeIdentity> spares) {
-      long end = longest(Tail::endEntry);
+      // A damaged entry stays in the log, and holds up the seal, unless nobody was promised it.
+      long end =
+          Math.max(
+              longest(Tail::intactEnd), Math.min(longest(Tail::endEntry), acknowledgedBound()));
       tails.forEach((replica, tail) -> {
         if (tail.intactEnd() >= end) {
           holders.add(replica);

@@ -1,0 +1,62 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator's command meets a disk node that is silent for a while. */
+class LastCopyTest {
+  @Test
+  void aDrainOfTheOnlyCopyWaitsForItsSilentNode() {
+    Stage stage = new Stage(1, Duration.ofSeconds(1), cluster -> cluster.copies = 1);
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.stopLoad();
+    String name = stage.region().contents().disks().getFirst();
+    Machine disk = stage.world.machine(name);
+    stage.atCommit(() -> stage.state().regions().countPlacedOn(name) == 0, disk::pause);
+
+    long drain = stage.await(stage.start(new Operation.Drain(name))).id();
+    stage.world.runFor(Duration.ofSeconds(60));
+    assertThat(disk.isAwake()).isFalse();
+    assertThat(stage.ledger().result(drain)).isNull();
+
+    disk.resume();
+    stage.until("the drain ends", () -> stage.ledger().result(drain) != null);
+    stage.cluster.destroy(disk);
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(stage.run(new Operation.RemoveNode(name)).failure()).isNull();
+    stage.settle();
+  }
+
+  @Test
+  void forceSealWaitsForASurvivorThatHasJustStalled() {
+    Stage stage = new Stage(1, Duration.ofHours(1));
+    stage.stopLoad();
+    long lease = stage.region().lease();
+    List<Machine> replicas =
+        stage.state().leases().get(lease).lastSegment().replicas().stream()
+            .map(NodeIdentity::name)
+            .map(stage.world::machine)
+            .toList();
+    replicas.get(0).kill();
+    replicas.get(1).kill();
+    stage.owner(stage.region()).kill();
+    stage.world.runFor(Duration.ofSeconds(40));
+
+    replicas.get(2).pause();
+    long seal = stage.await(stage.start(new Operation.ForceSeal(lease))).id();
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.ledger().result(seal)).isNull();
+
+    replicas.get(2).resume();
+    stage.until("the seal", () -> stage.ledger().result(seal) != null);
+    assertThat(stage.ledger().result(seal).failure()).isNull();
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.settle();
+  }
+}

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the journal keeps, finds and deletes. */
 class LogStorageTest {
@@ -142,6 +143,78 @@ class LogStorageTest {
       }
     }
     assertThat(refusals).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noZeroedSectorGivesAShorterLog(boolean anotherLogGoesOn) throws IOException {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    List<String> written = IntStream.range(0, 99).mapToObj(i -> "row " + i).toList();
+    cluster.write(writer, written.toArray(String[]::new));
+    cluster.writerMachine.kill();
+    if (anotherLogGoesOn) {
+      cluster.coordinator.logs.put(LEASE + 1, new ModelCoordinator.Log());
+      LogWriter other = cluster.reader.openWriter(LEASE + 1);
+      for (int i = 0; i < 100; i++) {
+        cluster.write(other, "other");
+        cluster.run(30);
+      }
+    }
+    cluster.run(2000);
+    String path = cluster.files(0, "log/").getFirst();
+    SimulatedVolume sound = cluster.disk(0).volume().copy();
+    Segment open = cluster.log().segments.getLast();
+    int size = cluster.contents(0, path).length;
+
+    for (int sector = 0; sector < size; sector += 4096) {
+      SimulatedVolume damaged = sound.copy();
+      FileBytes.write(damaged.open(path), sector, new byte[4096]);
+      cluster.log().segments.set(0, open);
+      cluster.restartWith(0, damaged);
+      try {
+        assertThat(cluster.sealAndReplay()).as("the sector at %d", sector).isEqualTo(written);
+      } catch (CompletionException refusal) {
+        assertThat(refusal).hasMessageContaining("too few disk nodes hold");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("until its mark is synced, up to a second later, it looks like a torn write")
+  void damageToTheLastWriteBeforeAStopIsNoticed() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    cluster.write(cluster.openWriter(), "first", "last");
+    cluster.writerMachine.kill();
+    cluster.disk(0).kill();
+    cluster.damage(0, "last");
+    cluster.restart(0);
+    assertThatThrownBy(cluster::sealAndReplay).isInstanceOf(CompletionException.class);
+  }
+
+  @Test
+  void anUnreadableSectorIsRepairedLikeADamagedOne() {
+    DiskCluster cluster = new DiskCluster(1, 3);
+    List<String> written = IntStream.range(0, 99).mapToObj(i -> "row " + i).toList();
+    cluster.write(cluster.openWriter(), written.toArray(String[]::new));
+    cluster.run(3000);
+    cluster.disk(0).volume().makeUnreadable(cluster.files(0, "log/").getFirst(), 4096);
+    cluster.restart(0);
+    cluster.awaitCaughtUp(0);
+    cluster.run(30_000);
+
+    cluster.disk(1).kill();
+    cluster.disk(2).kill();
+    assertThat(cluster.replay(REGION, 1, 0, 99)).isEqualTo(written);
+  }
+
+  @Test
+  void anUnreadableEndDoesNotPassForATornOne() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    cluster.write(cluster.openWriter(), "a");
+    cluster.disk(0).kill();
+    cluster.disk(0).volume().makeUnreadable(cluster.files(0, "log/").getFirst(), 20);
+    assertThatThrownBy(() -> cluster.restart(0)).hasRootCauseMessage("Input/output error");
   }
 
   @Test

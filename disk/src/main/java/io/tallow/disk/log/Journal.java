@@ -5,6 +5,7 @@ import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.FileHeader;
 import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.disk.log.JournalFile.Frame;
+import io.tallow.disk.log.Marks.Mark;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Loop;
@@ -44,6 +45,7 @@ final class Journal {
   private final int fileBytes;
   private final long mostQueuedBytes;
   private final JournalFiles files;
+  private final Marks marks = new Marks();
   private final ByteBuffer staging;
   private final byte[] zeros;
 
@@ -68,7 +70,7 @@ final class Journal {
 
   /** Writes complete in order. When one fails, so do all that were queued behind it. */
   CompletableFuture<List<Location>> append(List<Entry> entries) {
-    if (queuedBytes > mostQueuedBytes) {
+    if (queuedBytes > mostQueuedBytes && !entries.isEmpty()) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }
     Write write = new Write(entries, new CompletableFuture<>());
@@ -81,7 +83,7 @@ final class Journal {
     return write.synced();
   }
 
-  /** Frees files, tries a failed disk again, and marks the end of an idle journal as synced. */
+  /** Frees files, tries a failed disk again, and marks the latest entries as synced. */
   void tick() {
     idleTicks++;
     activeTicks++;
@@ -91,7 +93,7 @@ final class Journal {
     }
     files.collect(active, busy && !isOld());
     files.check();
-    if (!committing && (endsWithEntries || condition.isFailing())) {
+    if (endsWithEntries || (!committing && condition.isFailing())) {
       append(List.of());
     }
   }
@@ -106,6 +108,8 @@ final class Journal {
     boolean fresh = active == null || (isComplete() && endsWithEntries);
     JournalFile file = fresh ? startFile() : Objects.requireNonNull(active);
     int start = activeEnd;
+    boolean marking = group.stream().anyMatch(write -> write.entries().isEmpty());
+    List<Mark> due = marking ? marks.due() : List.of();
     condition
         .writeJournal(() -> {
           if (fresh) {
@@ -113,11 +117,14 @@ final class Journal {
           }
           // A write would hide that the file was cut short.
           files.requireInPlace(file);
-          return writeAndSync(file, start, entries);
+          return writeAndSync(file, start, entries, due);
         })
         .whenComplete((frames, failure) -> {
           entries.forEach(entry -> queuedBytes -= entry.bytes().length);
           if (failure == null) {
+            if (marking) {
+              marks.written(file, start);
+            }
             succeed(group, file, frames);
           } else {
             fail(group, file, failure);
@@ -153,6 +160,7 @@ final class Journal {
       while (locations.size() < write.entries().size()) {
         Frame frame = next.next();
         locations.add(new Location(file, frame.entryPosition(), frame.length()));
+        marks.synced(frame.lease(), frame.entry(), locations.getLast());
       }
       write.synced().complete(locations);
     }
@@ -168,7 +176,7 @@ final class Journal {
     group.forEach(write -> write.synced().completeExceptionally(failure));
   }
 
-  private List<Frame> writeAndSync(JournalFile file, int start, List<Entry> entries)
+  private List<Frame> writeAndSync(JournalFile file, int start, List<Entry> entries, List<Mark> due)
       throws IOException {
     Output output = new Output(file.handle(), start);
     List<Frame> frames = new ArrayList<>();
@@ -182,13 +190,35 @@ final class Journal {
       output.put(entry.bytes());
       position = frame.end();
     }
-    if (entries.isEmpty()) {
+    frames.addAll(putMarks(file, output, position, start, due));
+    if (frames.isEmpty()) {
       frames.add(new Frame(start, 0, start, 0, 0));
       output.put(file.encode(frames.getFirst()));
     }
     output.flush();
     preallocate(file, output, start);
+    List<Mark> exposed = due.stream().filter(mark -> mark.sharesSectorWith(file, start)).toList();
+    if (!exposed.isEmpty()) {
+      // Beyond the journal's end, where later entries write over them.
+      int ahead = Marks.nextSector(frames.getLast().end());
+      Output beyond = new Output(file.handle(), ahead);
+      putMarks(file, beyond, ahead, start, exposed);
+      beyond.flush();
+      file.length = Math.max(file.length, beyond.position);
+    }
     file.sync(frames.getLast().end());
+    return frames;
+  }
+
+  private static List<Frame> putMarks(
+      JournalFile file, Output output, int position, int synced, List<Mark> due)
+      throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    for (Mark mark : due) {
+      int at = position + frames.size() * JournalFile.FRAME_BYTES;
+      frames.add(new Frame(at, 0, synced, mark.lease(), mark.entry()));
+      output.put(file.encode(frames.getLast()));
+    }
     return frames;
   }
 

@@ -32,7 +32,8 @@ final class JournalFile {
   private static final Pattern NAME = Pattern.compile("(\\d{12})-([0-9a-f]{16})\\.journal");
 
   /**
-   * Announces an entry. One of length 0 only carries {@code syncedBefore}.
+   * Announces an entry. One of length 0 is a mark: it says that this entry was synced earlier,
+   * unless its lease is 0.
    *
    * @param syncedBefore how much of the file was synced when this was written
    */

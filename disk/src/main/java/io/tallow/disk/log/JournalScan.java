@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,13 +25,15 @@ import org.slf4j.LoggerFactory;
 final class JournalScan {
   private static final Logger LOG = LoggerFactory.getLogger(JournalScan.class);
   private static final int USUAL_START_BYTES = 1024;
+  private static final int SECTOR_BYTES = 512;
   private static final int SEARCH_BYTES = 256 << 10;
 
-  /** Takes what the scan finds, in the order in which it was written. */
+  /** Takes what the scan finds. Intact entries come in the order in which they were written. */
   interface Findings {
     void intact(Directory directory, Location location);
 
-    void unreadable(long lease, long entry);
+    /** The entry was synced here, whether or not it can still be read. */
+    void existed(long lease, long entry);
   }
 
   /** A frame and its entry's directory. Either is null where it is flawed. */
@@ -37,6 +41,7 @@ final class JournalScan {
 
   private final JournalFile file;
   private final int size;
+  private final NavigableMap<Integer, IOException> unreadable = new TreeMap<>();
 
   private JournalScan(JournalFile file) throws IOException {
     this.file = file;
@@ -52,12 +57,24 @@ final class JournalScan {
       return;
     }
     // Frames stand on their own, so a damaged header costs nothing.
-    JournalFile.HEADER.check(file.read(0, FileHeader.BYTES), file.path());
+    JournalFile.HEADER.check(read(0, FileHeader.BYTES), file.path());
     List<Piece> pieces = pieces();
     int synced =
         pieces.stream()
             .mapToInt(piece -> piece.frame() == null ? 0 : piece.frame().syncedBefore())
             .reduce(0, Math::max);
+    if (unreadable.higherKey(synced - SECTOR_BYTES) != null) {
+      // Nothing says what it held, and it must not pass for a torn end.
+      throw new IOException(
+          file.path() + " cannot be read at byte " + unreadable.lastKey(),
+          unreadable.lastEntry().getValue());
+    }
+    for (Piece piece : pieces) {
+      Frame mark = piece.frame();
+      if (mark != null && mark.length() == 0 && mark.lease() != 0) {
+        findings.existed(mark.lease(), mark.entry());
+      }
+    }
     for (Piece piece : pieces) {
       if (piece.position() >= synced && !isWhole(piece)) {
         return;
@@ -70,17 +87,17 @@ final class JournalScan {
       } else if (frame == null || frame.length() > 0) {
         LOG.error("{} is damaged at byte {}", file.path(), piece.position());
         if (frame != null) {
-          findings.unreadable(frame.lease(), frame.entry());
+          findings.existed(frame.lease(), frame.entry());
         }
       }
     }
   }
 
-  private List<Piece> pieces() throws IOException {
+  private List<Piece> pieces() {
     List<Piece> pieces = new ArrayList<>();
     int position = FileHeader.BYTES;
     while (position + JournalFile.FRAME_BYTES <= size) {
-      byte[] start = file.read(position, Math.min(USUAL_START_BYTES, size - position));
+      byte[] start = read(position, Math.min(USUAL_START_BYTES, size - position));
       Frame frame = file.decode(start, position);
       int end = frame == null ? nextFrame(position + 1) : Math.min(frame.end(), size);
       int entryPosition = position + JournalFile.FRAME_BYTES;
@@ -92,11 +109,11 @@ final class JournalScan {
     return pieces;
   }
 
-  private static @Nullable Directory directory(Location room, byte[] start) throws IOException {
+  private static @Nullable Directory directory(Location room, byte[] start) {
     try {
       Directory directory = EntryReader.directory(room, start);
       return directory.entryBytes() <= room.length() ? directory : null;
-    } catch (DamageException _) {
+    } catch (IOException _) {
       return null;
     }
   }
@@ -120,10 +137,10 @@ final class JournalScan {
   }
 
   /** Returns the position of the first frame from a position on, or the file's size. */
-  private int nextFrame(int from) throws IOException {
+  private int nextFrame(int from) {
     int step = SEARCH_BYTES - JournalFile.FRAME_BYTES;
     for (int base = from; base + JournalFile.FRAME_BYTES <= size; base += step) {
-      byte[] window = file.read(base, Math.min(SEARCH_BYTES, size - base));
+      byte[] window = read(base, Math.min(SEARCH_BYTES, size - base));
       ByteBuffer view = ByteBuffer.wrap(window);
       for (int i = 0; i + JournalFile.FRAME_BYTES <= window.length; i++) {
         if (view.getInt(i) == file.marker()
@@ -134,5 +151,25 @@ final class JournalScan {
       }
     }
     return size;
+  }
+
+  /** Gives zeros for the sectors that cannot be read, which thus count as damaged. */
+  private byte[] read(int position, int length) {
+    try {
+      return file.read(position, length);
+    } catch (IOException failure) {
+      int sector = position - position % SECTOR_BYTES;
+      byte[] bytes = new byte[length];
+      if (position + length <= sector + SECTOR_BYTES) {
+        unreadable.put(sector, failure);
+        return bytes;
+      }
+      for (; sector < position + length; sector += SECTOR_BYTES) {
+        int from = Math.max(position, sector);
+        int count = Math.min(position + length, sector + SECTOR_BYTES) - from;
+        System.arraycopy(read(from, count), 0, bytes, from - position, count);
+      }
+      return bytes;
+    }
   }
 }

@@ -70,7 +70,7 @@ public final class LogStore {
           }
 
           @Override
-          public void unreadable(long lease, long entry) {
+          public void existed(long lease, long entry) {
             copyIn(copies, lease).noteExistence(entry);
           }
         };

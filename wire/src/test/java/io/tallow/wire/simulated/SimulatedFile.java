@@ -1,6 +1,7 @@
 package io.tallow.wire.simulated;
 
 import java.io.EOFException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,12 +15,16 @@ final class SimulatedFile {
   private final List<Undo> unsynced = new ArrayList<>();
   private byte[] bytes = new byte[0];
   private int size;
+  long unreadable = -1;
 
   int size() {
     return size;
   }
 
-  void read(int position, ByteBuffer into) throws EOFException {
+  void read(int position, ByteBuffer into) throws IOException {
+    if (position <= unreadable && unreadable < position + into.remaining()) {
+      throw new IOException("Input/output error");
+    }
     if (position + into.remaining() > size) {
       throw new EOFException();
     }

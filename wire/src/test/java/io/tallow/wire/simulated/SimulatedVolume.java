@@ -42,6 +42,11 @@ public final class SimulatedVolume implements Volume {
     files.get(path).flipBit((int) position);
   }
 
+  /** Fails every read of the file that includes this byte. */
+  public void makeUnreadable(String path, long position) {
+    files.get(path).unreadable = position;
+  }
+
   /** Returns a fully synced copy, to bring back later as an old disk. */
   public SimulatedVolume copy() {
     return rebuilt(files, SimulatedFile::copy);

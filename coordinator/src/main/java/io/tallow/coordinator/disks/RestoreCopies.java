@@ -71,7 +71,8 @@ public sealed interface RestoreCopies extends Task {
       List<Transfer> onlyCopies =
           transfers.stream().filter(transfer -> movesOnlyCopy(context, transfer)).toList();
       for (Transfer transfer : onlyCopies) {
-        for (String disk : List.of(Objects.requireNonNull(transfer.former()), transfer.target())) {
+        String former = Objects.requireNonNull(transfer.former());
+        for (String disk : List.of(former, transfer.target())) {
           if (!context.liveness().isUp(disk)) {
             return context.waitForNodes(
                 disk + " to answer: the only copy of region " + transfer.regionId() + " is moving");

@@ -27,6 +27,12 @@ public sealed interface RaftRequest<R> extends Request<R> {
 
   record Delivered(byte[] reply) {}
 
+  /** Asks where the other members are now. Only commands send it, and they take a refusal. */
+  @Since(4)
+  record AskPeers() implements RaftRequest<Peers> {}
+
+  record Peers(List<Address> addresses) {}
+
   /** Asks where a member stands. It answers even while it takes no part in the log. */
   record AskStanding(@Nullable Sender sender) implements RaftRequest<Standing> {}
 

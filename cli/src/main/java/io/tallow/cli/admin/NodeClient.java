@@ -1,10 +1,13 @@
 package io.tallow.cli.admin;
 
 import io.tallow.cli.server.ClusterIds;
+import io.tallow.cli.server.NodeKind;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.RaftRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.Hello;
@@ -14,8 +17,10 @@ import io.tallow.wire.netty.Transport;
 import io.tallow.wire.node.CoordinatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -28,9 +33,22 @@ public final class NodeClient implements AutoCloseable {
   private final NettyNetwork network;
   private final List<Address> coordinators;
   private final CoordinatorClient leader;
+  private final Expectation expectation;
+  private final Set<Address> moved = new HashSet<>();
   private boolean joined;
 
+  /** Refuses the cluster that answers, before anything is asked of it, if it is the wrong one. */
+  public interface Expectation {
+    void check(String clusterId) throws IOException;
+  }
+
   public NodeClient(List<Address> coordinators, Optional<Credentials> credentials) {
+    this(coordinators, credentials, _ -> {});
+  }
+
+  public NodeClient(
+      List<Address> coordinators, Optional<Credentials> credentials, Expectation expectation) {
+    this.expectation = expectation;
     this.coordinators = coordinators;
     transport = new Transport(credentials);
     network = transport.network(loop, new Address(Transport.IN_PROCESS, 0));
@@ -38,7 +56,42 @@ public final class NodeClient implements AutoCloseable {
   }
 
   public <R> R askLeader(CoordinatorRequest<R> request, Duration limit) throws IOException {
-    return await(() -> leader.call(request, limit));
+    try {
+      return await(() -> leader.call(request, limit));
+    } catch (IOException failure) {
+      boolean wasSilent =
+          failure.getCause() instanceof CompletionException cause
+              && TallowException.of(cause).code() == ErrorCode.UNAVAILABLE;
+      if (!wasSilent || !findMoved()) {
+        throw failure;
+      }
+      return await(() -> leader.call(request, limit));
+    }
+  }
+
+  /** A coordinator that has moved may lead. Its peers know where it is. */
+  private boolean findMoved() {
+    boolean found = false;
+    for (Address coordinator : coordinators) {
+      for (Address peer : peersOf(coordinator)) {
+        Address address = NodeKind.coordinatorAt(peer);
+        if (!coordinators.contains(address) && moved.add(address)) {
+          loop.execute(() -> leader.heardFrom(address));
+          found = true;
+        }
+      }
+    }
+    return found;
+  }
+
+  private List<Address> peersOf(Address coordinator) {
+    try {
+      return ask(
+              NodeKind.raftAddress(coordinator), new RaftRequest.AskPeers(), Duration.ofSeconds(1))
+          .addresses();
+    } catch (IOException absentOrOlder) {
+      return List.of();
+    }
   }
 
   public <R> R ask(Address node, Request<R> request, Duration limit) throws IOException {
@@ -61,11 +114,13 @@ public final class NodeClient implements AutoCloseable {
 
   private <R> R await(Supplier<CompletableFuture<R>> call) throws IOException {
     if (!joined) {
-      transport.join(
+      String clusterId =
           new ClusterIds(loop, network, coordinators)
               .askAny()
               .orElseThrow(() ->
-                  new IOException("too few of the coordinators at " + coordinators + " answer")));
+                  new IOException("too few of the coordinators at " + coordinators + " answer"));
+      expectation.check(clusterId);
+      transport.join(clusterId);
       joined = true;
     }
     try {

@@ -1,11 +1,15 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.server.NodeKind;
+import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,6 +21,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {UpCommand.class, StatusCommand.class, RollCommand.class, VersionCommand.class})
 public final class ClusterCommand {
+  private static final String REPLACED = "replaced-";
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration READY_PATIENCE = Duration.ofSeconds(10);
 
@@ -26,7 +31,8 @@ public final class ClusterCommand {
       @Mixin ClusterFolder folder)
       throws IOException {
     folder.read().node(name).process().ifPresent(ProcessHandle::destroyForcibly);
-    startAgain(folder, folder.read().node(name));
+    ClusterFolder.stop(List.of(folder.read().node(name)));
+    startAgain(folder, name, _ -> folder.read());
   }
 
   @Command(
@@ -42,13 +48,51 @@ public final class ClusterCommand {
       throw new IOException(
           name + " holds the only copy of its data, and has nobody to catch up from");
     }
-    ClusterFolder.stop(List.of(node));
-    if (Files.exists(folder.data(node))) {
-      Path aside = Path.of(folder.data(node) + ".replaced-" + System.currentTimeMillis());
-      Files.move(folder.data(node), aside);
-      System.out.println("Its old folder is now " + aside + "; delete that once the node is up.");
+    if (node.kind() == NodeKind.DISK) {
+      try (var health = new Health(folder, layout)) {
+        health.requireCopiesBeside(name);
+      }
     }
-    startAgain(folder, node);
+    // As one change, so that `tallow host` cannot start it again in between.
+    startAgain(
+        folder,
+        name,
+        _ -> {
+          setAside(folder, folder.read().node(name));
+          return folder.read();
+        });
+  }
+
+  private static void setAside(ClusterFolder folder, Member node) throws IOException {
+    ClusterFolder.stop(List.of(node));
+    folder.requireStopped(node);
+    if (Files.exists(folder.data(node))) {
+      Path aside = moveAway(folder.data(node));
+      System.out.println("Its old data is now in " + aside + "; delete that once the node is up.");
+    }
+  }
+
+  /** A folder that stands for a device must stay, so there its contents move into a subfolder. */
+  private static Path moveAway(Path data) throws IOException {
+    String name = REPLACED + System.currentTimeMillis();
+    if (!Files.isSymbolicLink(data)) {
+      try {
+        return Files.move(data, Path.of(data + "." + name), StandardCopyOption.ATOMIC_MOVE);
+      } catch (FileSystemException _) {
+        // It is a mount point, or what follows fails too.
+      }
+    }
+    Path aside = Files.createDirectory(data.resolve(name));
+    try (Stream<Path> contents = Files.list(data)) {
+      for (Path entry : contents.toList()) {
+        String own = String.valueOf(entry.getFileName());
+        if (!own.startsWith(REPLACED) && !own.equals("lost+found")) {
+          Files.move(entry, aside.resolve(own), StandardCopyOption.ATOMIC_MOVE);
+        }
+      }
+    }
+    FileVolume.sync(data);
+    return aside;
   }
 
   @Command(description = "Stop every node, and keep the data.")
@@ -56,24 +100,27 @@ public final class ClusterCommand {
     List<Member> nodes = folder.read().nodes();
     HostCommand.refuseIfSupervised(folder);
     ClusterFolder.stop(nodes);
+    for (Member node : nodes) {
+      folder.requireStopped(node);
+    }
     System.out.println("Stopped. The data stays in " + folder.path());
   }
 
   /** A node cannot become ready while others are away, and that is no failure of its own start. */
-  private static void startAgain(ClusterFolder folder, Member old) throws IOException {
-    ClusterFolder.stop(List.of(old));
-    Layout layout = folder.start(node -> node.name().equals(old.name()));
-    List<Member> started = List.of(layout.node(old.name()));
+  private static void startAgain(ClusterFolder folder, String name, ClusterFolder.Change before)
+      throws IOException {
+    Layout layout = folder.startOnFreePorts(before, node -> node.name().equals(name));
+    List<Member> started = List.of(layout.node(name));
     try (var health = new Health(folder, layout)) {
       if (!health.await(started, node -> health.isReady(node).isPresent(), START_LIMIT).isEmpty()) {
-        throw new IOException(old.name() + " does not answer (see " + folder.log(old) + ")");
+        throw new IOException(
+            name + " does not answer (see " + folder.log(layout.node(name)) + ")");
       }
       Duration patience =
           layout.nodes().stream().allMatch(Member::running) ? READY_PATIENCE : Duration.ZERO;
       boolean ready =
           health.await(started, node -> health.isReady(node).orElse(false), patience).isEmpty();
-      System.out.println(
-          old.name() + (ready ? " is serving" : " is running, and waits for other nodes"));
+      System.out.println(name + (ready ? " is serving" : " is running, and waits for other nodes"));
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tallow.cli.common.DurableFiles;
+import io.tallow.cli.server.NodeFolder;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;
@@ -23,6 +24,9 @@ import tools.jackson.core.JacksonException;
 
 /** A folder of nodes: {@code cluster.json}, {@code nodes/NAME} and {@code logs/NAME.log}. */
 final class ClusterFolder {
+  /** A killed process keeps its ports and its lock until the kernel has freed its memory. */
+  private static final Duration EXIT_PATIENCE = Duration.ofSeconds(10);
+
   private static final Duration STOP_GRACE = Duration.ofSeconds(5);
 
   @Option(
@@ -88,6 +92,65 @@ final class ClusterFolder {
   }
 
   /**
+   * Like {@link #start(Change, Predicate)}, for a command that then waits for the nodes to answer.
+   * Whatever else had their ports would answer in their place.
+   */
+  Layout startOnFreePorts(Change change, Predicate<Member> chosen) throws IOException {
+    return start(
+        current -> {
+          Layout layout = change.apply(current);
+          awaitFreePorts(layout, chosen.and(node -> !node.running()));
+          return layout;
+        },
+        chosen);
+  }
+
+  private static void awaitFreePorts(Layout layout, Predicate<Member> chosen) throws IOException {
+    long deadline = System.nanoTime() + EXIT_PATIENCE.toNanos();
+    for (Member node : layout.nodes().stream().filter(chosen).toList()) {
+      while (!hasFreePorts(layout, node)) {
+        if (System.nanoTime() > deadline) {
+          throw new IOException(
+              "%s cannot start: another cluster or program has its ports, from %s:%d on"
+                  .formatted(node.name(), layout.listen(), node.port()));
+        }
+        Pause.sleep(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private static boolean hasFreePorts(Layout layout, Member node) {
+    try {
+      Planner.checkPortsAreFree(List.of(node), layout.listen());
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  /** The cluster that the nodes' labels name. A new node has none yet. */
+  Optional<String> clusterId(Layout layout) {
+    for (Member node : layout.nodes()) {
+      try {
+        Optional<String> id = NodeFolder.clusterIdIn(data(node), node.kind(), node.name());
+        if (id.isPresent()) {
+          return id;
+        }
+      } catch (IOException _) {
+        // One node's broken disk must not stop the command that replaces it.
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Fails if a process that this folder's records do not know still runs the node. */
+  void requireStopped(Member node) throws IOException {
+    if (Files.isDirectory(data(node))) {
+      NodeFolder.lock(data(node), EXIT_PATIENCE).close();
+    }
+  }
+
+  /**
    * Stops clients' traffic, then the coordinators, so that they start no failover, then the rest.
    */
   static void stop(List<Member> nodes) throws IOException {
@@ -131,20 +194,8 @@ final class ClusterFolder {
     }
     try {
       Layout stored = Json.MAPPER.readValue(Files.readAllBytes(file), Layout.class);
-      return Optional.of(
-          stored.withNodes(
-              stored.nodes().stream()
-                  .map(node ->
-                      new Member(
-                          node.name(),
-                          node.role(),
-                          node.host(),
-                          node.rack(),
-                          node.pid(),
-                          data(node).toString(),
-                          node.port(),
-                          node.command()))
-                  .toList()));
+      var processes = new NodeProcesses(this);
+      return Optional.of(stored.withNodes(stored.nodes().stream().map(processes::locate).toList()));
     } catch (JacksonException invalid) {
       throw new IOException(file + " is damaged: " + invalid.getOriginalMessage(), invalid);
     }

@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.admin.NodeClient;
+import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 
 /** Asks a folder's nodes, and their coordinators, whether they serve. */
@@ -38,7 +40,55 @@ final class Health implements AutoCloseable {
     this.folder = folder;
     this.layout = layout;
     this.credentials = layout.shared().nodeCredentials();
-    this.client = new NodeClient(layout.coordinators(), credentials);
+    this.client = new NodeClient(layout.coordinators(), credentials, this::requireOwn);
+  }
+
+  /** Another cluster may have this one's ports. A copy of this folder even has its id. */
+  private void requireOwn(String clusterId) throws IOException {
+    String own = folder.clusterId(layout).orElse(clusterId);
+    if (!own.equals(clusterId)) {
+      throw new IOException(
+          "the coordinators at %s run cluster %s, and %s belongs to cluster %s"
+              .formatted(layout.coordinators(), clusterId, folder.path(), own));
+    }
+    List<Member> coordinators = layout.withRole(NodeKind.COORDINATOR);
+    if (coordinators.size() == layout.coordinators().size()
+        && coordinators.stream().allMatch(node -> node.pid() != 0 && !node.running())
+        && folder.read().withRole(NodeKind.COORDINATOR).stream().noneMatch(Member::running)) {
+      throw new IOException(
+          "the coordinators at %s were not started from %s"
+              .formatted(layout.coordinators(), folder.path()));
+    }
+  }
+
+  /** Goes by where the copies are now. The options in the folder may not be in force yet. */
+  void requireCopiesBeside(String disk) throws IOException {
+    List<Reports.Region> regions;
+    Set<String> complete;
+    try {
+      regions = regions();
+      complete =
+          nodes().stream()
+              .filter(node -> Set.of("up", "draining").contains(node.state()))
+              .filter(node -> node.missingCopies() == 0 && !node.node().equals(disk))
+              .map(Reports.Node::node)
+              .collect(Collectors.toSet());
+    } catch (IOException unknown) {
+      throw new IOException(
+          "cannot tell whether others have the data of %s; start the coordinators and the other disk nodes first: %s"
+              .formatted(disk, unknown.getMessage()),
+          unknown);
+    }
+    long alone =
+        regions.stream()
+            .filter(region -> region.disks().contains(disk))
+            .filter(region -> region.disks().stream().noneMatch(complete::contains))
+            .count();
+    if (alone > 0) {
+      throw new IOException(
+          "%s may hold the only copy of %d regions: no other disk node that has them is up and complete"
+              .formatted(disk, alone));
+    }
   }
 
   List<Reports.Node> nodes() throws IOException {

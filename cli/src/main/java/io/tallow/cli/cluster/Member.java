@@ -30,6 +30,10 @@ record Member(
     return new Member(name, role, label, rack, pid, dir, port, command);
   }
 
+  Member runningAs(long process, String folder) {
+    return new Member(name, role, host, rack, process, folder, port, command);
+  }
+
   Member inRack(@Nullable String label) {
     return new Member(name, role, host, label, pid, dir, port, command);
   }

@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.admin.NodeClient;
+import io.tallow.cli.common.DurableFiles;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
@@ -10,6 +11,8 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +58,11 @@ final class RollCommand implements Callable<Integer> {
             "the cluster runs at version %d, and this build speaks %s"
                 .formatted(version, VersionRange.OF_THIS_BUILD));
       }
+      if (Files.exists(note())) {
+        String name = Files.readString(note()).strip();
+        putBack(health, name, true);
+        System.out.println("undrained " + name + ", which an earlier roll had left drained");
+      }
       for (Member node : layout.nodes()) {
         if (role == null || role == node.kind()) {
           roll(health, node.name());
@@ -78,16 +86,27 @@ final class RollCommand implements Callable<Integer> {
             .toList();
     boolean drain = storage.contains(name) && storage.size() > 1;
     if (drain) {
+      DurableFiles.replace(note(), name + "\n");
       run(health.client(), new Operation.Drain(name));
     }
     ClusterFolder.stop(List.of(folder.read().node(name)));
-    Layout layout = folder.start(node -> node.name().equals(name));
-    health.awaitServing(List.of(layout.node(name)));
-    if (drain) {
-      run(health.client(), new Operation.Undrain(name));
-    }
+    putBack(health, name, drain);
     System.out.printf(
         Locale.ROOT, "restarted %s in %.1f s%n", name, (System.nanoTime() - start) / 1e9);
+  }
+
+  private void putBack(Health health, String name, boolean drained) throws IOException {
+    Layout layout = folder.start(node -> node.name().equals(name));
+    health.awaitServing(List.of(layout.node(name)));
+    if (drained) {
+      run(health.client(), new Operation.Undrain(name));
+      Files.deleteIfExists(note());
+    }
+  }
+
+  /** Names the node that a roll has drained, to tell it from one that an operator has. */
+  private Path note() {
+    return folder.path().resolve("drained-by-roll");
   }
 
   private static void awaitWhole(Health health) throws IOException {

@@ -101,7 +101,7 @@ final class UpCommand implements Callable<Integer> {
     shared.check(NetworkOptions.LOOPBACK);
     List<String> alreadyRunning = new ArrayList<>();
     Layout layout =
-        folder.start(
+        folder.startOnFreePorts(
             current -> {
               current.ifPresent(old ->
                   old.nodes().stream()
@@ -168,6 +168,11 @@ final class UpCommand implements Callable<Integer> {
     if (merged.copies() > mostCopies) {
       throw new IllegalArgumentException(
           merged.copies() + " copies need disk nodes on as many hosts");
+    }
+    if (existing.stream().anyMatch(Member::running)
+        && merged.copies() != current.orElseThrow().shared().copies()) {
+      throw new IllegalArgumentException(
+          "running nodes keep their --copies; to change it, run `tallow cluster down` first");
     }
     Planner.checkPortsAreFree(
         nodes.subList(existing.size(), nodes.size()), NetworkOptions.LOOPBACK);

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.Properties;
 
 /** A node's folder: locked against a second process, and labelled with whose it is. */
-final class NodeFolder {
+public final class NodeFolder {
   private static final int FORMAT = 1;
   private static final String LABEL = "node.properties";
   private static final String LOCK = "lock";
@@ -41,17 +41,28 @@ final class NodeFolder {
       volume.keepToOwner();
     }
     volume.syncFolder("");
-    lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+    lock = lock(path, LOCK_PATIENCE);
+  }
+
+  /** Fails if a node runs in the folder. Closing the result lets one start. */
+  public static FileChannel lock(Path path, Duration patience) throws IOException {
+    FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
     try {
-      Pause.until("the lock", LOCK_PATIENCE, () -> lock.tryLock() != null);
+      Pause.until("the lock", patience, () -> lock.tryLock() != null);
     } catch (IOException held) {
       lock.close();
       throw new IOException("another process is running a node in " + path, held);
     }
+    return lock;
   }
 
   /** Returns the cluster that the folder belongs to, if any, and refuses another node's folder. */
   Optional<String> clusterId() throws IOException {
+    return clusterIdIn(path, role, name);
+  }
+
+  public static Optional<String> clusterIdIn(Path path, NodeKind role, String name)
+      throws IOException {
     if (!Files.exists(path.resolve(LABEL))) {
       return Optional.empty();
     }

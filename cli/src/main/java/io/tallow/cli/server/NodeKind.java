@@ -35,6 +35,10 @@ public enum NodeKind {
     return new Address(coordinator.host(), coordinator.port() + 1);
   }
 
+  public static Address coordinatorAt(Address raftAddress) {
+    return new Address(raftAddress.host(), raftAddress.port() - 1);
+  }
+
   public static String coordinatorName(int position) {
     return "coordinator-" + (position + 1);
   }

@@ -31,7 +31,9 @@ public final class RackRisks {
     if (unlabelled.size() == state.nodes().size()) {
       return risks;
     }
-    if (!domains.areRacks()) {
+    if (domains.copies() == 1) {
+      risks.add("there is one copy of all data, so the loss of its rack would lose it");
+    } else if (!domains.areRacks()) {
       risks.add(
           "%d copies need disk nodes in as many racks, and they are in %d; until then copies are only kept on different hosts"
               .formatted(domains.copies(), state.sites().countRacks()));
@@ -39,6 +41,10 @@ public final class RackRisks {
       risks.add("some regions' copies have yet to be checked");
     } else if (!strays.crowded().isEmpty()) {
       risks.add(strays.crowded().size() + " regions still have two copies in one rack");
+    }
+    if (domains.copies() == 2 && state.sites().countRacks() == 2) {
+      risks.add(
+          "2 copies are in the only 2 racks with disk nodes, so the loss of either would stop writes");
     }
     if (!unlabelled.isEmpty()) {
       List<String> hosts = unlabelled.stream().distinct().sorted().toList();
@@ -51,7 +57,11 @@ public final class RackRisks {
     }
     byRack(state.nodes(Role.COORDINATOR))
         .forEach((rack, names) -> {
-          if (names.size() > 1) {
+          if (state.nodes(Role.COORDINATOR).size() == 1) {
+            risks.add(
+                "the only coordinator is in the rack %s, whose loss would lose the catalog, and with it all data"
+                    .formatted(rack));
+          } else if (names.size() > 1) {
             risks.add(
                 "%s share the rack %s, whose loss would stop failovers and schema changes"
                     .formatted(String.join(" and ", names), rack));

@@ -5,6 +5,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Sender;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +28,10 @@ final class PeerAddresses {
 
   Address of(String peer) {
     return Objects.requireNonNull(addresses.get(peer));
+  }
+
+  List<Address> all() {
+    return List.copyOf(addresses.values());
   }
 
   /** Returns false for a process whose member has moved on, since it would have a second vote. */

@@ -61,6 +61,8 @@ final class RatisReceiver implements Network.Handler {
           sender == null || peers.addresses().accept(sender)
               ? completedFuture(peers.ownStanding())
               : refuse(REPLACED);
+      case RaftRequest.AskPeers _ ->
+          completedFuture(new RaftRequest.Peers(peers.addresses().all()));
       case RaftRequest.ForceStart _ -> forceStart();
       case Deliver delivery ->
           peers.addresses().accept(delivery.sender())

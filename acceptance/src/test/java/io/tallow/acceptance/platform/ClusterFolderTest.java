@@ -1,0 +1,182 @@
+package io.tallow.acceptance.platform;
+
+import static io.tallow.acceptance.platform.Tallow.refusal;
+import static io.tallow.acceptance.platform.Tallow.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.ClusterFile;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands on a folder go by what really runs, not by what its path or its file says. */
+@Timeout(400)
+class ClusterFolderTest {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+
+  @TempDir Path top;
+  private int port;
+  private final List<ProcessHandle> started = new ArrayList<>();
+  private final List<LocalCluster> clusters = new ArrayList<>();
+
+  @BeforeEach
+  void choosePorts() throws IOException {
+    port = Ports.freeRange(24);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    started.forEach(ProcessHandle::destroyForcibly);
+    for (LocalCluster cluster : clusters) {
+      cluster.blackOut();
+    }
+  }
+
+  @Test
+  void nodesAreFoundThroughLinksAndWithoutARecord() throws IOException {
+    Path device = Files.createDirectory(top.resolve("device"));
+    Path mounted = Files.createDirectories(top.resolve("own/nodes")).resolve("disk-1");
+    Files.createSymbolicLink(mounted, device);
+    LocalCluster cluster = up("own", "--disk=3");
+    Path link = Files.createSymbolicLink(top.resolve("own-link"), cluster.folder());
+    long before = cluster.file().node("disk-1").pid();
+
+    run("cluster", "replace", "disk-1", "--dir", link);
+    assertThat(ProcessHandle.of(before).flatMap(process -> process.info().command())).isEmpty();
+    assertThat(mounted.toRealPath()).as("it stays on its device").isEqualTo(device.toRealPath());
+    assertThat(device).isDirectoryContaining("glob:**/replaced-*");
+
+    // As if the disk had been full when the node was started.
+    Path file = cluster.folder().resolve(ClusterFile.NAME);
+    String recorded = Files.readString(file);
+    Files.writeString(
+        file,
+        recorded.replace(
+            "\"pid\" : " + cluster.file().node("storage-1").pid() + ",", "\"pid\" : 0,"));
+    assertThat(cluster.file().node("storage-1").pid()).isZero();
+    run("cluster", "down", "--dir", link);
+    Files.writeString(file, recorded);
+    for (ClusterFile.Node node : cluster.file().nodes()) {
+      assertThat(cluster.isAlive(node.name())).as(node.name()).isFalse();
+    }
+  }
+
+  @Test
+  void anOnlyCopyIsNotReplacedWhateverTheOptionsSay() throws IOException {
+    LocalCluster cluster = up("own", "--racks=1");
+    cluster.client().execute(null, "CREATE DATABASE north");
+    cluster.client().store("north", "t,k=a v=1 1");
+    assertThat(cluster.run("status"))
+        .contains("Racks: there is one copy", "Racks: the only coordinator");
+
+    assertThat(
+            refusal(
+                "cluster", "up", "--dir", cluster.folder(), "--hosts=3", "--disk=3", "--copies=3"))
+        .contains("running nodes keep their --copies");
+
+    // An earlier release stored the option all the same.
+    Path file = cluster.folder().resolve(ClusterFile.NAME);
+    Files.writeString(file, Files.readString(file).replace("--copies=1", "--copies=3"));
+    assertThat(refusal("cluster", "replace", "disk-1", "--dir", cluster.folder()))
+        .contains("only copy");
+  }
+
+  @Test
+  void anotherClusterOnTheSamePortsIsNotTakenForThisOne() throws IOException {
+    LocalCluster first = up("first");
+    first.down();
+    LocalCluster second = up("second");
+    Path copy = Files.createDirectory(top.resolve("copy"));
+    Files.copy(second.folder().resolve(ClusterFile.NAME), copy.resolve(ClusterFile.NAME));
+
+    assertThat(refusal("cluster", "up", "--dir", first.folder())).contains("has its ports");
+    assertThat(refusal("cluster", "version", "--turn-on", "--dir", first.folder()))
+        .contains("belongs to cluster");
+    assertThat(refusal("cluster", "roll", "--dir", copy)).contains("were not started from");
+
+    // Its file names no process that holds this folder.
+    Files.createSymbolicLink(copy.resolve("nodes"), second.folder().resolve("nodes"));
+    assertThat(refusal("cluster", "down", "--dir", copy)).contains("another process");
+  }
+
+  @Test
+  void aRollUndrainsWhatAnInterruptedOneLeftDrained() throws Exception {
+    LocalCluster cluster = up("own", "--storage=2");
+    Process roll =
+        Tallow.start(
+            top.resolve("roll.log"),
+            "cluster",
+            "roll",
+            "--role=storage",
+            "--dir",
+            cluster.folder());
+    started.add(roll.toHandle());
+    Pause.until(
+        "the drain", LIMIT, () -> !roll.isAlive() || ask(cluster, "state LIKE 'drain%'") > 0);
+    roll.destroyForcibly().waitFor();
+
+    cluster.run("roll", "--role=storage");
+    assertThat(ask(cluster, "role = 'storage' AND state = 'up'")).isEqualTo(2);
+  }
+
+  @Test
+  void aCoordinatorThatHasMovedIsFoundWhenItLeads() throws IOException {
+    LocalCluster cluster = up("own", "--coordinators=3");
+    cluster.kill("coordinator-3");
+    started.add(
+        Tallow.start(
+                top.resolve("moved.log"),
+                "server",
+                "--role=coordinator",
+                "--dir=" + top.resolve("moved"),
+                "--host=host-3",
+                "--copies=1",
+                "--port=" + (port + 20),
+                "--coordinators=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+                    .formatted(port + 3, port + 5, port + 20))
+            .toHandle());
+    Pause.until(
+        "the move",
+        LIMIT,
+        () -> ask(cluster, "state = 'up' AND address = '127.0.0.1:" + (port + 20) + "'") == 1);
+    for (String other : List.of("coordinator-1", "coordinator-2")) {
+      run("nodes", "drain", other, "--url", cluster.client().url());
+    }
+    Pause.until("its lead", LIMIT, () -> ask(cluster, "is_leader AND node = 'coordinator-3'") == 1);
+
+    assertThat(cluster.run("status")).contains("Regions:").doesNotContain("No leader");
+  }
+
+  private static long ask(LocalCluster cluster, String condition) throws IOException {
+    return cluster
+        .client()
+        .execute(null, "SELECT count(*) FROM system.nodes WHERE " + condition)
+        .integer(0, 0);
+  }
+
+  /** One node of each role, but for those that the options name. */
+  private LocalCluster up(String name, String... options) throws IOException {
+    LocalCluster cluster = LocalCluster.attach(top.resolve(name));
+    List<String> arguments = new ArrayList<>(List.of("up", "--memory=3g", "--port=" + port));
+    arguments.addAll(List.of(options));
+    Stream.of("--coordinators=", "--disk=", "--storage=")
+        .filter(count -> Stream.of(options).noneMatch(option -> option.startsWith(count)))
+        .forEach(count -> arguments.add(count + 1));
+    cluster.run(arguments.toArray(String[]::new));
+    clusters.add(cluster);
+    cluster.file().nodes().forEach(node -> ProcessHandle.of(node.pid()).ifPresent(started::add));
+    return cluster;
+  }
+}

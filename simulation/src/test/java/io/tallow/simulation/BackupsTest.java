@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallow.model.SchemaChange;
+import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Result;
 import io.tallow.simulation.EveryStepTest.Fault;
 import io.tallow.simulation.TextClient.Answer;
@@ -15,6 +16,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -335,6 +338,35 @@ final class BackupsTest {
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     assertThat(scene.numbers()).containsExactly(4);
     assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+  }
+
+  @Test
+  void aClusterThatCanStillGoBackRestoresNoNewerManifest() throws IOException {
+    Scene scene = new Scene(12, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    Stage older =
+        new Stage(
+            12,
+            null,
+            cluster ->
+                cluster.install(
+                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 2)));
+    older.cluster.restartAs(older.world.machine("coordinator-3"), VersionRange.OF_THIS_BUILD);
+    older.world.runFor(Duration.ofSeconds(3));
+    assertThat(older.run(new Operation.Restore("plain", scene.folder, null)).failure()).isNull();
+
+    // A region's last object is its manifest.
+    Path manifest = Collections.max(scene.objects().keySet());
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).put(0, (byte) 3);
+    var checksum = new CRC32C();
+    int length = bytes.capacity() - Integer.BYTES;
+    checksum.update(bytes.array(), 0, length);
+    Files.write(manifest, bytes.putInt(length, (int) checksum.getValue()).array());
+
+    assertThat(
+            String.valueOf(older.run(new Operation.Restore("newer", scene.folder, null)).failure()))
+        .contains("--turn-on");
   }
 
   private static void flipABit(Path file) {

@@ -30,6 +30,8 @@ public final class NodeFolder {
   private final NodeKind role;
   private final String name;
   private final FileVolume volume;
+
+  @SuppressWarnings("UnusedVariable") // Collecting it would release the lock.
   private final FileChannel lock;
 
   NodeFolder(Path path, NodeKind role, String name) throws IOException {

@@ -141,4 +141,11 @@ class LineParserTest {
     assertThat(parsed.points()).extracting(Point::table).containsExactly("m");
     assertThat(parsed.refusals()).singleElement().asString().contains("runs on in a string");
   }
+
+  @Test
+  void aByteOrderMarkIsNoPartOfATablesName() {
+    Parsed parsed = Parsed.of("\uFEFFm v=1 1\n\uFEFF# joined\n\uFEFFm v=2 2\n\uFEFF");
+
+    assertThat(parsed).isEqualTo(Parsed.of("m v=1 1\nm v=2 2"));
+  }
 }

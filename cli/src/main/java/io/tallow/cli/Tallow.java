@@ -67,7 +67,16 @@ public final class Tallow {
     } catch (IOException notText) {
       System.exit(report(notText, command.getErr()));
     }
-    System.exit(command.execute(arguments));
+    int status = command.execute(arguments);
+    command.getOut().flush();
+    // System.out hides a full disk and a closed pipe until it is asked.
+    if (status == 0 && System.out.checkError()) {
+      status =
+          report(
+              new IOException("the output could not be written, and is not whole"),
+              command.getErr());
+    }
+    System.exit(status);
   }
 
   private static List<Class<?>> subcommands() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.check.bench.load.SingleServer;
 import io.tallow.client.Programs;
@@ -63,6 +64,13 @@ class SqlCommandTest {
       assertThat(sql(words, query))
           .contains("1767607200123456790.50", "[0.0000000001]", "-0.0", digits);
     }
+  }
+
+  @Test
+  void outputThatCannotBeWrittenFailsTheCommand() {
+    assumeTrue(Files.exists(Path.of("/dev/full")));
+    assertThatThrownBy(() -> sql("< \"$0\" > /dev/full", "SELECT 1".getBytes(UTF_8)))
+        .hasMessageContaining("the output could not be written");
   }
 
   /** Runs the command with some words of a shell, in which $0 is a file of these bytes. */

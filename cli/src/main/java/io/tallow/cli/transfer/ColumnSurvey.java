@@ -127,6 +127,15 @@ final class ColumnSurvey {
     return numbers + quantities + truthValues + others == 0 && !guarded;
   }
 
+  boolean holdsOnlyNumbers() {
+    return quantities + truthValues + others == 0 && !guarded && !holdsCodes();
+  }
+
+  /** A leading zero marks a code, which would lose it as a number. */
+  private boolean holdsCodes() {
+    return leadingZero && !hasFractions();
+  }
+
   boolean hasFractions() {
     return styles.stream().anyMatch(stylesWithFractions::contains);
   }
@@ -158,9 +167,7 @@ final class ColumnSurvey {
    */
   ValueType type(Optional<NumberStyle> ofFile) throws TransferException {
     long numeric = numbers + quantities;
-    // A leading zero marks a code, which would lose it as a number.
-    boolean codes = leadingZero && !hasFractions();
-    if (guarded || codes || (words.size() > MOST_STATUS_WORDS && others > numeric)) {
+    if (guarded || holdsCodes() || (words.size() > MOST_STATUS_WORDS && others > numeric)) {
       return ValueType.TEXT;
     }
     if (numeric == 0) {

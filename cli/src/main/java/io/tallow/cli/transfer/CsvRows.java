@@ -43,8 +43,10 @@ record CsvRows(
    *
    * @param unit what is written with each number, if anything
    * @param fractions whether it has any, and so is a measurement and not a code
+   * @param mayRound whether the file or the user has chosen doubles, if that is its type
    */
-  record Source(int position, NumberStyle style, @Nullable String unit, boolean fractions) {
+  record Source(
+      int position, NumberStyle style, @Nullable String unit, boolean fractions, boolean mayRound) {
     /** Among numbers with a unit, only a zero may go without. */
     @Nullable String number(String text) {
       if (unit == null || text.equals("0")) {
@@ -131,10 +133,29 @@ record CsvRows(
                   .formatted(
                       line.number(), quote(cell), quote(field.name()), field.type().sqlName()));
         }
+        if (field.type() == ValueType.DOUBLE && !source.mayRound() && losesDigits(value)) {
+          throw new TransferException(
+              "line %d: %s loses digits in column %s, which is %s; --types %s rounds it"
+                  .formatted(
+                      line.number(),
+                      quote(cell),
+                      quote(field.name()),
+                      field.type().sqlName(),
+                      quote(field.name() + "=double")));
+        }
         values.add(value);
       }
     }
     return new Row(time, tags, values);
+  }
+
+  private static boolean losesDigits(String number) {
+    if (number.length() <= 15 || !NumberStyle.isWhole(number)) {
+      return false;
+    }
+    double rounded = Double.parseDouble(number);
+    return Double.isInfinite(rounded)
+        || new BigDecimal(rounded).compareTo(new BigDecimal(number)) != 0;
   }
 
   private @Nullable String text(String cell) {

@@ -8,6 +8,7 @@ import io.tallow.cli.transfer.TableShape.Field;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,8 +28,13 @@ final class CsvSurvey {
   private final Set<String> missing = new HashSet<>(CsvOptions.USUAL_MISSING);
   private final TimeSurvey times;
   private final HiddenRows hiddenRows;
+  private final StatedZone statedZone;
   private final Map<Integer, ValueType> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
+
+  /** By position, the type that the table or the user gives. */
+  private final List<@Nullable ValueType> known = new ArrayList<>();
+
   private final BitSet skipped = new BitSet();
   private final BitSet likeHeader = new BitSet();
   private List<Integer> tags = List.of();
@@ -41,6 +47,7 @@ final class CsvSurvey {
     missing.addAll(options.missing);
     times = new TimeSurvey(options.timeSpellings());
     hiddenRows = new HiddenRows(header, options);
+    statedZone = new StatedZone(header, options);
     for (var type : options.types.entrySet()) {
       declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
     }
@@ -54,7 +61,14 @@ final class CsvSurvey {
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
     List<String> names = existing.isPresent() ? header.namesIn(existing.get()) : header.names();
     tags = tagColumns(names, existing.map(TableShape::tags).orElse(List.of()));
-    StatedZone.check(header, options);
+    for (int position = 0; position < names.size(); position++) {
+      ValueType ofTable =
+          existing.isEmpty() ? null : existing.get().typeOf(names.get(position)).orElse(null);
+      known.add(
+          tags.contains(position)
+              ? ValueType.TEXT
+              : ofTable != null ? ofTable : declared.get(position));
+    }
     for (Line units : header.units()) {
       progress.note("passed over line %d, which describes the columns".formatted(units.number()));
     }
@@ -68,7 +82,7 @@ final class CsvSurvey {
     }
     Optional<NumberStyle> fileStyle = fileStyle();
     if (!likeHeader.isEmpty()) {
-      settleLinesLikeHeader(holdsOnlyText(names, existing, fileStyle));
+      settleLinesLikeHeader(holdsOnlyText(fileStyle));
     }
     var fields = new ArrayList<Field>();
     var sources = new ArrayList<Source>();
@@ -78,7 +92,9 @@ final class CsvSurvey {
       if (header.time().contains(position) || tags.contains(position)) {
         continue;
       }
-      if (name.isEmpty() || (column.isEmpty() && !declared.containsKey(position))) {
+      // In a column of text, None and NA are values.
+      boolean kept = declared.containsKey(position) || known.get(position) == ValueType.TEXT;
+      if (name.isEmpty() || (column.isEmpty() && !kept)) {
         if (!name.isEmpty() || !column.isEmpty()) {
           progress.note(
               "left out column %d, which has no %s"
@@ -86,10 +102,11 @@ final class CsvSurvey {
         }
         continue;
       }
-      ValueType type = typeOf(position, name, existing, fileStyle);
+      ValueType type = typeOf(position, fileStyle);
       fields.add(new Field(name, type));
       NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
-      sources.add(new Source(position, style, column.unit(), column.hasFractions()));
+      boolean mayRound = known.get(position) == null || declared.containsKey(position);
+      sources.add(new Source(position, style, column.unit(), column.hasFractions(), mayRound));
     }
     var shape =
         new TableShape(
@@ -117,20 +134,15 @@ final class CsvSurvey {
     return surveyed;
   }
 
-  private ValueType typeOf(
-      int position, String name, Optional<TableShape> existing, Optional<NumberStyle> fileStyle)
-      throws TransferException {
-    ValueType known = existing.flatMap(shape -> shape.typeOf(name)).orElse(declared.get(position));
+  private ValueType typeOf(int position, Optional<NumberStyle> fileStyle) throws TransferException {
+    ValueType type = known.get(position);
     ColumnSurvey column = columns.get(position);
-    return known != null ? known : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
+    return type != null ? type : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
   }
 
-  private boolean holdsOnlyText(
-      List<String> names, Optional<TableShape> existing, Optional<NumberStyle> fileStyle)
-      throws TransferException {
-    for (int position = 0; position < names.size(); position++) {
-      if (!tags.contains(position)
-          && typeOf(position, names.get(position), existing, fileStyle) != ValueType.TEXT) {
+  private boolean holdsOnlyText(Optional<NumberStyle> fileStyle) throws TransferException {
+    for (int position = 0; position < columns.size(); position++) {
+      if (typeOf(position, fileStyle) != ValueType.TEXT) {
         return false;
       }
     }
@@ -204,6 +216,7 @@ final class CsvSurvey {
   private void observe(Line line) throws TransferException {
     String fault = faultOf(line);
     if (fault == null) {
+      statedZone.check(line);
       for (int position = 0; position < Math.min(columns.size(), line.cells().size()); position++) {
         if (!header.time().contains(position)) {
           columns.get(position).observe(line.cells().get(position), line.number());
@@ -267,13 +280,23 @@ final class CsvSurvey {
                 : "s for Unix seconds or excel for day numbers");
   }
 
-  /** The style that all telling columns share. Without any, commas between cells imply points. */
+  /**
+   * The style that all telling columns of numbers share. Commas between cells imply points, so a
+   * column that tells otherwise, and may hold lists such as "3,17", leaves the others open.
+   */
   private Optional<NumberStyle> fileStyle() {
-    List<NumberStyle> proven =
-        columns.stream().flatMap(column -> column.provenStyle().stream()).distinct().toList();
-    if (proven.isEmpty() && header.file().separator() == ',') {
-      return Optional.of(NumberStyle.POINT);
+    var proven = EnumSet.noneOf(NumberStyle.class);
+    if (header.file().separator() == ',') {
+      proven.add(NumberStyle.POINT);
     }
-    return proven.size() == 1 ? Optional.of(proven.getFirst()) : Optional.empty();
+    for (int position = 0; position < columns.size(); position++) {
+      ValueType type = known.get(position);
+      ColumnSurvey column = columns.get(position);
+      if (!header.names().get(position).isEmpty()
+          && (type == null ? column.holdsOnlyNumbers() : type.isNumeric())) {
+        column.provenStyle().ifPresent(proven::add);
+      }
+    }
+    return proven.size() == 1 ? proven.stream().findFirst() : Optional.empty();
   }
 }

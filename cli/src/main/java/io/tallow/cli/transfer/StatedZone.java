@@ -5,9 +5,9 @@ import static io.tallow.cli.transfer.TransferException.quote;
 import io.tallow.cli.transfer.CsvFile.Line;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Keeps UTC from being assumed for a file that names another zone. */
@@ -18,13 +18,49 @@ final class StatedZone {
           "(?i)(?:(?:time|zeit).?zone|tz)(?:.?(?:id|name|offset))?|(?:utc|gmt).?offset");
   private static final Pattern UTC = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
 
-  private StatedZone() {}
+  private final CsvHeader header;
+  private final boolean assumesUtc;
+  private final List<Integer> zoneColumns;
+  private final Optional<String> inHeading;
+  private final List<TimeSpelling> inUtc;
+  private final List<TimeSpelling> elsewhere;
 
-  static void check(CsvHeader header, CsvOptions options) throws TransferException {
-    if (options.zone != null || !dependsOnZone(header, options)) {
+  StatedZone(CsvHeader header, CsvOptions options) {
+    this.header = header;
+    assumesUtc = options.zone == null && !header.time().isNone();
+    zoneColumns =
+        IntStream.range(0, header.names().size())
+            .filter(position -> ZONE_COLUMN.matcher(header.names().get(position)).matches())
+            .boxed()
+            .toList();
+    inHeading = assumesUtc ? inHeading(header) : Optional.empty();
+    inUtc = TimeSpelling.candidates(options.timeFormat, ZoneOffset.UTC);
+    elsewhere = TimeSpelling.candidates(options.timeFormat, ZoneOffset.MAX);
+  }
+
+  /** Any row may be the first without an offset, or the first of summer time. */
+  void check(Line row) throws TransferException {
+    if (!assumesUtc) {
       return;
     }
-    checkColumns(header);
+    for (int position : zoneColumns) {
+      if (!UTC.matcher(row.cell(position)).matches() && dependsOnZone(row)) {
+        throw new TransferException(
+            ("line %d: column %s names a zone, %s, and the time has no offset; give --zone, or add"
+                    + " the column to --time if it holds offsets such as +01:00")
+                .formatted(
+                    row.number(), quote(header.names().get(position)), quote(row.cell(position))));
+      }
+    }
+    if (inHeading.isPresent() && dependsOnZone(row)) {
+      throw new TransferException(
+          ("the file's heading says %s, and its times have no offset; give their zone with"
+                  + " --zone, such as Europe/Berlin, +01:00 or UTC")
+              .formatted(quote(inHeading.get())));
+    }
+  }
+
+  private static Optional<String> inHeading(CsvHeader header) {
     Stream<String> inCaptions =
         Stream.concat(Stream.of(header.line()), header.units().stream())
             .map(header.time()::text)
@@ -40,41 +76,11 @@ final class StatedZone {
                             ? ZoneNames.inCaption(text)
                             : Optional.empty())
                     .stream());
-    Optional<String> zone = Stream.concat(inCaptions, inTitles).findFirst();
-    if (zone.isPresent()) {
-      throw new TransferException(
-          ("the file's heading says %s, and its times have no offset; give their zone with"
-                  + " --zone, such as Europe/Berlin, +01:00 or UTC")
-              .formatted(quote(zone.get())));
-    }
+    return Stream.concat(inCaptions, inTitles).findFirst();
   }
 
-  private static void checkColumns(CsvHeader header) throws TransferException {
-    for (String name : header.names().stream().filter(ZONE_COLUMN.asMatchPredicate()).toList()) {
-      int position = header.names().indexOf(name);
-      if (header.top().rows(header.line(), header.time()).stream()
-          .anyMatch(row -> !UTC.matcher(row.cell(position)).matches())) {
-        throw new TransferException(
-            ("column %s names a zone, and the times have no offset; give --zone, or add the column"
-                    + " to --time if it holds offsets such as +01:00")
-                .formatted(quote(name)));
-      }
-    }
-  }
-
-  private static boolean dependsOnZone(CsvHeader header, CsvOptions options) {
-    List<Line> rows = header.top().rows(header.line(), header.time());
-    if (rows.isEmpty()) {
-      return false;
-    }
-    String text = header.time().text(rows.getFirst());
-    return !Objects.equals(
-        readings(text, options, ZoneOffset.UTC), readings(text, options, ZoneOffset.MAX));
-  }
-
-  private static List<Moment> readings(String text, CsvOptions options, ZoneOffset zone) {
-    return TimeSpelling.candidates(options.timeFormat, zone).stream()
-        .flatMap(spelling -> Stream.ofNullable(spelling.read(text)))
-        .toList();
+  private boolean dependsOnZone(Line row) {
+    String text = header.time().text(row);
+    return !TimeSpelling.readings(inUtc, text).equals(TimeSpelling.readings(elsewhere, text));
   }
 }

@@ -19,6 +19,7 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
       Pattern.compile(
           "(?i)((local|utc)[ _]?)?(time|clock|hour|hr|hh:?mm(:?ss)?|(uhr)?zeit|stunde|heure|h?ora|tij?d)"
               + "([ _]?(utc|local|of.?day|ending|beginning|[(\\[].*))?");
+  private static final Pattern BARE_CLOCK = Pattern.compile(".*[T ]\\d\\d?:[\\d:.]+");
 
   static boolean isTimeName(String name) {
     return TIME_NAME.matcher(name).matches();
@@ -43,7 +44,21 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
     if (positions.size() == 1) {
       positions.addAll(clockFor(positions.getFirst()));
     }
+    positions.addAll(halfOfDayFor(new TimeColumns(List.copyOf(positions), false)));
     return new TimeColumns(List.copyOf(positions), false);
+  }
+
+  /** The column of AM and PM that completes a clock, if any. A tag or a typed column never does. */
+  private List<Integer> halfOfDayFor(TimeColumns time) {
+    List<Line> rows = header.top().rows(header.line(), time);
+    if (rows.isEmpty() || !BARE_CLOCK.matcher(time.text(rows.getFirst())).matches()) {
+      return List.of();
+    }
+    return columns()
+        .filter(at -> !time.contains(at) && !options.names(names.get(at)))
+        .filter(at -> rows.stream().allMatch(row -> row.cell(at).matches("(?i)[AP]M")))
+        .limit(1)
+        .toList();
   }
 
   private int onlyTimeColumn() throws TransferException {
@@ -107,8 +122,7 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
   }
 
   private boolean isMidnight(String text) {
-    return header.top().spellings().stream()
-        .flatMap(spelling -> Stream.ofNullable(spelling.read(text)))
+    return TimeSpelling.readings(header.top().spellings(), text).stream()
         .anyMatch(moment -> moment.earlier().getEpochSecond() % 86_400 == 0);
   }
 

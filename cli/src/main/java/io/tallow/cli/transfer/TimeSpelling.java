@@ -11,9 +11,12 @@ import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +24,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One way to read times. A file's is the one that fits all of its rows. */
@@ -29,7 +33,7 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
 
   private static final String PART = "(\\d{1,4}|\\p{Alpha}{3,9})(?:st|nd|rd|th)?";
   private static final String ZONE =
-      "(Z|(?:UTC|GMT)?(?:[-+]\\d\\d?(?::?\\d\\d)?)?)(?:\\[[\\w/]+])?";
+      "(Z|(?:UTC|GMT)?(?:[-+]\\d\\d?(?::?\\d\\d)?)?)(?:\\[([\\w/+-]+)])?";
   private static final Pattern WRITTEN =
       Pattern.compile(
           "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)\\w*,? )?"
@@ -41,12 +45,19 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
           "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)"
               + "(?:[T _]?(\\d\\d)(?::?(\\d\\d)(?::?(\\d\\d))?)?(Z?))?");
   private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(?:[.,]\\d{1,20})?");
+  private static final Pattern UNIVERSAL = Pattern.compile("(?<!\\p{L})(?:UTC?|GMT)(?!\\p{L})");
+  private static final List<DateTimeFormatter> ZONE_NAMES =
+      Stream.of("z", "zzzz")
+          .map(style -> DateTimeFormatter.ofPattern(style, Locale.ENGLISH))
+          .toList();
   private static final Map<String, Integer> UNITS = Map.of("s", 9, "ms", 6, "us", 3, "ns", 0);
   private static final LocalDateTime SPREADSHEET_DAY_ZERO =
       LocalDate.of(1899, 12, 30).atStartOfDay();
 
   private enum Order {
     YMD,
+    /** The user has said so, and 24-Jan-13 is then no longer the 24th. */
+    STATED_YMD,
     DMY,
     MDY
   }
@@ -58,19 +69,41 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     }
     Instant latest = Instant.now().plus(Duration.ofDays(366));
     var unix = new TimeSpelling(UNIX_TIME, text -> recentUnixTime(text, latest));
-    return List.of(named("ymd", zone), named("dmy", zone), named("mdy", zone), unix);
+    return List.of(
+        new TimeSpelling("ymd", text -> written(text, Order.YMD, zone)),
+        named("dmy", zone),
+        named("mdy", zone),
+        unix);
   }
 
   /** Whether the text is a time, or a range of times, in any of these spellings. */
   static boolean anyReads(List<TimeSpelling> spellings, String text) {
     String start = TimeRanges.start(text);
-    return spellings.stream().anyMatch(each -> each.read(text) != null || each.read(start) != null);
+    try {
+      return spellings.stream()
+          .anyMatch(each -> each.read(text) != null || each.read(start) != null);
+    } catch (UnclearTimeException _) {
+      return true;
+    }
+  }
+
+  /** What the text means in those of the spellings that read it clearly. */
+  static List<Moment> readings(List<TimeSpelling> spellings, String text) {
+    var moments = new ArrayList<Moment>();
+    for (TimeSpelling spelling : spellings) {
+      try {
+        Stream.ofNullable(spelling.read(text)).forEach(moments::add);
+      } catch (UnclearTimeException _) {
+        // The survey reports it, with its line.
+      }
+    }
+    return moments;
   }
 
   /**
    * Null if the text is not a time in this spelling.
    *
-   * @throws UnclearTimeException for a local time that a clock change skips
+   * @throws UnclearTimeException for a local time that a clock change skips, or an unclear zone
    */
   @Nullable Moment read(String text) {
     try {
@@ -83,11 +116,8 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
   static final class UnclearTimeException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
-    UnclearTimeException(LocalDateTime time, ZoneId zone) {
-      super(
-          ("a clock change skips %s in %s; give times with their offset, or a fixed"
-                  + " --zone such as +01:00")
-              .formatted(time, zone));
+    UnclearTimeException(String message) {
+      super(message);
     }
   }
 
@@ -98,7 +128,10 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     }
     return switch (format) {
       case "ymd", "dmy", "mdy" -> {
-        Order order = Order.valueOf(format.toUpperCase(Locale.ROOT));
+        Order order =
+            format.equals("ymd")
+                ? Order.STATED_YMD
+                : Order.valueOf(format.toUpperCase(Locale.ROOT));
         yield new TimeSpelling(format, text -> written(text, order, zone));
       }
       case "excel" -> new TimeSpelling(format, text -> spreadsheetDays(text, zone));
@@ -126,10 +159,10 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     }
     String fraction = Objects.requireNonNullElse(parts.group(8), "");
     int nanos = number(fraction + "0".repeat(9 - fraction.length()));
-    return at(
-        onDay(date, hour, number(parts.group(6)), number(parts.group(7)), nanos),
-        parts.group(10),
-        zone);
+    LocalDateTime time = onDay(date, hour, number(parts.group(6)), number(parts.group(7)), nanos);
+    return parts.group(11) != null && parts.group(10).isEmpty()
+        ? inOwnZone(time, ZoneId.of(parts.group(11)), zone)
+        : at(time, parts.group(10), zone);
   }
 
   /** 24:00 is the end of the day. */
@@ -149,11 +182,13 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
       return date(first, second, third);
     }
     if (Character.isLetter(second.charAt(0))) {
-      return date(third, second, first);
+      boolean yearFirst = order == Order.STATED_YMD && third.length() <= 2;
+      return yearFirst ? date(first, second, third) : date(third, second, first);
     }
     // Those who write dots put the day first.
     return switch (order) {
-      case YMD -> third.length() == 2 && !mark.equals(".") ? date(first, second, third) : null;
+      case YMD, STATED_YMD ->
+          third.length() == 2 && !mark.equals(".") ? date(first, second, third) : null;
       case DMY -> date(third, second, first);
       case MDY -> mark.equals(".") ? null : date(third, first, second);
     };
@@ -197,16 +232,53 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
         && written.getLong(ChronoField.DAY_OF_MONTH) != day.getDayOfMonth()) {
       return null;
     }
-    if (parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
+    if (written.isSupported(ChronoField.OFFSET_SECONDS)
+        && parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
       return Moment.of(Instant.from(parsed));
     }
     boolean dateOnly =
         !parsed.isSupported(ChronoField.HOUR_OF_DAY)
             && !parsed.isSupported(ChronoField.HOUR_OF_AMPM);
-    return at(
-        LocalDate.from(parsed).atTime(dateOnly ? LocalTime.MIDNIGHT : LocalTime.from(parsed)),
-        null,
-        zone);
+    LocalDateTime time =
+        LocalDate.from(parsed).atTime(dateOnly ? LocalTime.MIDNIGHT : LocalTime.from(parsed));
+    ZoneId own = parsed.query(TemporalQueries.zone());
+    if (own == null) {
+      return at(time, null, zone);
+    }
+    boolean certain =
+        own instanceof ZoneOffset
+            || UNIVERSAL.matcher(text).find()
+            || (own.getId().contains("/") && text.contains(own.getId()));
+    return certain ? inOwnZone(time, own, zone) : byAbbreviation(time, text, zone);
+  }
+
+  /** Only in the zone of the whole file can the order of rows tell a repeated hour apart. */
+  private static Moment inOwnZone(LocalDateTime time, ZoneId own, ZoneId zone) {
+    Moment moment = at(time, null, own);
+    if (moment.isRepeated() && !own.equals(zone)) {
+      throw new UnclearTimeException(
+          "a clock change repeats %s in %s; give times with their offset, or --zone %2$s"
+              .formatted(time, own));
+    }
+    return moment;
+  }
+
+  /** IST and BST each name several zones, and Java would pick one. So the user says which. */
+  private static Moment byAbbreviation(LocalDateTime time, String text, ZoneId zone) {
+    for (ZoneOffset offset : zone.getRules().getValidOffsets(time)) {
+      ZonedDateTime zoned = ZonedDateTime.ofStrict(time, offset, zone);
+      for (DateTimeFormatter style : ZONE_NAMES) {
+        if (Pattern.compile("(?<!\\p{L})" + Pattern.quote(style.format(zoned)) + "(?!\\p{L})")
+            .matcher(text)
+            .find()) {
+          return Moment.of(zoned.toInstant());
+        }
+      }
+    }
+    throw new UnclearTimeException(
+        ("the zone in %s can mean several offsets; give the region that uses it on that day, as in"
+                + " --zone Europe/Berlin, or put it in quotes in --time-format and give --zone +01:00")
+            .formatted(TransferException.quote(text)));
   }
 
   private static Moment at(LocalDateTime time, @Nullable String offset, ZoneId zone) {
@@ -215,7 +287,10 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     }
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
     if (offsets.isEmpty()) {
-      throw new UnclearTimeException(time, zone);
+      throw new UnclearTimeException(
+          ("a clock change skips %s in %s; give times with their offset, or a fixed"
+                  + " --zone such as +01:00")
+              .formatted(time, zone));
     }
     return new Moment(time.toInstant(offsets.getFirst()), time.toInstant(offsets.getLast()));
   }

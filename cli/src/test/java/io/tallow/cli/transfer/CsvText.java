@@ -19,18 +19,26 @@ final class CsvText {
   private CsvText() {}
 
   static String lines(String text, String... arguments) throws IOException {
-    return String.join("", read(text, arguments).stream().map(CsvRows.Prepared::value).toList());
+    return linesFor(null, text, arguments);
+  }
+
+  static String linesFor(@Nullable TableShape table, String text, String... arguments)
+      throws IOException {
+    return String.join(
+        "", read(table, text, arguments).stream().map(CsvRows.Prepared::value).toList());
   }
 
   /** For a table of cases: a backslash ends a line, and a space before two dashes an option. */
   static List<CsvRows.Prepared<String>> ofCase(String text, @Nullable String options)
       throws IOException {
     return read(
-        text.replace('\\', '\n'), options == null ? new String[0] : options.split(" (?=--)", -1));
+        null,
+        text.replace('\\', '\n'),
+        options == null ? new String[0] : options.split(" (?=--)", -1));
   }
 
-  private static List<CsvRows.Prepared<String>> read(String text, String... arguments)
-      throws IOException {
+  private static List<CsvRows.Prepared<String>> read(
+      @Nullable TableShape table, String text, String... arguments) throws IOException {
     var options = new CsvOptions();
     new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
     try (var folder = new ScratchFolder("csv")) {
@@ -38,7 +46,7 @@ final class CsvText {
       var progress = new Progress(new PrintWriter(new StringWriter()));
       CsvRows rows =
           new CsvSurvey(CsvHeader.find(file, options), options, progress)
-              .run("t", Optional.empty());
+              .run("t", Optional.ofNullable(table));
       new MergeCheck(rows, progress).run();
       var read = new ArrayList<CsvRows.Prepared<String>>();
       rows.forEach(new LineWriter(rows.shape())::write, read::addAll);

@@ -48,8 +48,12 @@ final class PlanCache {
 
   Planned plan(Context context, Tables tables, Query query) {
     ColumnIds ids = new ColumnIds();
-    QueryBinder.Filtered begun = QueryBinder.bindThroughWhere(context, tables, ids, query);
     Query.Outline outline = query.outline();
+    // A parameter among the outputs gets its type there, so WHERE cannot be bound first.
+    boolean outputsFirst =
+        context.infersParameters() && (outline == null || outline.before().contains("$"));
+    QueryBinder.Filtered begun =
+        outputsFirst ? null : QueryBinder.bindThroughWhere(context, tables, ids, query);
     Node.Table table = begun == null ? null : Nodes.tableOf(begun.rows());
     if (begun == null || outline == null || table == null || !tables.areOneStored()) {
       Relation result =

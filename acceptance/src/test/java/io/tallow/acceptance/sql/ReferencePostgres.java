@@ -46,6 +46,10 @@ final class ReferencePostgres implements AutoCloseable {
     return Jdbc.connect("127.0.0.1:" + port, "postgres", "reference");
   }
 
+  String url() {
+    return "postgresql://reference@127.0.0.1:" + port + "/postgres";
+  }
+
   /** Spells first() and last() of a plain column in standard SQL. */
   static String translate(String sql) {
     return sql.replaceAll(

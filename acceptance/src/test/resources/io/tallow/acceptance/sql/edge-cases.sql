@@ -140,3 +140,7 @@ WITH RECURSIVE r (n, f) AS (SELECT 1, 1::bigint UNION ALL SELECT n + 1, f * (n +
 WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT (n + 3) % 10 FROM r) SELECT * FROM r
 SELECT farm, sum(power) / sum(sum(power)) OVER (), rank() OVER (ORDER BY sum(power)) FROM readings GROUP BY farm
 SELECT 1 UNION SELECT 2.5 UNION ALL SELECT NULL ORDER BY 1
+SELECT t, p, t ILIKE p ESCAPE 'X', t ILIKE p ESCAPE 'x', t ILIKE p ESCAPE '!' FROM (VALUES ('x1'), ('1'), ('X%'), ('%'), ('a\b'), ('\')) a (t), (VALUES ('x1'), ('X1'), ('xX%%'), ('X%'), ('A\_'), ('X\'), ('x\'), ('XXx%')) b (p)
+SELECT avg(z)::text, sum(z)::text, avg(z::real)::text FROM (SELECT '-0'::float8 * abs(sign(n)) AS z FROM generate_series(1, 3) n) s
+SELECT (avg(z) OVER (ORDER BY n))::text FROM (SELECT n, '-0'::float8 * n AS z FROM generate_series(1, 3) n) s
+SELECT n IN (9007199254740992, 'NaN'::float8), n IN (9007199254740992, 0.5), n IN (9007199254740992, n - 9.5::float8), n::real / n / 10::real IN (0.1, 0.2) FROM (VALUES (9007199254740993)) s (n)

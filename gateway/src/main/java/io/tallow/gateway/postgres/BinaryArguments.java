@@ -4,6 +4,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.ArrayText;
 import io.tallow.model.expression.Dates;
+import io.tallow.model.expression.NanText;
 import io.tallow.model.expression.Numerics;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
@@ -44,7 +45,7 @@ final class BinaryArguments {
       case BOOL -> Boolean.toString(value[0] != 0);
       case INT2, INT4, INT8 -> new BigInteger(value).toString();
       case FLOAT4 -> Float.toString(Float.intBitsToFloat(fields.integer()));
-      case FLOAT8 -> Double.toString(Double.longBitsToDouble(fields.longInteger()));
+      case FLOAT8 -> NanText.exactly(Double.longBitsToDouble(fields.longInteger()));
       case NUMERIC -> numeric(fields);
       case OID -> Integer.toUnsignedString(fields.integer());
       case TEXT, VARCHAR, BPCHAR, NAME -> Message.decodeText(value);

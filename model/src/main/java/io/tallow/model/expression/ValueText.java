@@ -119,7 +119,7 @@ public final class ValueText {
 
   private static double readDouble(ValueType type, String text) {
     if (!DECIMAL.matcher(text).matches()) {
-      return readSpecial(type, text);
+      return NanText.read(text).orElseGet(() -> readSpecial(type, text));
     }
     double value = type == ValueType.REAL ? Float.parseFloat(text) : Double.parseDouble(text);
     if (Double.isInfinite(value) || (value == 0 && !ZERO.matcher(text).matches())) {

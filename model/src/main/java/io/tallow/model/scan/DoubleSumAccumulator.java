@@ -96,6 +96,7 @@ final class DoubleSumAccumulator extends Accumulator {
       throw overflow();
     }
     boolean isSum = aggregate.function() == Aggregate.Function.SUM;
-    results.addDouble(isSum ? sum : sum / state.cells()[group * 2]);
+    // PostgreSQL's average starts from 0, so unlike its sum that of negative zeros is not -0.
+    results.addDouble(isSum ? sum : (0.0 + sum) / state.cells()[group * 2]);
   }
 }

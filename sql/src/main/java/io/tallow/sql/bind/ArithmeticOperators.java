@@ -101,6 +101,10 @@ final class ArithmeticOperators {
     if (text != null && text.matches("\\s*\\d{4}-.*")) {
       return known == INTERVAL ? TIMESTAMP : known;
     }
+    if (symbol.equals("-") && (known.isTimestamp() || known == ValueType.DATE)) {
+      // PostgreSQL always takes it for a time, and so refuses now() - '1 hour'.
+      return text == null || Literals.isReadable(binder, text, known) ? known : INTERVAL;
+    }
     return known == TIME && symbol.equals("-") && (text == null || text.contains(":"))
         ? TIME
         : INTERVAL;

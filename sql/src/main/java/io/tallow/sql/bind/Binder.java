@@ -64,7 +64,7 @@ final class Binder {
           case Syntax.ColumnName name -> place.scope().resolve(name).value();
           case Syntax.Bound known -> known.value();
           case Syntax.Numeral numeral -> Literals.number(numeral.digits());
-          case Syntax.Untyped _, Syntax.Parameter _ -> Literals.bind(this, syntax, ValueType.TEXT);
+          case Syntax.Untyped _, Syntax.Parameter _ -> Literals.bind(this, syntax, null);
           case Syntax.Cast cast -> Casts.bind(this, cast);
           case Syntax.Operator operator -> new Operators(this).bind(operator);
           case Syntax.Call call -> {
@@ -125,6 +125,11 @@ final class Binder {
       throw Errors.invalid("argument of " + place + " must not be null");
     }
     return constant.hasValue() ? constant : standIn;
+  }
+
+  /** Binds a value ahead of its use, unless that use has yet to give it a type. */
+  Syntax boundIfTyped(Syntax syntax) {
+    return isUntyped(syntax) ? syntax : new Syntax.Bound(bind(syntax));
   }
 
   /** Binds values that must end up with one type. */

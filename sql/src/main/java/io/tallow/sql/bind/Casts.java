@@ -44,7 +44,7 @@ final class Casts {
       // PostgreSQL drops the offset. Here columns declared TIMESTAMP hold instants, so it counts.
       value = Literals.bind(binder, syntax, TIMESTAMP);
       value = syntax instanceof Syntax.Parameter ? binder.convert(value, type) : value;
-    } else if (target.fields() != null && text != null) {
+    } else if (target.fields() != null && text != null && syntax instanceof Syntax.Untyped) {
       value = Values.constant(type, IntervalText.parse(text, target.fields()));
     } else {
       value = binder.bindPreferring(syntax, type);

@@ -32,7 +32,7 @@ public final class Context {
   private final boolean describing;
   private final long now;
   private final Map<Integer, ValueType> parameterTypes = new HashMap<>();
-  private final Set<Integer> arrayParameters = new HashSet<>();
+  private final Set<Integer> usedParameters = new HashSet<>();
   private long work;
   private int steps;
   private int particularsRead;
@@ -68,7 +68,16 @@ public final class Context {
   }
 
   public Description description(List<ResultColumn> columns) {
-    return new Description(parameterTypes, arrayParameters, columns);
+    Map<Integer, ValueType> elements = new HashMap<>();
+    Set<Integer> arrays = new HashSet<>();
+    for (int index : usedParameters) {
+      ValueType type = parameterTypes.getOrDefault(index, ValueType.TEXT);
+      elements.put(index, type.element());
+      if (type.isArray()) {
+        arrays.add(index);
+      }
+    }
+    return new Description(elements, arrays, columns);
   }
 
   /** How often the clock, the session or an argument was read. The zone does not count. */
@@ -119,23 +128,35 @@ public final class Context {
     }
   }
 
+  /** Its type is the one that the client gave it, or else the one that an earlier use did. */
   Argument argument(int index) {
     particularsRead++;
-    if (index < arguments.size()) {
-      return arguments.get(index);
-    }
-    if (!describing) {
+    if (index >= arguments.size() && !describing) {
       throw Errors.syntax("there is no parameter $" + (index + 1));
     }
-    return new Argument(null, null);
+    Argument given = index < arguments.size() ? arguments.get(index) : new Argument(null, null);
+    return given.type() == null ? new Argument(parameterTypes.get(index), given.text()) : given;
   }
 
-  void noteParameter(int index, ValueType type, boolean isArray) {
-    // Text is only the fallback, so any other use of the parameter says more.
-    parameterTypes.merge(index, type, (known, next) -> known == ValueType.TEXT ? next : known);
-    if (isArray) {
-      arrayParameters.add(index);
+  /** Whether the order of binding matters, since a first use may decide a parameter's type. */
+  public boolean infersParameters() {
+    return describing || arguments.stream().anyMatch(argument -> argument.type() == null);
+  }
+
+  /**
+   * Returns a parameter's type, which its first use that wants one decides for all others.
+   *
+   * @param wanted null where any type will do, as in {@code $1 IS NULL}, and text stands in
+   */
+  ValueType useParameter(int index, @Nullable ValueType wanted) {
+    usedParameters.add(index);
+    ValueType known = argument(index).type();
+    ValueType type = known == null ? wanted : known;
+    if (type == null) {
+      return ValueType.TEXT;
     }
+    parameterTypes.put(index, type);
+    return type;
   }
 
   /** Counts a SELECT, a join or a window, those in views too. */

@@ -52,13 +52,12 @@ final class Literals {
   }
 
   /** Binds a string, NULL or a parameter. Only a parameter can have a type of its own. */
-  static Expression bind(Binder binder, Syntax syntax, ValueType preferred) {
+  static Expression bind(Binder binder, Syntax syntax, @Nullable ValueType preferred) {
     Context context = binder.context();
-    ValueType type = preferred;
-    if (syntax instanceof Syntax.Parameter(int index)) {
-      type = Objects.requireNonNullElse(context.argument(index).type(), preferred);
-      context.noteParameter(index, type.element(), type.isArray());
-    }
+    ValueType type =
+        syntax instanceof Syntax.Parameter(int index)
+            ? context.useParameter(index, preferred)
+            : Objects.requireNonNullElse(preferred, TEXT);
     String text = binder.textOf(syntax);
     if (text == null) {
       return Constant.nullOf(type);
@@ -72,6 +71,15 @@ final class Literals {
         throw failure;
       }
       return time;
+    }
+  }
+
+  static boolean isReadable(Binder binder, String text, ValueType type) {
+    try {
+      var _ = bind(binder, new Syntax.Untyped(text), type);
+      return true;
+    } catch (TallowException unreadable) {
+      return false;
     }
   }
 

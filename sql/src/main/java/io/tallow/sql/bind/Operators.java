@@ -8,12 +8,13 @@ import static io.tallow.model.expression.ValueType.TEXT;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds comparisons, logic and pattern matching. */
 final class Operators {
@@ -68,7 +69,7 @@ final class Operators {
   /** Binds two operands, of which one without a type takes the other's. */
   List<Expression> sides(List<Syntax> operands) {
     if (binder.isUntyped(operands.get(0))) {
-      Expression right = binder.bind(operands.get(1));
+      Expression right = binder.bindPreferring(operands.get(1), TEXT);
       return List.of(beside(right, operands.get(0)), right);
     }
     Expression left = binder.bind(operands.get(0));
@@ -88,9 +89,36 @@ final class Operators {
         binder.isUntyped(operands.getFirst())
             ? binder.unify(operands, "IN").getFirst()
             : binder.bind(operands.getFirst());
-    List<Expression> candidates =
-        operands.stream().skip(1).map(candidate -> beside(value, candidate)).toList();
+    List<Syntax> listed = operands.stream().skip(1).map(binder::boundIfTyped).toList();
+    ValueType shared = sharedNumberType(value, listed);
+    List<Expression> candidates = new ArrayList<>();
+    for (Syntax candidate : listed) {
+      candidates.add(
+          shared == null || !isConstant(candidate)
+              ? beside(value, candidate)
+              : binder.convert(binder.bindPreferring(candidate, shared), shared));
+    }
     return Comparisons.in(value, candidates, binder.context().zone());
+  }
+
+  /** The type that several constants in a list share with the value, if that has fractions. */
+  private static @Nullable ValueType sharedNumberType(Expression value, List<Syntax> listed) {
+    List<Syntax> constants = listed.stream().filter(Operators::isConstant).toList();
+    List<Expression> typed = new ArrayList<>(List.of(value));
+    for (Syntax constant : constants) {
+      if (constant instanceof Syntax.Bound bound) {
+        typed.add(bound.value());
+      }
+    }
+    if (constants.size() < 2 || !typed.stream().allMatch(each -> each.type().isNumber())) {
+      return null;
+    }
+    ValueType type = Types.common(typed, "IN");
+    return type.isInteger() ? null : type;
+  }
+
+  private static boolean isConstant(Syntax candidate) {
+    return !(candidate instanceof Syntax.Bound bound) || bound.value().columnIds().isEmpty();
   }
 
   private Expression distinct(List<Expression> sides) {
@@ -104,16 +132,22 @@ final class Operators {
 
   private Expression choice(List<Syntax> operands) {
     int last = operands.size() - 1;
-    List<Syntax> results =
-        IntStream.rangeClosed(0, last)
-            .filter(i -> i % 2 == 1 || i == last)
-            .mapToObj(operands::get)
-            .toList();
+    List<Expression> conditions = new ArrayList<>();
+    List<Syntax> results = new ArrayList<>();
+    // In the order of the text, which decides the types of parameters.
+    for (int i = 0; i <= last; i++) {
+      Syntax operand = operands.get(i);
+      if (i % 2 == 0 && i < last) {
+        conditions.add(binder.bind(operand, BOOLEAN, "CASE/WHEN"));
+      } else {
+        results.add(binder.boundIfTyped(operand));
+      }
+    }
     List<Expression> values = binder.unify(results, "CASE");
     List<Expression> arguments = new ArrayList<>();
-    for (int i = 0; i < last; i += 2) {
-      arguments.add(binder.bind(operands.get(i), BOOLEAN, "CASE/WHEN"));
-      arguments.add(values.get(i / 2));
+    for (int i = 0; i < conditions.size(); i++) {
+      arguments.add(conditions.get(i));
+      arguments.add(values.get(i));
     }
     arguments.add(values.getLast());
     return Calls.call(Operation.CASE, values.getLast().type(), arguments);
@@ -126,11 +160,24 @@ final class Operators {
     if (escape.asText().codePoints().count() > 1) {
       throw Errors.invalid("an escape string must be empty or one character");
     }
-    return Calls.test(
-        Operation.LIKE,
-        fold.apply(binder.bind(operands.get(0), TEXT, "LIKE")),
-        fold.apply(binder.bind(operands.get(1), TEXT, "LIKE")),
-        fold.apply(escape));
+    Expression text = binder.bind(operands.get(0), TEXT, "LIKE");
+    Expression pattern = binder.bind(operands.get(1), TEXT, "LIKE");
+    if (ignoreCase && escape.asText().codePoints().anyMatch(Character::isAlphabetic)) {
+      // Folding would make the letter's other case an escape too.
+      pattern = withBackslashAsEscape(pattern, escape.asText());
+      escape = Constant.of("\\");
+    }
+    return Calls.test(Operation.LIKE, fold.apply(text), fold.apply(pattern), escape);
+  }
+
+  private Expression withBackslashAsEscape(Expression pattern, String letter) {
+    List<Syntax> arguments =
+        List.of(
+            new Syntax.Bound(pattern),
+            new Syntax.Untyped(letter + "(.?)|(\\\\)"),
+            new Syntax.Untyped("\\\\\\1\\2"),
+            new Syntax.Untyped("g"));
+    return binder.bind(Syntax.Call.of("regexp_replace", arguments));
   }
 
   private Expression matches(List<Syntax> operands, String symbol) {
@@ -151,11 +198,12 @@ final class Operators {
   }
 
   private Expression concatenate(List<Syntax> operands) {
+    boolean isLeftUntyped = binder.isUntyped(operands.get(0));
     Expression left = binder.bind(operands.get(0));
     Expression right =
         binder.bindPreferring(operands.get(1), left.type().isArray() ? left.type() : TEXT);
-    if (right.type().isArray() && binder.isUntyped(operands.get(0))) {
-      left = binder.bindPreferring(operands.get(0), right.type());
+    if (isLeftUntyped) {
+      left = binder.bindPreferring(operands.get(0), right.type().isArray() ? right.type() : TEXT);
     }
     if (left.type().isArray() || right.type().isArray()) {
       return new ArrayFunctions(binder).concatenate(left, right);

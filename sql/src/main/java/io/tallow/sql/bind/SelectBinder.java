@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Binds one SELECT clause by clause, in the order in which the clauses take effect. */
+/**
+ * Binds one SELECT clause by clause, and joins the clauses in the order in which they take effect.
+ */
 final class SelectBinder {
   private final Scope scope;
   private final Body.Select written;
@@ -47,8 +49,10 @@ final class SelectBinder {
   }
 
   Relation bind(Query query) {
+    // PostgreSQL looks for a parameter's type in the outputs first.
+    SelectList early = scope.context().infersParameters() ? bindOutputs() : null;
     var _ = bindWhere();
-    return bindRest(query);
+    return bindRest(query, early == null ? bindOutputs() : early);
   }
 
   /** Returns the rows that pass. */
@@ -65,16 +69,23 @@ final class SelectBinder {
   }
 
   Relation bindRest(Query query) {
-    SelectList select = new SelectList(binder, scope, written.items());
+    return bindRest(query, bindOutputs());
+  }
+
+  private SelectList bindOutputs() {
+    return new SelectList(binder, scope, written.items());
+  }
+
+  private Relation bindRest(Query query, SelectList select) {
     select.keepApart(written.groupingSets());
-    for (List<Syntax> set : written.groupingSets()) {
-      grouping.addSet(set.stream().map(select::groupKey).toList());
-    }
     Expression having =
         written.having() == null
             ? null
             : binder.bind(written.having(), ValueType.BOOLEAN, "HAVING");
     List<RowOrder> order = query.orderBy().stream().map(select::sortKey).toList();
+    for (List<Syntax> set : written.groupingSets()) {
+      grouping.addSet(set.stream().map(select::groupKey).toList());
+    }
     List<Expression> distinctOn =
         written.distinctOn().stream()
             .map(key -> select.sortKey(new Query.Order(key, false, false)).key())

@@ -52,6 +52,7 @@ final class Windows {
   }
 
   Expression bind(Binder binder, Syntax.Windowed written) {
+    Syntax.Call call = withBoundInputs(binder, written.call());
     Window.Spelled window = spelledOut(written.window());
     Sorting sorting =
         new Sorting(
@@ -63,13 +64,12 @@ final class Windows {
     WindowCall.Frame frame =
         new Frames(binder, sorting.order)
             .bind(Objects.requireNonNullElse(window.frame(), Window.Frame.DEFAULT));
-    Syntax.Call call = written.call();
     WindowCall.Kind kind = FUNCTIONS.get(call.name());
     if (written.ignoreNulls() && (kind == null || !kind.picksAValue())) {
       throw Errors.windowing(call.name() + "() does not take IGNORE NULLS");
     }
     if (kind == null) {
-      return aggregate(binder, call, sorting, frame);
+      return aggregate(call, sorting, frame);
     }
     if (call.hasAggregateClause()) {
       throw Errors.unsupported("DISTINCT, ORDER BY or FILTER in " + call.name() + "()");
@@ -83,6 +83,19 @@ final class Windows {
           default -> arguments.getFirst().type();
         };
     return add(sorting, new WindowCall(kind, arguments, written.ignoreNulls(), null, frame), type);
+  }
+
+  /** They come first: they may hold aggregates of the query itself, or give parameters types. */
+  private static Syntax.Call withBoundInputs(Binder binder, Syntax.Call call) {
+    UnaryOperator<Syntax> bound =
+        each -> each instanceof Syntax.Star ? each : binder.boundIfTyped(each);
+    return new Syntax.Call(
+        call.name(),
+        call.arguments().stream().map(bound).toList(),
+        call.distinct(),
+        call.orderBy(),
+        call.filter() == null ? null : bound.apply(call.filter()),
+        call.withinGroup());
   }
 
   private static List<Expression> arguments(WindowCall.Kind kind, Arguments arguments) {
@@ -109,28 +122,12 @@ final class Windows {
   }
 
   /** Binds it as an ordinary aggregate of a grouping of its own, and takes over its reductions. */
-  private Expression aggregate(
-      Binder binder, Syntax.Call call, Sorting sorting, WindowCall.Frame frame) {
+  private Expression aggregate(Syntax.Call call, Sorting sorting, WindowCall.Frame frame) {
     if (call.distinct() || !call.orderBy().isEmpty() || call.withinGroup() != null) {
       throw Errors.unsupported("DISTINCT, ORDER BY or WITHIN GROUP in a window function");
     }
-    // The arguments may hold aggregates of the query itself, so they are bound first.
-    UnaryOperator<Syntax> bound =
-        each ->
-            each instanceof Syntax.Star || binder.isUntyped(each)
-                ? each
-                : new Syntax.Bound(binder.bind(each));
-    Syntax filter = call.filter() == null ? null : bound.apply(call.filter());
-    var plain =
-        new Syntax.Call(
-            call.name(),
-            call.arguments().stream().map(bound).toList(),
-            false,
-            List.of(),
-            filter,
-            null);
     Grouping own = new Grouping(scope);
-    Expression value = new Binder(new Clause(scope), own, "a window function").bind(plain);
+    Expression value = new Binder(new Clause(scope), own, "a window function").bind(call);
     if (own.reductions().isEmpty()) {
       throw Errors.windowing(call.name() + "() is neither a window function nor an aggregate");
     }

@@ -153,9 +153,12 @@ record EarlyGrouping(ColumnIds ids) {
     }
 
     private static Expression mean(Expression sum, Expression count) {
+      // As any average does, it starts from 0, which a sum of -0 does not change.
+      Expression zero = converted(Expression.Constant.of(ValueType.BIGINT, 0), sum.type());
+      Expression total = Expression.Call.of(Operation.ADD, sum.type(), zero, sum);
       return Expressions.onlyIf(
           Expressions.isPresent(sum),
-          Expression.Call.of(Operation.DIVIDE, sum.type(), sum, converted(count, sum.type())));
+          Expression.Call.of(Operation.DIVIDE, sum.type(), total, converted(count, sum.type())));
     }
 
     private Expression twice(Reduction first, Aggregate.Function then) {

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.simulation.TextClient.Answer;
@@ -7,10 +8,13 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway that has not heard of an acknowledged change judges by it, or answers 503 (S5). */
 final class LaggingGatewayTest {
@@ -72,6 +76,51 @@ final class LaggingGatewayTest {
   }
 
   @Test
+  void aLiftedTimeOutCancelsNothing() {
+    run("ALTER DATABASE south SET (statement_timeout = '100 ms')");
+    lagBehind("ALTER DATABASE south SET (statement_timeout = 0)");
+    assertThat(stage.await(lagging.sql(DATABASE, "SELECT count(*) FROM t")).status())
+        .isIn(200, 503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE t PURGE", "INSERT INTO t VALUES ('2026-01-01', 'a', 1)"})
+  void aTimeOutCancelsNothingThatGoesOn(String statement) {
+    run("ALTER DATABASE south SET (statement_timeout = '50 ms')");
+    List<Machine> owners = stage.cluster.machines(Role.STORAGE);
+    owners.forEach(Machine::pause);
+    stage.world.schedule(Duration.ofMillis(200), () -> owners.forEach(Machine::resume));
+    assertThat(stage.await(client.sql(DATABASE, statement)).error()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALTER DATABASE south SET (max_series = 1000), 200", "TRUNCATE wide, 503"})
+  void aResultGoesOnAcrossANewLimitButNotAcrossATruncation(String change, int status) {
+    String fields = IntStream.range(0, 500).mapToObj(i -> "p" + i + "=1i").collect(joining(","));
+    assertThat(stage.await(client.write(DATABASE, "wide,farm=a " + fields + " 1")).status())
+        .isEqualTo(204);
+    run(
+        "INSERT INTO wide (time, farm, p0) SELECT to_timestamp(i), 'a', i FROM generate_series(1, 4999) i");
+    var begun = new CompletableFuture<Boolean>();
+    var changed = new CompletableFuture<Boolean>();
+    var paged =
+        client.sql(
+            DATABASE,
+            "SELECT * FROM wide",
+            null,
+            () -> {
+              begun.complete(true);
+              return changed;
+            });
+    stage.await(begun);
+    run(change);
+    changed.complete(true);
+    Answer answer = stage.await(paged);
+    assertThat(answer.status()).as(answer.error()).isEqualTo(status);
+    assertThat(answer.rows().size()).isEqualTo(status == 200 ? 5000 : 0);
+  }
+
+  @Test
   void optionsHoldWhileTheCoordinatorsAreAway() {
     run("CREATE TABLE u " + COLUMNS);
     run("ALTER DATABASE south SET (max_future = '1 minute')");
@@ -99,6 +148,14 @@ final class LaggingGatewayTest {
     lagBehind(change);
     assertThat(stage.await(lagging.sql(DATABASE, statement)).status()).isEqualTo(200);
     assertThat(client.decide(DATABASE, listing).rows().size()).isEqualTo(names);
+  }
+
+  @Test
+  void anOutdatedKeyInOnConflictIsRefused() {
+    lagBehind("ALTER TABLE t ADD COLUMN unit TEXT TAG");
+    String upsert =
+        "INSERT INTO t VALUES ('2026-01-01', 'a', 1) ON CONFLICT (farm, time) DO UPDATE SET n = EXCLUDED.n";
+    assertThat(stage.await(lagging.sql(DATABASE, upsert)).error()).contains("no unique constraint");
   }
 
   /** Has a change acknowledged while one gateway hears the coordinators late. */

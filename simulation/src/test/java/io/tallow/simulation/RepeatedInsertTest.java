@@ -159,6 +159,21 @@ final class RepeatedInsertTest {
     assertThat(decide(statement).status()).isEqualTo(status);
   }
 
+  @Test
+  void aRefusedTryFreesItsKeyHoweverLongTheCoordinatorsAreAway() {
+    start(6);
+    stage.world.links().allowRelays(false);
+    stage.atCommit(
+        () -> isNoted(INCREMENT),
+        () -> stage.cut(stage.cluster.machines(Role.GATEWAY), Role.COORDINATOR));
+    assertThat(stage.await(send(INCREMENT)).status()).isEqualTo(503);
+    stage.world.runFor(Duration.ofMinutes(2));
+    stage.world.links().heal();
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(decide(INCREMENT).status()).isEqualTo(200);
+    assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[1, 1]]");
+  }
+
   private boolean isNoted(String statement) {
     var key = new StatementKeys.Key(DATABASE, "key of " + statement);
     return stage.state().statementKeys().find(key) != null;

@@ -90,6 +90,17 @@ final class ReusedNameTest {
         .contains("regclass");
   }
 
+  @Test
+  void purgingAFreeNameSparesTheTableThatOnceHadIt() {
+    run(TABLE.formatted("BIGINT"));
+    run("INSERT INTO t VALUES ('2026-01-01', 1)");
+    run("TRUNCATE t");
+    run("ALTER TABLE t RENAME TO u");
+    run("DROP TABLE IF EXISTS t PURGE");
+    run("UNDROP TABLE u");
+    assertThat(run("SELECT n FROM u")).isEqualTo("[[1]]");
+  }
+
   private void replaceDatabase() {
     run("DROP DATABASE south");
     run("CREATE DATABASE south WITH (regions = 1)");

@@ -67,6 +67,29 @@ final class SparedRequestsTest {
   }
 
   @Test
+  void insertsAndPlansAreSparedToo() {
+    holdAtCommit(CHANGE);
+    assertThat(
+            statusesOf(
+                List.of(
+                    "INSERT INTO t (time, farm, kept) VALUES ('2026-01-01', 'a', 1)",
+                    "INSERT INTO t (time, farm, kept) VALUES ('2026-01-01', 'a', 1) ON CONFLICT (farm, time) DO UPDATE SET kept = EXCLUDED.kept",
+                    "INSERT INTO u (time, farm) SELECT time, farm FROM t WHERE kept > 0",
+                    "INSERT INTO t (time, farm, kept) SELECT time, farm, kept FROM t",
+                    "EXPLAIN SELECT kept FROM t")))
+        .containsOnly(200);
+    assertThat(
+            statusesOf(
+                List.of(
+                    "INSERT INTO t (time, farm, gone) VALUES ('2026-01-01', 'a', 1)",
+                    "INSERT INTO t VALUES ('2026-01-01', 'a', 1, 1)",
+                    "INSERT INTO t SELECT time, farm, kept, kept FROM t",
+                    "INSERT INTO u (time, farm) SELECT time, farm FROM t WHERE gone > 0",
+                    "EXPLAIN SELECT gone FROM t")))
+        .containsOnly(503);
+  }
+
+  @Test
   void aGatewayThatHasNotHeardOfTheChangeServesTheRest() {
     holdAtCommit(CHANGE);
     commitUnheard();

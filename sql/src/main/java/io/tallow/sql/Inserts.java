@@ -2,6 +2,7 @@ package io.tallow.sql;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.sql.api.Argument;
@@ -10,11 +11,14 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
+import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -95,13 +99,20 @@ public final class Inserts {
   }
 
   /**
-   * Regions take a write from before added columns, and one of those may match a name better. So a
-   * match that ignores case is first confirmed by a scan, which needs the very latest version (S5).
+   * Regions take a write from before added columns, and one of those may match a name better or
+   * extend the key. So a match that ignores case, or a key in ON CONFLICT, is first confirmed by a
+   * scan, which needs the very latest version (S5).
    */
   private CompletableFuture<?> confirmNames(TableSchema table, List<InsertValues> values) {
-    return values.stream().anyMatch(InsertValues::ignoresCase)
-        ? Replanning.confirmed(session, table, values).get()
+    return values.stream().anyMatch(InsertValues::needsLatestVersion)
+        ? Replanning.confirmed(session, table, Targets.useOf(columnsUsedBy(values)), values).get()
         : completedFuture(values);
+  }
+
+  private static Set<Column> columnsUsedBy(List<InsertValues> values) {
+    Set<Column> used = new HashSet<>();
+    values.forEach(each -> used.addAll(each.columnsUsed()));
+    return used;
   }
 
   private CompletableFuture<?> write(TableSchema table, List<InsertValues> values) {
@@ -113,7 +124,7 @@ public final class Inserts {
     }
     return session
         .backend()
-        .write(table, new Joined(rows))
+        .write(table, new Joined(rows, columnsUsedBy(values)))
         .whenComplete((_, failure) -> {
           if ((failure == null || !Replanning.isStale(failure))
               && session.transaction().noteChanges(values.size(), failure)) {
@@ -135,7 +146,7 @@ public final class Inserts {
 
   private record Row(InsertedRows source, int index) {}
 
-  private record Joined(List<Row> rows) implements InsertedRows {
+  private record Joined(List<Row> rows, Set<Column> columnsUsed) implements InsertedRows {
     @Override
     public int size() {
       return rows.size();

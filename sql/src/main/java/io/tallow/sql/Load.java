@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -224,6 +225,11 @@ public final class Load {
   }
 
   private record Piece(Targets targets, List<Row> rows, long rowsBefore) implements InsertedRows {
+    @Override
+    public Set<Column> columnsUsed() {
+      return targets.used();
+    }
+
     @Override
     public int size() {
       return rows.size();

@@ -16,13 +16,13 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertSelect;
-import io.tallow.sql.bind.Relation;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
 import io.tallow.sql.run.Execution;
+import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,21 +56,21 @@ final class Queries {
     this.plans = new PlanCache(limits);
   }
 
-  /** Makes the rows of a statement from the tables of one attempt at it. */
-  interface Binding {
-    Relation bind(Context context, Tables tables, ColumnIds ids);
-  }
-
   private interface Planning extends BiFunction<Context, Tables, PlanCache.Planned> {}
 
   private Planning planning(Query query) {
     return (context, tables) -> plans.plan(context, tables, query);
   }
 
-  private Planning planning(Binding binding) {
+  private Planning planning(Statement.InsertQuery insert, Consumer<InsertSelect> onBound) {
     return (context, tables) -> {
       ColumnIds ids = new ColumnIds();
-      return plans.plan(binding.bind(context, tables, ids), ids, null);
+      InsertSelect bound = InsertSelect.bind(context, tables, ids, insert);
+      onBound.accept(bound);
+      ColumnUse read = tables.areAllStored() ? NamesUsed.in(insert.query(), null) : null;
+      ColumnUse filled = bound.targets().use();
+      return plans.plan(
+          bound.rows(), ids, read == null || filled == null ? null : read.plusNames(filled));
     };
   }
 
@@ -82,13 +83,7 @@ final class Queries {
    */
   CompletableFuture<Result> insert(Context context, Statement.InsertQuery insert) {
     var latest = new AtomicReference<InsertSelect>();
-    Binding binding =
-        (attempt, tables, ids) -> {
-          InsertSelect bound = InsertSelect.bind(attempt, tables, ids, insert);
-          latest.set(bound);
-          return bound.rows();
-        };
-    return run(context, planning(binding))
+    return run(context, planning(insert, latest::set))
         .thenCompose(rows -> {
           InsertSelect bound = requireNonNull(latest.get());
           return new Load(
@@ -125,15 +120,18 @@ final class Queries {
     return describe(context, planning(query));
   }
 
-  CompletableFuture<Description> describe(Context context, Binding binding) {
-    return describe(context, planning(binding));
+  CompletableFuture<Description> describe(Context context, Statement.InsertQuery insert) {
+    return describe(context, planning(insert, _ -> {}));
   }
 
   private CompletableFuture<Description> describe(Context context, Planning planning) {
     return withPlan(
         context,
         planning,
-        planned -> planned.tables().confirm(planned.context().description(planned.columns())));
+        planned ->
+            planned
+                .tables()
+                .confirm(planned.context().description(planned.columns()), planned.use()));
   }
 
   CompletableFuture<Result> explain(Context context, Statement.Explain explain) {
@@ -143,7 +141,9 @@ final class Queries {
             : withPlan(
                 context,
                 planning(explain.query()),
-                planned -> textOf(planned).thenCompose(planned.tables()::confirm));
+                planned ->
+                    textOf(planned)
+                        .thenCompose(lines -> planned.tables().confirm(lines, planned.use())));
     return text.thenApply(lines -> Result.of(SystemTable.ofText(PLAN_COLUMN, lines)));
   }
 

@@ -10,7 +10,6 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.Context;
-import io.tallow.sql.bind.InsertSelect;
 import io.tallow.sql.bind.InsertValues;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.ViewBinder;
@@ -110,8 +109,10 @@ public final class SqlEngine {
               session,
               into.table(),
               Backend.Access.WRITE,
-              table ->
-                  Replanning.confirmed(session, table, new Targets(table, into, Integer.MAX_VALUE)))
+              table -> {
+                Targets targets = new Targets(table, into, Integer.MAX_VALUE);
+                return Replanning.confirmed(session, table, targets.use(), targets);
+              })
           .thenApply(targets -> new Load(session, into.table(), targets, false));
     });
   }
@@ -131,12 +132,7 @@ public final class SqlEngine {
                     new Description(query.parameters(), query.arrays(), Queries.PLAN_COLUMNS));
         case Statement.Insert insert -> describeInsert(context, insert);
         case Statement.InsertQuery insert ->
-            queries
-                .describe(
-                    context,
-                    (attempt, tables, ids) ->
-                        InsertSelect.bind(attempt, tables, ids, insert).rows())
-                .thenApply(Description::withoutRows);
+            queries.describe(context, insert).thenApply(Description::withoutRows);
         case SessionCommand.Declare declare ->
             describe(context, declare.query()).thenApply(Description::withoutRows);
         case Statement.Show _, SessionCommand.ShowSetting _ ->
@@ -230,8 +226,9 @@ public final class SqlEngine {
         Backend.Access.WRITE,
         table -> {
           Context context = first.again();
-          var _ = new InsertValues(context, table, insert);
-          return Replanning.confirmed(first.session(), table, context.description(List.of()));
+          var used = new InsertValues(context, table, insert).columnsUsed();
+          return Replanning.confirmed(
+              first.session(), table, Targets.useOf(used), context.description(List.of()));
         });
   }
 

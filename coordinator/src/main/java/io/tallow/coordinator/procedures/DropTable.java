@@ -22,7 +22,7 @@ sealed interface DropTable extends Task {
       if (table == null) {
         long databaseId = context.catalog().database(request.database()).id();
         return request.purge()
-            ? context.done(new DroppedTables(context, databaseId).purge(request.table()))
+            ? context.done(new DroppedTables(context, databaseId).purgeDropped(request.table()))
             : context.done();
       }
       if (!request.cascade()) {

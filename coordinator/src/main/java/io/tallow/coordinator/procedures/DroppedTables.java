@@ -43,6 +43,17 @@ record DroppedTables(Context context, long databaseId) {
     return under(name).stream().<Change>map(kept -> new Change.TableRemoved(kept.id())).toList();
   }
 
+  /** The same for a name that no table has now. One that was renamed keeps its truncations. */
+  List<Change> purgeDropped(String name) {
+    return under(name).stream()
+        .filter(kept -> {
+          Table origin = context.catalog().findTable(origin(kept));
+          return origin == null || origin.dropped() != null;
+        })
+        .<Change>map(kept -> new Change.TableRemoved(kept.id()))
+        .toList();
+  }
+
   /** Refuses a change that would keep one table too many. */
   void requireRoom(boolean purge) {
     if (keeps(purge)) {

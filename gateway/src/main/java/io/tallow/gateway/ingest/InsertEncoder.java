@@ -39,6 +39,7 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
     if (current == null || current.id() != planned.id() || current.version() != planned.version()) {
       throw new StaleSchemaException();
     }
+    rows.columnsUsed().forEach(table::use);
     RowBuilder row = new RowBuilder();
     for (int i = 0; i < rows.size(); i++) {
       try {

@@ -75,12 +75,17 @@ public final class TablePlan {
     }
     Column found = table == null ? null : table.column(column);
     if (found != null) {
-      foundIds.set(ColumnUse.bitOf(found.id()));
+      use(found);
       requireFit(column, role, type, found.role(), found.type());
     } else if (table == null && column.equals(TIME_COLUMN)) {
       requireFit(column, role, type, ColumnRole.TIME, ColumnType.TIMESTAMP);
     }
     return found;
+  }
+
+  /** Notes a column that the rows rest on (S6). */
+  void use(Column column) {
+    foundIds.set(ColumnUse.bitOf(column.id()));
   }
 
   /** Asks for the columns that an otherwise good row lacks. */
@@ -217,8 +222,7 @@ public final class TablePlan {
 
   /** Closes the batches. */
   void drainTo(List<RegionBatch> batches) {
-    // INSERT and COPY find their columns elsewhere.
-    ColumnUse use = foundIds.isEmpty() ? null : ColumnUse.ofIds(foundIds);
+    ColumnUse use = ColumnUse.ofIds(foundIds);
     for (int region = 0; region < writers.length; region++) {
       RowBatchWriter writer = writers[region];
       if (writer != null && table != null) {

@@ -8,10 +8,12 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.InsertEncoder;
+import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -53,7 +55,7 @@ final class ClusterBackend implements Backend {
     statement = new RunningStatement(shared, new Origin(principal, database, text), timeout);
     Database own = database == null ? null : database(database);
     if (own != null) {
-      statement.limitTo(Duration.ofNanos(own.options().statementTimeoutNanos()));
+      statement.limitTo(own);
     }
     shared.statements.add(statement);
     lasting = true;
@@ -204,12 +206,17 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
+    if (change instanceof SchemaChange.RefuseView && !router.isVersionOn(4)) {
+      return failedFuture(
+          new TallowException(ErrorCode.NOT_SUPPORTED, "this needs cluster version 4"));
+    }
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
+    Deadline patience = statement().patience();
     String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
     // The client's hang-up may be unread. Later, only the wait ends with the statement.
     return job.failOnStop(
         CompletableFuture.runAsync(job::check, router.loop()::afterPoll)
-            .thenCompose(_ -> router.changeSchema(change, key, Router.PATIENCE)));
+            .thenCompose(_ -> router.changeSchema(change, key, patience.remaining())));
   }
 
   @Override

@@ -81,8 +81,7 @@ final class CoordinatedTry implements KeyedTry {
   private CompletableFuture<?> end(StatementTry.Phase phase, String outcome, Duration limit) {
     return Deadline.after(router.loop(), limit)
         .bound(
-            router.ask(noteOf(begun.ended(phase, outcome)), Duration.ofSeconds(30)),
-            "no coordinator answered in time");
+            router.report(noteOf(begun.ended(phase, outcome))), "no coordinator answered in time");
   }
 
   private NoteTry noteOf(StatementTry attempt) {

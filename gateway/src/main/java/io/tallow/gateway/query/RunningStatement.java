@@ -1,8 +1,12 @@
 package io.tallow.gateway.query;
 
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Errand;
 import io.tallow.gateway.routing.Router;
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
@@ -12,6 +16,8 @@ import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -40,9 +46,16 @@ final class RunningStatement {
   private static final Duration SLACK = Duration.ofSeconds(1);
 
   private final Loop loop;
+  private final CatalogMirror mirror;
+
+  /** By id, the databases whose time limits count, as they were last seen. */
+  private final Map<Long, Database> databases = new HashMap<>();
+
+  private boolean passedLimitOfDatabase;
   private final Job job;
   private final MemoryBudget memory;
   private final Origin origin;
+  private final ScannedTables scanned = new ScannedTables();
   private final Set<String> nodes = new TreeSet<>();
   private Latencies.Kind kind = Latencies.Kind.QUERY;
   private boolean failed;
@@ -55,6 +68,7 @@ final class RunningStatement {
   private final IdleResults idleResults;
   private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
   private long heldBytes;
+  private final long ownLimitNanos;
   private long limitNanos;
   private long workedNanos;
   private long stepStart;
@@ -73,7 +87,9 @@ final class RunningStatement {
     this.admission = new Admission(resources.door(), job);
     this.turns = resources.loop().of(job);
     this.workers = resources.workers().of(job);
-    this.limitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
+    this.mirror = shared.router.mirror();
+    this.ownLimitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
+    this.limitNanos = ownLimitNanos;
     this.stepStart = loop.nanoTime();
     this.stepEnd = stepStart;
     this.idleResults = shared.statements.idleResults();
@@ -89,6 +105,10 @@ final class RunningStatement {
     return admission;
   }
 
+  ScannedTables scanned() {
+    return scanned;
+  }
+
   Origin origin() {
     return origin;
   }
@@ -100,6 +120,11 @@ final class RunningStatement {
   /** Notes that the statement changes something, and so is beyond cancelling. */
   Job changing(Latencies.Kind change) {
     kind = change;
+    if (!isCancellable()) {
+      // A database's limit is for queries. Here it would report as stopped what goes on.
+      databases.clear();
+      applyLimits();
+    }
     admission.leave();
     return job;
   }
@@ -188,13 +213,55 @@ final class RunningStatement {
     // Only now: on a free loop the turn runs at once, and the work must be inside it.
     admission.enter().whenComplete((_, refusal) -> complete(begun, Done.DONE, refusal));
     returned.set(true);
-    return done;
+    return done.exceptionallyCompose(this::confirmLimit);
   }
 
-  /** Holds the statement to another limit too, if that is lower. Zero is none. */
-  void limitTo(Duration timeout) {
-    if (!timeout.isZero() && timeout.toNanos() < limitNanos) {
-      limitNanos = timeout.toNanos();
+  /**
+   * No region need have confirmed the limit that stopped the statement, so the coordinator must.
+   */
+  private <T> CompletableFuture<T> confirmLimit(Throwable failure) {
+    if (!passedLimitOfDatabase) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return mirror
+        .confirmed()
+        .handle((catalog, unconfirmed) -> unconfirmed == null && hasSameLimits(catalog))
+        .thenCompose(stands ->
+            CompletableFuture.failedFuture(
+                stands
+                    ? failure
+                    : new TallowException(
+                        ErrorCode.UNAVAILABLE,
+                        TallowException.of(failure).getMessage()
+                            + "; that limit may have changed, so run it again")));
+  }
+
+  private boolean hasSameLimits(Catalog catalog) {
+    return databases.values().stream()
+        .allMatch(seen -> {
+          DatabaseView now = catalog.databases().get(seen.name());
+          return now != null && limitOf(now.database()) == limitOf(seen);
+        });
+  }
+
+  private static long limitOf(Database database) {
+    long nanos = database.options().statementTimeoutNanos();
+    return nanos == 0 ? NO_LIMIT : nanos;
+  }
+
+  /** Holds the statement to a database's limit too, in place of an earlier one of that database. */
+  void limitTo(Database database) {
+    databases.put(database.id(), database);
+    applyLimits();
+  }
+
+  private void applyLimits() {
+    long lowest = ownLimitNanos;
+    for (Database each : databases.values()) {
+      lowest = Math.min(lowest, limitOf(each));
+    }
+    if (lowest != limitNanos) {
+      limitNanos = lowest;
       if (timer != null) {
         setTimer();
       }
@@ -208,11 +275,13 @@ final class RunningStatement {
     timer =
         loop.schedule(
             deadline().remaining(),
-            () ->
-                job.stop(
-                    new TallowException(
-                        ErrorCode.CANCELLED,
-                        "canceling statement due to statement timeout of " + millis + " ms")));
+            () -> {
+              passedLimitOfDatabase |= own && limitNanos < ownLimitNanos && !job.isStopped();
+              job.stop(
+                  new TallowException(
+                      ErrorCode.CANCELLED,
+                      "canceling statement due to statement timeout of " + millis + " ms"));
+            });
   }
 
   private void stopTimer() {

@@ -43,6 +43,7 @@ final class StatementScan {
   private final RunningStatement statement;
   private final ScanPlan plan;
   private final @Nullable ColumnUse use;
+  private final TableSchema planned;
   private TableSchema table;
   private @Nullable Deadline retrying;
   private long values;
@@ -57,13 +58,20 @@ final class StatementScan {
     this.shared = shared;
     this.router = shared.router;
     this.statement = statement;
+    this.planned = table;
     this.table = table;
     this.plan = plan;
   }
 
   CompletableFuture<List<ScanResult>> start() {
     TableView view = router.mirror().table(table.id());
-    if (view != null && FieldChange.spares(FieldChange.between(table, view.schema()), use)) {
+    boolean isSameAsPlanned =
+        view != null
+            && (view.schema().version() == planned.version()
+                || statement.scanned().goesOnAt(planned, view));
+    if (view != null
+        && (isSameAsPlanned
+            || FieldChange.spares(FieldChange.between(table, view.schema()), use))) {
       table = view.schema();
     }
     if (view == null || view.schema().version() != table.version()) {
@@ -77,7 +85,7 @@ final class StatementScan {
     List<Route> touched = view.routesOf(plan.keyRanges(KeyRange.ALL));
     // Even an answer without rows needs one region's word for its version (S5).
     List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
-    statement.limitTo(Duration.ofNanos(database.options().statementTimeoutNanos()));
+    statement.limitTo(database);
     shared.statements.backstop().check(statement);
     values = 0;
     boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
@@ -95,6 +103,9 @@ final class StatementScan {
             return again();
           }
           statement.renewPatience();
+          if (isSameAsPlanned) {
+            statement.scanned().answered(planned, view);
+          }
           return completedFuture(results.get());
         });
   }

@@ -2,6 +2,7 @@ package io.tallow.gateway.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.sql.api.Backend.Access;
@@ -50,7 +51,19 @@ public record VisibleReports(Router router, Principal principal) {
   }
 
   private <R> CompletableFuture<R> list(AdminRequest<R> request) {
-    return router.askForListing(principal.tenant(null), request);
+    Deadline deadline = Deadline.after(router.loop(), Router.PATIENCE);
+    CompletableFuture<R> listed = router.askForListing(principal.tenant(null), request);
+    if (principal.ownDatabase() == null) {
+      return listed;
+    }
+    // It was asked for by name. If that is another tenant's by now, this token is gone.
+    return listed.thenCompose(report ->
+        deadline
+            .bound(router.mirror().confirmed(), "no coordinator answered in time")
+            .thenApply(_ -> {
+              principal.requireValid();
+              return report;
+            }));
   }
 
   private Reports.Procedures visible(Reports.Procedures all) {

@@ -64,6 +64,7 @@ public final class Router {
   private final Window listings;
   private final Presence presence;
   private final Fitness fitness;
+  private final TryReports tryReports;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
   private Network.@Nullable Handler peers;
@@ -76,6 +77,7 @@ public final class Router {
     mirror = new CatalogMirror(loop, coordinator);
     links = new Links(mirror, network, new Credit(loop), new OwnerClocks());
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
+    tryReports = new TryReports(loop, coordinator, mirror);
     clock = new WitnessedClock(loop);
     fitness = new Fitness(loop, network, self, mirror);
 
@@ -215,6 +217,11 @@ public final class Router {
                     ? new TallowException(ErrorCode.UNAVAILABLE, STILL_CHANGING)
                     : failure))
         .thenCompose(changed -> mirror.reach(changed.index()));
+  }
+
+  /** Reports how a keyed try ended. If this fails for want of a leader, it is sent again later. */
+  public CompletableFuture<?> report(CoordinatorRequest.NoteTry end) {
+    return tryReports.send(end);
   }
 
   /** Makes an idempotency key for a change whose client sent none. */

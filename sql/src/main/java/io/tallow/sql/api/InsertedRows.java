@@ -1,10 +1,15 @@
 package io.tallow.sql.api;
 
+import io.tallow.model.Column;
 import io.tallow.model.batch.RowBuilder;
+import java.util.Set;
 
 /** The rows of an INSERT. */
 public interface InsertedRows {
   int size();
+
+  /** The columns that the statement's meaning rests on. A change to other fields spares it (S6). */
+  Set<Column> columnsUsed();
 
   /** How many rows the same statement has stored already. */
   default long rowsBefore() {

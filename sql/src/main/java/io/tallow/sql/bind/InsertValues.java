@@ -11,6 +11,7 @@ import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The rows of an INSERT, checked against one version of its table. */
 public final class InsertValues implements InsertedRows {
@@ -43,8 +44,13 @@ public final class InsertValues implements InsertedRows {
     }
   }
 
-  public boolean ignoresCase() {
-    return targets.ignoresCase();
+  public boolean needsLatestVersion() {
+    return targets.needsLatestVersion();
+  }
+
+  @Override
+  public Set<Column> columnsUsed() {
+    return targets.used();
   }
 
   @Override

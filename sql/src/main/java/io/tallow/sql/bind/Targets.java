@@ -3,6 +3,7 @@ package io.tallow.sql.bind;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -30,7 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class Targets {
   private final TableSchema table;
   private final List<Column> columns;
-  private final boolean ignoresCase;
+  private final boolean needsLatestVersion;
+  private final boolean takesEveryColumn;
+
+  /** Those that it fills, and those that ON CONFLICT updates. */
+  private final Set<Column> used = new HashSet<>();
+
   private final List<Column> required;
   private final boolean upserts;
 
@@ -45,9 +51,12 @@ public final class Targets {
         into.columns().isEmpty()
             ? all.subList(0, Math.min(given, all.size()))
             : named(into.columns());
-    ignoresCase =
-        IntStream.range(0, into.columns().size())
-            .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
+    used.addAll(columns);
+    takesEveryColumn = into.columns().isEmpty() && given > all.size();
+    needsLatestVersion =
+        (into.onConflict() != null && !into.onConflict().key().isEmpty())
+            || IntStream.range(0, into.columns().size())
+                .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
     required = table.hasTime() ? List.of(table.timeColumn()) : table.key();
     upserts = into.onConflict() != null && !into.onConflict().updates().isEmpty();
     if (into.onConflict() != null) {
@@ -63,9 +72,24 @@ public final class Targets {
     return columns;
   }
 
-  /** Whether a column's name matched only by ignoring case. */
-  public boolean ignoresCase() {
-    return ignoresCase;
+  /**
+   * Whether an added column could change its meaning: as a better match for a name, or in the key.
+   */
+  public boolean needsLatestVersion() {
+    return needsLatestVersion;
+  }
+
+  public Set<Column> used() {
+    return used;
+  }
+
+  /** What a scan that confirms these targets rests on, or null for all columns (S6). */
+  public @Nullable ColumnUse use() {
+    return takesEveryColumn ? null : useOf(used);
+  }
+
+  public static ColumnUse useOf(Set<Column> columns) {
+    return ColumnUse.ofNames(columns.stream().map(Column::name).toList());
   }
 
   /** Whether rows for these columns mean the same in another version. */
@@ -183,6 +207,7 @@ public final class Targets {
         replaced.add(column);
       }
     }
+    used.addAll(updated);
     if (!columns.containsAll(replaced)
         || columns.stream()
             .anyMatch(column -> column.role() == ColumnRole.FIELD && !updated.contains(column))) {

@@ -2,6 +2,7 @@ package io.tallow.sql.catalog;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -12,6 +13,7 @@ import io.tallow.sql.plan.Planner;
 import io.tallow.sql.syntax.TableName;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a statement against one version of each table, and wholly again if one was stale (S5). */
 public final class Replanning<T> {
@@ -47,8 +49,8 @@ public final class Replanning<T> {
 
   /** Gives an answer that needs no rows, once a region has confirmed the table's version. */
   public static <T> Supplier<CompletableFuture<T>> confirmed(
-      Session session, TableSchema table, T answer) {
-    return () -> session.backend().scan(table, Planner.probe(table)).thenApply(_ -> answer);
+      Session session, TableSchema table, @Nullable ColumnUse use, T answer) {
+    return () -> session.backend().scan(table, Planner.probe(table), use).thenApply(_ -> answer);
   }
 
   public static boolean isStale(Throwable failure) {

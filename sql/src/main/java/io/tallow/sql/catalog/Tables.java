@@ -3,6 +3,7 @@ package io.tallow.sql.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
@@ -225,9 +226,15 @@ public final class Tables {
 
   /** Gives an answer that needs no rows, once regions have confirmed every table's version. */
   public <T> CompletableFuture<T> confirm(T answer) {
+    return confirm(answer, null);
+  }
+
+  /** The same, but changes that spare {@code use} do not count. */
+  public <T> CompletableFuture<T> confirm(T answer, @Nullable ColumnUse use) {
     CompletableFuture<T> confirmed = completedFuture(answer);
     for (TableSchema table : named()) {
-      confirmed = confirmed.thenCompose(_ -> Replanning.confirmed(session, table, answer).get());
+      confirmed =
+          confirmed.thenCompose(_ -> Replanning.confirmed(session, table, use, answer).get());
     }
     return confirmed;
   }

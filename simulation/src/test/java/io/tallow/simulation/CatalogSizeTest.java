@@ -11,6 +11,7 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
@@ -19,6 +20,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.ApplyRegions;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.node.CatalogReader;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,40 @@ final class CatalogSizeTest {
     assertThat(stage.state().catalogCharges().total()).isBetween(1L << 20, 2L << 20);
     change(Stage.addColumn("fits"));
     stage.settle();
+  }
+
+  @Test
+  void oneDatabaseLeavesRegionsForOthers() {
+    List<Machine> nodes = stage.cluster.machines(Role.STORAGE);
+    stage.cluster.mostRegions = 60;
+    for (Machine node : nodes) {
+      stage.killForAWhile(node, Duration.ofSeconds(1));
+      stage.world.runFor(Duration.ofSeconds(5));
+    }
+    stage.settle();
+    int room = 60 * (nodes.size() - 1) - stage.state().regions().all().size();
+
+    assertThatThrownBy(() -> change(greedyTable("all", room)))
+        .hasMessageContaining("one database's share");
+    change(greedyTable("most", room - room / 4));
+    assertThatThrownBy(() -> change(greedyTable("more", 1)))
+        .hasMessageContaining("one database's share");
+    change(Stage.createTable("polite", 4));
+  }
+
+  private static SchemaChange greedyTable(String name, int regions) {
+    var columns = Stage.createTable(name, regions).columns();
+    return new SchemaChange.CreateTable(GREEDY, name, columns, "farm", regions, 0, false);
+  }
+
+  @Test
+  void aListingOfProceduresDoesNotRepeatHugeNames() {
+    assertThatThrownBy(() -> change(greedyTable("x".repeat(100_000), 1)))
+        .hasMessageContaining("too many characters");
+
+    assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures(GREEDY, 10))).procedures())
+        .isNotEmpty()
+        .allMatch(row -> row.target().length() < 5000);
   }
 
   @Test

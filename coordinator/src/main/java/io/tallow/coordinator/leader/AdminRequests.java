@@ -54,7 +54,8 @@ final class AdminRequests {
       case AdminRequest.ListNodes _ -> report(reporter.nodes());
       case AdminRequest.RaiseVersion r -> workspace.version().raise(r.to());
       case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
-      case AdminRequest.ListProcedures r -> report(reporter.procedures(r));
+      case AdminRequest.ListProcedures r ->
+          report(ProcedureListings.bounded(reporter.procedures(r)));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));
       case AdminRequest.ListBackups r -> Backup.list(workspace.context(), r.folder());
       case AdminRequest.ListFailovers _ -> report(reporter.failovers());

@@ -19,6 +19,8 @@ public final class CatalogLimits {
   public static final int DATABASES = 10_000;
   public static final int TOKENS = 100_000;
 
+  private static final int REGIONS_OF_A_SMALL_DATABASE = 64;
+
   private CatalogLimits() {}
 
   public static void checkName(String kind, String name) {
@@ -35,17 +37,30 @@ public final class CatalogLimits {
     }
   }
 
-  /** Keeps room for the regions of any one node that fails, unless there is no other. */
   static void checkRoom(ClusterState state, int newRegions) {
+    checkCount(
+        "regions for the memory of the storage nodes",
+        (long) state.regions().countOwned() + newRegions,
+        room(state));
+  }
+
+  /** The same, and a large database must leave a quarter of what the others leave. */
+  static void checkShareOfRoom(ClusterState state, long databaseId, int newRegions) {
+    checkRoom(state, newRegions);
+    int own = state.regions().countOwnedOfDatabase(databaseId);
+    int left = room(state) - (state.regions().countOwned() - own);
+    checkCount(
+        "regions for one database's share of the storage nodes' memory",
+        (long) own + newRegions,
+        Math.max(REGIONS_OF_A_SMALL_DATABASE, left - left / 4));
+  }
+
+  /** Keeps room for the regions of any one node that fails, unless there is no other. */
+  private static int room(ClusterState state) {
     LongSummaryStatistics nodes =
         state.nodes(Role.STORAGE).stream().mapToLong(Node::capacity).summaryStatistics();
     long room = nodes.getSum() - (nodes.getCount() > 1 ? nodes.getMax() : 0);
-    if (nodes.getCount() > 0) {
-      checkCount(
-          "regions for the memory of the storage nodes",
-          (long) state.regions().countOwned() + newRegions,
-          Math.clamp(room, 0, Integer.MAX_VALUE));
-    }
+    return nodes.getCount() == 0 ? Integer.MAX_VALUE : Math.clamp(room, 0, Integer.MAX_VALUE);
   }
 
   static void checkNotNegative(String option, long value) {

@@ -32,7 +32,7 @@ final class NewRegions {
       List<KeyRange> ranges,
       long firstId,
       Function<List<Change>, Outcome<Task, Change>> then) {
-    CatalogLimits.checkRoom(context.state(), ranges.size());
+    CatalogLimits.checkShareOfRoom(context.state(), table.databaseId(), ranges.size());
     OwnerChooser owners = context.owners(ranges.size());
     if (owners == null) {
       return context.waitForNodes("a storage node");

@@ -141,7 +141,8 @@ sealed interface UndropTable extends Task {
           "tables in a database",
           context.catalog().countTablesOf(kept.databaseId()) + 1L,
           CatalogLimits.TABLES);
-      CatalogLimits.checkRoom(context.state(), context.regions().ofTable(kept.id()).size());
+      CatalogLimits.checkShareOfRoom(
+          context.state(), kept.databaseId(), context.regions().ofTable(kept.id()).size());
       TableSchema table = SchemaEditor.heirOf(kept, context.state().nextId(), job.name());
       List<Change> changes =
           new ArrayList<>(

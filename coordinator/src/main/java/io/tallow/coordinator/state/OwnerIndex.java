@@ -24,6 +24,12 @@ final class OwnerIndex<K> {
     }
   }
 
+  int count(K key) {
+    return regionCounts.getOrDefault(key, Collections.emptyNavigableMap()).values().stream()
+        .mapToInt(Integer::intValue)
+        .sum();
+  }
+
   List<Long> get(K key) {
     return List.copyOf(regionCounts.getOrDefault(key, Collections.emptyNavigableMap()).keySet());
   }

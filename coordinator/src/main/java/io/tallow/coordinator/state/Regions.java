@@ -65,6 +65,10 @@ public final class Regions {
     return resolve(byTable.get(tableId));
   }
 
+  public int countOwnedOfDatabase(long databaseId) {
+    return ownersByDatabase.count(databaseId);
+  }
+
   public List<Region> ownedBy(long lease) {
     return resolve(byOwner.get(lease));
   }

@@ -202,12 +202,45 @@ class TenantMemoryTest extends GatewayOnPorts {
   }
 
   @Test
+  void savepoints() throws Exception {
+    startWithTokens();
+    try (var session = new WireSession(postgresPort, "north", "north")) {
+      assertThat(session.run("BEGIN;" + "SAVEPOINT s;".repeat(500))).isEmpty();
+
+      await(() -> held("bodies") > 500 * 300);
+      session.run("COMMIT");
+      await(() -> held("bodies") == 0);
+    }
+  }
+
+  @Test
+  void idleSessionsOfOneTenantKeepNobodyOut() throws Exception {
+    startWithTokens();
+    List<WireSession> sessions = new ArrayList<>();
+    try {
+      while (sessions.size() < 2000) {
+        sessions.add(new WireSession(postgresPort, "north", "north"));
+      }
+      sessions.add(new WireSession(postgresPort, "north", "root"));
+
+      assertThat(sessions.getLast().run("SELECT 1")).isEmpty();
+    } finally {
+      for (WireSession session : sessions) {
+        session.close();
+      }
+    }
+  }
+
+  private static String sortOf(int rows) {
+    return "SELECT * FROM generate_series(1, " + rows + ") n ORDER BY n % 7";
+  }
+
+  @Test
   void aCancelledCursorGivesItsMemoryBack() throws Exception {
     startWithTokens();
     try (var session = new WireSession(postgresPort, "north", "north")) {
-      assertThat(
-              session.run("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 9000)"))
-          .isEmpty();
+      assertThat(session.run("DECLARE c CURSOR WITH HOLD FOR " + sortOf(9000))).isEmpty();
+      onLoop(() -> assertThat(held("queries")).isGreaterThan(200_000));
       post(
           "/sql?p=root",
           text("SELECT pg_cancel_backend(id) FROM system.queries WHERE statement LIKE 'DECL%'"));
@@ -228,17 +261,15 @@ class TenantMemoryTest extends GatewayOnPorts {
           coordinator.addToken(name, database.id(), Token.Right.READ);
         });
         sessions.add(new WireSession(postgresPort, name, name));
-        for (int i = 0; i < 12; i++) {
+        for (int i = 0; i < 15; i++) {
           sessions
               .getLast()
-              .run(
-                  "DECLARE c" + i + " CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 4000)");
+              .run("DECLARE c" + i + " CURSOR WITH HOLD FOR " + sortOf(9000 >> (i / 4)));
         }
       }
 
       await(() -> held("queries") <= HEAP / 3 * 4 / 5);
-      assertThat(post("/sql?p=north", text("SELECT * FROM generate_series(1, 9000)")).statusCode())
-          .isEqualTo(200);
+      assertThat(post("/sql?p=north", text(sortOf(4000))).statusCode()).isEqualTo(200);
     } finally {
       for (WireSession session : sessions) {
         session.close();

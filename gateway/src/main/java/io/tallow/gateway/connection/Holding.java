@@ -60,8 +60,12 @@ public final class Holding {
   /** For bytes that are there already, so that only the connection's end can free them. */
   public void holdOrClose(long bytes) {
     if (!tryHold(bytes)) {
-      // Below TLS, whose farewell would wait behind the unsent bytes.
-      channel.pipeline().firstContext().close();
+      closeAtOnce(channel);
     }
+  }
+
+  /** It closes below TLS, whose farewell would wait behind the unsent bytes. */
+  static void closeAtOnce(Channel channel) {
+    channel.pipeline().firstContext().close();
   }
 }

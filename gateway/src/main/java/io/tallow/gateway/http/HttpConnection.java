@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tallow.gateway.connection.Holding;
 import io.tallow.gateway.connection.Intake;
+import io.tallow.gateway.connection.Places;
 import io.tallow.gateway.http.HttpServer.Admitted;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -45,6 +46,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private final Channel channel;
   private final Watchdog watchdog;
   private final ResponseSender sender;
+  private final Places.Place place;
   private final Intake intake;
   private final RequestFraming framing = new RequestFraming();
   private final Holding head;
@@ -61,7 +63,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private boolean influxV2;
   private boolean takingBacklog;
 
-  HttpConnection(HttpServer server, Channel channel, MemoryBudget buffers) {
+  HttpConnection(HttpServer server, Channel channel, Places.Place place, MemoryBudget buffers) {
+    this.place = place;
     this.server = server;
     this.channel = channel;
     watchdog = new Watchdog(channel);
@@ -95,7 +98,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
     return state == State.RECEIVING ? framing.bodyLeft() : 0;
   }
 
-  private void chargeTo(String tenant) {
+  Places.Place place() {
+    return place;
+  }
+
+  void chargeTo(String tenant) {
     intake.chargeTo(tenant);
     head.chargeTo(tenant);
     sender.chargeTo(tenant);
@@ -159,9 +166,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
       state = State.BUSY;
       arrival = server.now();
       framing.beginBody(request);
-      server
-          .admit(request, this::chargeTo)
-          .whenComplete((entry, failure) -> begin(request, entry, failure));
+      server.admit(request, this).whenComplete((entry, failure) -> begin(request, entry, failure));
     } else if (message instanceof HttpContent content) {
       receive(content);
     }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.gateway.connection.Holding;
+import io.tallow.gateway.connection.Places;
 import io.tallow.gateway.query.Resources;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Door;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up clients' connections, and decides from a request's head whether to read its body. */
@@ -62,6 +62,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final MemoryBudget buffers;
   private final SpareArrays spare;
   private final @Nullable SslContext tls;
+  private final Places places = new Places(MAX_CONNECTIONS);
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
   private long requests;
@@ -91,11 +92,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    if (connections.size() >= MAX_CONNECTIONS) {
-      channel.close();
-      return;
-    }
-    var connection = new HttpConnection(this, channel, buffers);
+    var connection = new HttpConnection(this, channel, places.enter(channel), buffers);
     connections.add(connection);
     channel
         .closeFuture()
@@ -153,8 +150,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     }
   }
 
-  /** {@code payer} hears whose request it is, before any wait for memory. */
-  CompletableFuture<Admitted> admit(HttpRequest request, Consumer<String> payer) {
+  CompletableFuture<Admitted> admit(HttpRequest request, HttpConnection from) {
     try {
       guard.check(request.headers());
       var uri = new QueryStringDecoder(request.uri());
@@ -169,18 +165,20 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               : completedFuture(Principal.ANONYMOUS);
 
       return principal.thenCompose(
-          who -> admit(endpoint, new HttpCall(request, parameters, who), payer));
+          who -> admit(endpoint, new HttpCall(request, parameters, who), from));
     } catch (RuntimeException refusal) {
       return failedFuture(refusal);
     }
   }
 
   /** A body is read only once there is memory for it, and TCP holds the client back meanwhile. */
-  private CompletableFuture<Admitted> admit(
-      Endpoint endpoint, HttpCall call, Consumer<String> payer) {
+  private CompletableFuture<Admitted> admit(Endpoint endpoint, HttpCall call, HttpConnection from) {
     String tenant =
         endpoint.needsCredentials() ? call.principal().tenant(call.database()) : Holding.STRANGERS;
-    payer.accept(tenant);
+    if (endpoint.needsCredentials()) {
+      from.place().takeFor(call.principal().tenant(null));
+    }
+    from.chargeTo(tenant);
     Job job = new Job(loop, tenant, ++requests, bodies);
     job.received(call.declaredLength());
     var body = new BodyBuffer(job.memory(), spare, endpoint.maxBodyBytes());

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.tallow.gateway.connection.Holding;
 import io.tallow.gateway.connection.Intake;
+import io.tallow.gateway.connection.Places;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
@@ -29,6 +30,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   private final Channel channel;
   private final MessageDecoder decoder;
+  private final Places.Place place;
   private final Intake intake;
   private final Holding unsent;
   private final Deque<Message> waiting = new ArrayDeque<>();
@@ -38,10 +40,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
   Connection(
       Channel channel,
       MessageDecoder decoder,
+      Places.Place place,
       MemoryBudget buffers,
       Function<Connection, Stage> first) {
     this.decoder = decoder;
     this.channel = channel;
+    this.place = place;
     this.intake = new Intake(channel, buffers, READ_AHEAD_BYTES, this);
     this.unsent = new Holding(buffers, channel, FREE_UNSENT_BYTES);
     this.stage = first.apply(this);
@@ -53,6 +57,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   Intake intake() {
     return intake;
+  }
+
+  Places.Place place() {
+    return place;
   }
 
   /** From now on, all that the connection holds is charged to the tenant of this account. */
@@ -78,6 +86,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object read) {
+    place.noteUse();
     waiting.add((Message) read);
     advance();
   }

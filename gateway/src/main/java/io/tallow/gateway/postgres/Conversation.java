@@ -105,7 +105,10 @@ final class Conversation implements Stage {
             replies.flush();
           }
           if (kept.isWorthCounting(registry.size(), type == 'Q' || type == 'S')) {
-            kept.settle(registry.bytes() + (batch == null ? 0 : KeptMemory.ofTree(batch.bytes())));
+            kept.settle(
+                registry.bytes()
+                    + transaction.savepointBytes()
+                    + (batch == null ? 0 : KeptMemory.ofTree(batch.bytes())));
           }
           return this;
         })

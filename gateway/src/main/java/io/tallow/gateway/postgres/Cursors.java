@@ -42,6 +42,9 @@ final class Cursors implements Portal.Starter {
 
   @Override
   public CompletableFuture<Result> start(Session own, Prepared prepared, List<Argument> arguments) {
+    if (prepared.statement() instanceof SessionCommand.Savepoint) {
+      kept.add(own.transaction().bytesOfNextSavepoint());
+    }
     return run(own, prepared, arguments)
         .thenApply(result -> {
           kept.add(KeptMemory.ofColumns(result.columns().size()));

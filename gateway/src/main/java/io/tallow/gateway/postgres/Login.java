@@ -87,6 +87,8 @@ final class Login implements Stage {
 
   private Conversation start(Backend backend) {
     channel.closeFuture().addListener(_ -> backend.close());
+    // By the token alone, so that an operator can still reach a database that has all the places.
+    connection.place().takeFor(backend.reserve(null).tenant());
     // The database need not exist: the client may be about to create it.
     Session session = new Session(backend, parameters.get("database"));
     StartupSettings.apply(parameters, session.settings());

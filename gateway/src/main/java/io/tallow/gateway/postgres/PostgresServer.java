@@ -3,8 +3,7 @@ package io.tallow.gateway.postgres;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
+import io.tallow.gateway.connection.Places;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
@@ -31,7 +30,7 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
   private final @Nullable SslContext tls;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Runnable> cancellers = new HashMap<>();
-  private int connections;
+  private final Places places = new Places(MOST_CONNECTIONS);
 
   /** With a TLS context, clients that do not use it are refused. */
   public PostgresServer(
@@ -49,18 +48,14 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    if (connections >= MOST_CONNECTIONS) {
-      new Replies(channel)
-          .fatal(
-              new TallowException(
-                  ErrorCode.OVERLOADED, "too many clients: the limit is " + MOST_CONNECTIONS));
-      return;
-    }
-    connections++;
-    channel.closeFuture().addListener(_ -> connections--);
     MessageDecoder decoder = new MessageDecoder(tls);
     var connection =
-        new Connection(channel, decoder, buffers, own -> new Login(this, own, decoder, channel));
+        new Connection(
+            channel,
+            decoder,
+            places.enter(channel),
+            buffers,
+            own -> new Login(this, own, decoder, channel));
     channel.pipeline().addLast(connection.intake(), decoder, connection);
   }
 

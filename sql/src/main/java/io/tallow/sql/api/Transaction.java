@@ -9,6 +9,7 @@ import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   private static final int MOST_SAVEPOINTS = 1000;
   private static final int LONGEST_NAME = 63;
+  private static final int BYTES_PER_SAVEPOINT = 384;
+  private static final int BYTES_PER_SETTING = 80;
 
   public enum State {
     IDLE,
@@ -41,7 +44,8 @@ public final class Transaction {
     }
   }
 
-  private record Savepoint(String name, Changes changes, Settings.Values settings) {}
+  private record Savepoint(
+      String name, Changes changes, Settings.Values settings, long bytesSoFar) {}
 
   private final Settings settings = new Settings();
   private final List<Savepoint> savepoints = new ArrayList<>();
@@ -143,6 +147,20 @@ public final class Transaction {
     return !savepoints.isEmpty();
   }
 
+  /** The memory that its savepoints keep. */
+  public long savepointBytes() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().bytesSoFar();
+  }
+
+  /** Each savepoint may keep the last copy of the settings as they are. */
+  public long bytesOfNextSavepoint() {
+    Settings.Values values = settings.values();
+    return BYTES_PER_SAVEPOINT
+        + Stream.concat(values.lasting().values().stream(), values.local().values().stream())
+            .mapToLong(value -> BYTES_PER_SETTING + 2L * value.length())
+            .sum();
+  }
+
   /** The modes are values of the settings whose names start with "transaction_". */
   public void begin(Map<String, String> modes) {
     if (state == State.IDLE) {
@@ -220,7 +238,8 @@ public final class Transaction {
           "a transaction can hold %d savepoints, with names of %d characters"
               .formatted(MOST_SAVEPOINTS, LONGEST_NAME));
     }
-    savepoints.add(new Savepoint(name, changes, settings.values()));
+    savepoints.add(
+        new Savepoint(name, changes, settings.values(), savepointBytes() + bytesOfNextSavepoint()));
   }
 
   public void release(String name) {

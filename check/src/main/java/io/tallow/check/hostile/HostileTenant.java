@@ -2,6 +2,7 @@ package io.tallow.check.hostile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.check.hostile.Hoards.Hoard;
 import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.TallowClient;
@@ -10,10 +11,15 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,6 +38,7 @@ public final class HostileTenant {
   /** These send only statements and do not wait long, so that many shapes are tried. */
   private static final int HASTY_CONNECTIONS = 2;
 
+  private static final Duration HOARDING = Duration.ofMillis(700);
   private static final int MOST_AT_ONCE = 300;
   private static final int LONGEST_WAIT_MILLIS = 5000;
   private static final int LONGEST_MESSAGE = 4 << 20;
@@ -61,16 +68,20 @@ public final class HostileTenant {
         .orThrow();
     long end = System.nanoTime() + length.toNanos();
     Parallel.forEach(
-        IntStream.range(0, CONNECTIONS)
+        IntStream.rangeClosed(0, CONNECTIONS)
             .mapToObj(i -> Map.entry(i, new Dice(random.split())))
             .toList(),
-        CONNECTIONS,
+        CONNECTIONS + 1,
         connection -> {
           while (System.nanoTime() - end < 0) {
             if (connection.getKey() < HASTY_CONNECTIONS) {
               ask(connection.getValue());
-            } else {
+            } else if (connection.getKey() < CONNECTIONS) {
               act(connection.getValue());
+            } else {
+              for (Hoard hoard : Hoards.of(database)) {
+                hoard(connection.getValue().oneOf(gateways), hoard);
+              }
             }
           }
         });
@@ -117,6 +128,46 @@ public final class HostileTenant {
     } else {
       log.accept(describe(shot));
       count(exchange(gateway, shot, waitMillis), 1);
+    }
+  }
+
+  /** A gateway may stop reading at any byte, so no write here waits for it. */
+  private void hoard(URI gateway, Hoard hoard) throws IOException {
+    log.accept(hoard.connections() + " connections with unread " + hoard.shape());
+    var address =
+        new InetSocketAddress(gateway.getHost(), gateway.getPort() + (hoard.isPostgres() ? 1 : 0));
+    Map<SocketChannel, ByteBuffer> unsent = new LinkedHashMap<>();
+    byte[] login = hoard.isPostgres() ? startup() : new byte[0];
+    ByteBuffer bytes =
+        ByteBuffer.allocate(login.length + hoard.bytes().length)
+            .put(login)
+            .put(hoard.bytes())
+            .flip();
+    try {
+      while (unsent.size() < hoard.connections()) {
+        SocketChannel socket = SocketChannel.open();
+        unsent.put(socket, bytes.duplicate());
+        socket.setOption(StandardSocketOptions.SO_RCVBUF, 2048).connect(address);
+        socket.configureBlocking(false);
+      }
+      for (long end = System.nanoTime() + HOARDING.toNanos(); System.nanoTime() - end < 0; ) {
+        unsent.forEach(HostileTenant::offer);
+        Pause.sleep(HOARDING.dividedBy(20));
+      }
+    } finally {
+      for (SocketChannel socket : unsent.keySet()) {
+        socket.close();
+      }
+    }
+    count("left", hoard.connections());
+  }
+
+  private static void offer(SocketChannel socket, ByteBuffer bytes) {
+    try {
+      socket.write(bytes);
+    } catch (IOException _) {
+      // The gateway may hang up on what it has no room for.
+      bytes.position(bytes.limit());
     }
   }
 
@@ -217,12 +268,16 @@ public final class HostileTenant {
     out.writeInt(Integer.BYTES);
   }
 
+  private byte[] startup() {
+    byte[] body = ("\0\3\0\0user\0hostile\0database\0" + database + "\0\0").getBytes(UTF_8);
+    int length = Integer.BYTES + body.length;
+    return ByteBuffer.allocate(length).putInt(length).put(body).array();
+  }
+
   private DataOutputStream beginQuery(Socket socket, int length) throws IOException {
     socket.setTcpNoDelay(true);
     var out = new DataOutputStream(socket.getOutputStream());
-    byte[] startup = ("\0\3\0\0user\0hostile\0database\0" + database + "\0\0").getBytes(UTF_8);
-    out.writeInt(startup.length + Integer.BYTES);
-    out.write(startup);
+    out.write(startup());
     socket.setSoTimeout(LONGEST_WAIT_MILLIS);
     var in = new DataInputStream(socket.getInputStream());
     for (byte kind = 0; kind != 'Z'; in.skipNBytes(in.readInt() - Integer.BYTES)) {

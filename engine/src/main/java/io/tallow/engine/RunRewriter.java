@@ -3,6 +3,7 @@ package io.tallow.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.codec.Effort;
+import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.ObjectBuilder;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.RunWriter;
@@ -181,6 +182,10 @@ final class RunRewriter {
         writer.finish();
       }
       previous = next;
+      // The objects that share a window cover the same times, and can only be rewritten together.
+      series.limitWindows(
+          Math.max(
+              RunWriter.CHUNK_ROWS, resources.objectBytes() / MemtableView.ORDINARY_ROW_BYTES));
       return rowsOf.apply(series);
     }
 

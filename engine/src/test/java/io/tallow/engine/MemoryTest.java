@@ -10,12 +10,16 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryTest {
   private static final int CACHE_BYTES = 8 << 20;
@@ -89,6 +93,42 @@ class MemoryTest {
     engine.displaceCaches(cached / 2 - CACHE_BYTES);
     region.query(SUM);
     assertThat(engine.cachedBytes()).isGreaterThan(cached / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void millionsOfRowsOfOneKeyCanBeFlushed(boolean ofTwoShapes) {
+    Object[] power = {5L, "farm", "t", 1.0};
+    Object[] status = {5L, "farm", "t", null, 7L};
+    region.apply(Turbines.batch(List.<Object[]>of(new Object[] {4L, "farm", "t", 4.0})));
+    region.apply(Turbines.batch(List.<Object[]>of(ofTwoShapes ? status : power)));
+    byte[] repeats = Turbines.batch(Collections.nCopies(100_000, power));
+    IntStream.range(0, 45).forEach(_ -> region.apply(repeats));
+    region.apply(
+        Turbines.batch(
+            List.of(new Object[] {5L, "farm", "t", 2.0}, new Object[] {6L, "farm", "t", 6.0})));
+
+    region.flush(SCHEMA, 0);
+
+    assertThat(region.query(Turbines.rows(Turbines.TIME, POWER, Turbines.STATUS)))
+        .hasToString(
+            "[[4, 4.0, null], [5, 2.0, %s], [6, 6.0, null]]".formatted(ofTwoShapes ? 7 : null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 32, 48})
+  void longTextsThatWereFlushedCanBeCompacted(int megabytes) {
+    TestRegion region =
+        new TestRegion(
+            Runnable::run, CACHE_BYTES, megabytes << 16, () -> 0, (long) megabytes << 20);
+    String filler = "x".repeat(65_000);
+    for (long time = 0; time < 1500; time++) {
+      Object[] row = {time, "farm", "t", null, null, time + filler};
+      region.apply(Turbines.batch(List.<Object[]>of(row)));
+    }
+    region.flush(SCHEMA, 0);
+
+    assertThat(region.compact(SCHEMA, 0, true)).isTrue();
   }
 
   private long write() {

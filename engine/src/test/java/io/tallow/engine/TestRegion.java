@@ -31,6 +31,11 @@ final class TestRegion {
   }
 
   TestRegion(Executor workers, long cacheBytes, int objectBytes, LongSupplier clock) {
+    this(workers, cacheBytes, objectBytes, clock, Math.max(64 << 20, cacheBytes / 2));
+  }
+
+  TestRegion(
+      Executor workers, long cacheBytes, int objectBytes, LongSupplier clock, long rewriteBytes) {
     folder = new MemoryFolder(workers);
     var limits =
         new EngineMemory(
@@ -41,7 +46,7 @@ final class TestRegion {
             cacheBytes / 3,
             cacheBytes / 8,
             Math.max(64 << 20, cacheBytes),
-            Math.max(64 << 20, cacheBytes / 2));
+            rewriteBytes);
     engine =
         new ColumnarEngine(ColumnarEngine.Resources.of(workers, limits, clock, objectBytes), 3);
     store = engine.open(KeyRange.ALL, null, folder).join();

@@ -19,7 +19,7 @@ public final class MemtableView {
   public static final int START = RowArena.NONE;
 
   /** A full window of rows of this size takes a few megabytes. */
-  static final int ORDINARY_ROW_BYTES = 2048;
+  public static final int ORDINARY_ROW_BYTES = 2048;
 
   private static final int SAMPLES_PER_RANGE = 4;
 

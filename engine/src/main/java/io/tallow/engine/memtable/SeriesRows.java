@@ -2,6 +2,8 @@ package io.tallow.engine.memtable;
 
 import io.tallow.model.scan.Samples;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -113,13 +115,21 @@ final class SeriesRows {
     Arrays.setAll(sample, i -> times.times[i * (count / MEDIAN_SAMPLE)]);
     Arrays.sort(sample);
     wholeThrough = sample[MEDIAN_SAMPLE / 2];
+    // Any number can tie at the cut. They come newest first, and each replaces the rest of its
+    // shape.
+    IntSet shapesAtCut = new IntOpenHashSet();
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      times.times[kept] = times.times[i];
+      long time = times.times[i];
+      times.times[kept] = time;
       addresses[kept] = addresses[i];
-      kept += times.times[i] <= wholeThrough ? 1 : 0;
+      kept += time < wholeThrough || (time == wholeThrough && shapesAtCut.add(shapeOf(i))) ? 1 : 0;
     }
     return kept;
+  }
+
+  private int shapeOf(int index) {
+    return RowArena.shape(view.page(addresses[index]), RowArena.offset(addresses[index]));
   }
 
   /** Rows are nearly in order, unless they come from a shuffled backfill. */

@@ -16,7 +16,7 @@ found by reasoning through lost replies while writing the retry loop, before any
 - Move the deletion bound only on an accepted commit. Names only grow, so after manifest M is accepted, nothing that is
   named by then and absent from M can ever be committed. A deposed owner's late deletion is harmless for the same reason.
 
-The last was chosen. Its price is that a failed flush's objects stay until the region's next good one.
+The last was chosen. Its price is that a refused flush's objects stay until the region's next good one.
 `StorageNodeTest` has the case.
 
 The same reasoning applies to log trimming. A released region keeps pinning the log on its old node until the

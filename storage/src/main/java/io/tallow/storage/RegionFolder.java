@@ -5,9 +5,12 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,13 @@ final class RegionFolder implements RegionObjects {
   private Placement rewritePlacement;
   private @Nullable ObjectName manifest;
   private long nextSequence;
+  private long firstOfRewrite;
+
+  /** The objects of rewrites whose commits were refused since the last accepted one. */
+  private final List<ObjectName> inDoubt = new ArrayList<>();
+
   private @Nullable ObjectName garbageBound;
-  private List<ObjectName> retained = List.of();
+  private @Nullable List<ObjectName> retained;
 
   RegionFolder(Services services, RegionSpec spec) {
     this.services = services;
@@ -45,6 +53,7 @@ final class RegionFolder implements RegionObjects {
   /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
   long beginRewrite() {
     rewritePlacement = placement;
+    firstOfRewrite = nextSequence;
     return placement.version();
   }
 
@@ -52,16 +61,30 @@ final class RegionFolder implements RegionObjects {
   void committed(@Nullable ObjectName current) {
     manifest = current;
     garbageBound = current == null ? null : new ObjectName(epoch, nextSequence);
-    retained = List.of();
+    retained = null;
+    inDoubt.clear();
   }
 
   /**
-   * Deletes what neither the manifest nor a running scan needs.
-   *
-   * <p>The bound moves only on an accepted commit. A refusal proves nothing, since an earlier try
-   * of that commit may have been accepted and then built on by the next owner.
+   * A refusal proves nothing, since an earlier try of that commit may have been accepted and then
+   * built on by the next owner.
    */
-  void collectGarbage(List<ObjectName> live) {
+  void refused() {
+    LongStream.range(firstOfRewrite, nextSequence)
+        .forEach(sequence -> inDoubt.add(new ObjectName(epoch, sequence)));
+  }
+
+  /**
+   * The rewrite ended before its commit was asked for, so no manifest can ever list its objects.
+   */
+  void failed() {
+    garbageBound = new ObjectName(epoch, nextSequence);
+    retained = null;
+  }
+
+  /** Deletes what neither a manifest nor a running scan may need. */
+  void collectGarbage(List<ObjectName> inUse) {
+    List<ObjectName> live = Stream.concat(inUse.stream(), inDoubt.stream()).toList();
     if (garbageBound == null || live.equals(retained)) {
       return;
     }
@@ -71,7 +94,7 @@ final class RegionFolder implements RegionObjects {
         .retain(placement, regionId, live, garbageBound)
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            retained = List.of();
+            retained = null;
           }
         });
   }

@@ -144,12 +144,18 @@ final class Rewriter {
           if (region.state() == RegionState.CLOSED) {
             return;
           }
-          if (failure == null && committed) {
+          if (failure != null) {
+            rewrite.abandon();
+            // Its objects may be what has filled the disk.
+            folder.failed();
+            folder.collectGarbage(region.store().liveObjects());
+          } else if (committed) {
             rewrite.install();
             folder.collectGarbage(region.store().liveObjects());
             installed.run();
           } else {
             rewrite.abandon();
+            folder.refused();
           }
         });
   }

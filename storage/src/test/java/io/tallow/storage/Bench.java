@@ -57,6 +57,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   final List<Request<?>> asked = new ArrayList<>();
   final Map<ObjectName, byte[]> objects = new TreeMap<>();
   CompletableFuture<Done> disksAnswer = CompletableFuture.completedFuture(Done.DONE);
+  int roomForObjects = Integer.MAX_VALUE;
   Predicate<CommitManifest> acceptsCommit = _ -> true;
   CompletableFuture<Done> coordinatorAnswers = CompletableFuture.completedFuture(Done.DONE);
   long currentVersion = 1;
@@ -265,6 +266,10 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   @Override
   public CompletableFuture<Done> put(
       Placement placement, long regionId, ObjectName name, byte[] bytes) {
+    if (objects.size() >= roomForObjects) {
+      return CompletableFuture.failedFuture(
+          new TallowException(ErrorCode.UNAVAILABLE, "the disk is full"));
+    }
     objects.put(name, bytes);
     return CompletableFuture.completedFuture(Done.DONE);
   }

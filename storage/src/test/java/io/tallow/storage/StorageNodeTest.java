@@ -221,6 +221,22 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aRewriteThatRunsOutOfDiskGivesBackOnlyItsOwnObjects() {
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    world.await(bench.write(1, 1));
+    bench.acceptsCommit = _ -> false;
+    assertThat(bench.flush()).isEqualTo(Outcome.BUSY);
+    List<ObjectName> committedOrInDoubt = List.copyOf(bench.objects.keySet());
+    bench.roomForObjects = committedOrInDoubt.size() + 1;
+
+    assertThat(bench.flush()).isEqualTo(Outcome.BUSY);
+
+    assertThat(bench.objects.keySet()).containsExactlyElementsOf(committedOrInDoubt);
+  }
+
+  @Test
   void aFencedNodeAnswersNothingAndRejoins() {
     bench.serve(10);
     bench.disksAnswer = new CompletableFuture<>();

@@ -26,6 +26,8 @@ final class FullDisksTest {
   /** Too little for rows, in the log or out of it. */
   private static final long FULL = 250 << 10;
 
+  private static final long FULL_FOR_LOGS = 900 << 10;
+
   private final Stage stage = new Stage(1);
   private final TextClient client = new TextClient(stage.world, stage.cluster);
   private List<Long> regions = List.of();
@@ -72,6 +74,27 @@ final class FullDisksTest {
     fill();
     stage.owner(stage.state().regions().get(regions.getFirst())).kill();
 
+    run("DROP TABLE big PURGE");
+    awaitDeletion();
+  }
+
+  @Test
+  void aLogThatOnlyOneDiskHadRoomForIsSealedAfterARestart() {
+    long lease = stage.state().regions().get(regions.getFirst()).lease();
+    Machine roomy =
+        stage.world.machine(
+            stage.state().leases().get(lease).segments().getLast().replicas().getFirst().name());
+    stage.cluster.machines(Role.DISK).stream()
+        .filter(disk -> !disk.equals(roomy))
+        .forEach(disk -> disk.volume().setFreeBytes(FULL_FOR_LOGS));
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(stage.await(client.write(DATABASE, lines("big", Duration.ZERO))).status())
+        .isEqualTo(503);
+    stage.cluster.machines().forEach(Machine::kill);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+
+    assertThat(client.decide(DATABASE, "SELECT count(*) FROM big").rows().integer(0, 0))
+        .isGreaterThanOrEqualTo(400);
     run("DROP TABLE big PURGE");
     awaitDeletion();
   }

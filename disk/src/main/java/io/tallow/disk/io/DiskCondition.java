@@ -111,10 +111,11 @@ public final class DiskCondition {
   }
 
   /**
-   * Objects may use most of the reserve, because a flush is what lets the log be trimmed. The
-   * smaller they are the deeper they may go, which leaves room for a manifest that drops others.
+   * Objects and the tails of sealed logs may use most of the reserve, because a flush is what lets
+   * the log be trimmed, and a failover is what lets regions be flushed or dropped. The smaller they
+   * are the deeper they may go, which leaves room for a manifest that drops others.
    */
-  public void claimRoomForObject(int bytes) {
+  public void claimRoomInReserve(int bytes) {
     claim(bytes, Math.min(reserveBytes / 4, reserveBytes / 8 + 128L * bytes));
   }
 

@@ -89,15 +89,23 @@ public final class LogStore {
     return copyIn(copies, lease);
   }
 
-  /** Verifies consecutive entries, and completes once they are synced and can be read. */
-  public CompletableFuture<Done> store(long lease, long firstEntry, List<byte[]> entries) {
-
+  /**
+   * Verifies consecutive entries, and completes once they are synced and can be read.
+   *
+   * @param urgent a failover waits for them, and so does all that could free space
+   */
+  public CompletableFuture<Done> store(
+      long lease, long firstEntry, List<byte[]> entries, boolean urgent) {
     List<Journal.Entry> verified = new ArrayList<>(entries.size());
     for (byte[] bytes : entries) {
       try {
         Directory directory = EntryFormat.verify(bytes);
         directory.requireIdentity(lease, firstEntry + verified.size());
-        condition.claimRoomForLog(bytes.length);
+        if (urgent) {
+          condition.claimRoomInReserve(bytes.length);
+        } else {
+          condition.claimRoomForLog(bytes.length);
+        }
         verified.add(new Journal.Entry(directory, bytes));
       } catch (DamageException damage) {
         throw new TallowException(ErrorCode.CORRUPT, "an entry arrived damaged: " + damage);

@@ -98,7 +98,7 @@ public final class LogRepair {
         .read(sources, new ReadEntries(lease, first, end), READ_TIMEOUT)
         .thenCompose(page ->
             store
-                .store(lease, first, page.items())
+                .store(lease, first, page.items(), request.urgent())
                 .thenCompose(done ->
                     request.urgent()
                         ? CompletableFuture.completedFuture(done)

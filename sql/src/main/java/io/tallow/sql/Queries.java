@@ -197,6 +197,7 @@ final class Queries {
   }
 
   private Execution start(Planned planned) {
+    planned.context().session().setTablesRead(planned.tables().named());
     return new Execution(
         planned.context().session(),
         limits,

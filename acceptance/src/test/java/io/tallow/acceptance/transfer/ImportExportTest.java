@@ -386,6 +386,29 @@ class ImportExportTest {
     assertThat(Files.readAllLines(file)).hasSize(110_001).doesNotHaveDuplicates();
   }
 
+  @Test
+  void anExportFailsIfItsTableChanges() throws IOException {
+    String create = "CREATE TABLE %1$s (time TIMESTAMP, x FLOAT8, y FLOAT8, PRIMARY KEY (time))";
+    List<List<String>> changes =
+        List.of(
+            List.of("ALTER TABLE %1$s RENAME TO %1$s_old", create),
+            List.of("TRUNCATE %1$s"),
+            List.of("ALTER TABLE %1$s DROP COLUMN y", "ALTER TABLE %1$s ADD COLUMN y FLOAT8"),
+            List.of("ALTER TABLE %1$s ADD COLUMN t TEXT TAG"));
+    for (List<String> change : changes) {
+      String table = "moving" + changes.indexOf(change);
+      client.store("d", table + " x=1,y=2 1");
+      Path file = folder.resolve(table + ".csv");
+      assertThatThrownBy(() -> whileExporting("ORDER BY", file, table, change))
+          .hasMessageContaining("the export is not whole");
+      assertThat(file).doesNotExist();
+    }
+    client.store("d", "growing x=1 1");
+    Path file = folder.resolve("growing.csv");
+    whileExporting("ORDER BY", file, "growing", List.of("ALTER TABLE %1$s ADD COLUMN z FLOAT8"));
+    assertThat(file).content().hasLineCount(2);
+  }
+
   /** Runs statements about the table before an export's first query with that text arrives. */
   private static void whileExporting(String query, Path file, String table, List<String> statements)
       throws IOException {

@@ -2,6 +2,7 @@ package io.tallow.gateway.endpoints;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.joining;
 
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
@@ -58,6 +59,10 @@ public final class SqlEndpoint {
         .step(() -> engine.execute(session, statement, key))
         .thenCompose(result -> new Reply(backend, result).begin(result.first()))
         .thenApply(reply ->
+            "tables".equals(call.header("Tallow-Trace"))
+                ? reply.with("Tallow-Tables", versionsRead(session))
+                : reply)
+        .thenApply(reply ->
             "inline".equals(call.header("Tallow-Late-Error")) ? reply.endingInItsError() : reply)
         .exceptionallyCompose(failure ->
             failedFuture(
@@ -82,6 +87,15 @@ public final class SqlEndpoint {
     public CompletableFuture<Optional<ByteBuffer>> next() {
       return rest.next();
     }
+  }
+
+  /** Lets a client that reads in several queries see that a name has changed its meaning. */
+  private static String versionsRead(Session session) {
+    return session.tablesRead().stream()
+        .map(table -> table.id() + ":" + table.additiveSince())
+        .sorted()
+        .distinct()
+        .collect(joining(","));
   }
 
   /** Pulls a result's pages, and encodes them no faster than the client reads. */

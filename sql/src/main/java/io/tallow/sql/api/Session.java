@@ -1,7 +1,9 @@
 package io.tallow.sql.api;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection or request: its backend, its database and its settings. */
@@ -12,6 +14,7 @@ public final class Session {
   private final boolean lasting;
   private long cancellations;
   private boolean safeToRepeat = true;
+  private List<TableSchema> tablesRead = List.of();
 
   /** The database need not exist until a table name is resolved. */
   public Session(Backend backend, @Nullable String database) {
@@ -49,6 +52,15 @@ public final class Session {
 
   public void setSafeToRepeat(boolean safe) {
     safeToRepeat = safe;
+  }
+
+  /** The tables and views of the latest query, at the versions that it reads. */
+  public List<TableSchema> tablesRead() {
+    return tablesRead;
+  }
+
+  public void setTablesRead(List<TableSchema> tables) {
+    tablesRead = tables;
   }
 
   public static TallowException cancelled() {

@@ -29,6 +29,7 @@ public record TableSchema(
     long expiredBefore,
     @Nullable View view) {
   public static final int NO_TAG = -1;
+  public static final int MOST_COLUMNS = 4096;
 
   /** The name of the time column of a table that shows none. All its rows have the time 0. */
   public static final String HIDDEN_TIME = "";

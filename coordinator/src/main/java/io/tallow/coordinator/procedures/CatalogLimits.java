@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Role;
 import java.util.LongSummaryStatistics;
@@ -11,7 +12,7 @@ import java.util.LongSummaryStatistics;
 /** What the catalog refuses to hold. */
 public final class CatalogLimits {
   public static final int NAME_LENGTH = 1024;
-  public static final int COLUMNS = 4096;
+  public static final int COLUMNS = TableSchema.MOST_COLUMNS;
   public static final int VIEW_LENGTH = 65_536;
   public static final int REGIONS = 4096;
   public static final int KEPT_REGIONS = 100_000;

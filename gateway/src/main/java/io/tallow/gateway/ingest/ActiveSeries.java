@@ -26,15 +26,23 @@ final class ActiveSeries {
 
   /** Says whether a row may be stored: its series is active already, or there is room for it. */
   synchronized boolean admit(long tableId, long seriesKey, long nowNanos) {
-    long series = seriesKey + tableId * ODD_MULTIPLIER;
+    if (room(nowNanos) <= 0 && !holds(tableId, seriesKey)) {
+      return false;
+    }
+    lastWritten.put(seriesKey + tableId * ODD_MULTIPLIER, nowNanos);
+    return true;
+  }
+
+  synchronized boolean holds(long tableId, long seriesKey) {
+    return lastWritten.containsKey(seriesKey + tableId * ODD_MULTIPLIER);
+  }
+
+  /** How many more series may become active. */
+  synchronized long room(long nowNanos) {
     if (Math.abs(nowNanos - sweptAt) >= SWEEP_PERIOD) {
       sweptAt = nowNanos;
       lastWritten.long2LongEntrySet().removeIf(entry -> nowNanos - entry.getLongValue() > WINDOW);
     }
-    if (lastWritten.size() >= quota && !lastWritten.containsKey(series)) {
-      return false;
-    }
-    lastWritten.put(series, nowNanos);
-    return true;
+    return quota - lastWritten.size();
   }
 }

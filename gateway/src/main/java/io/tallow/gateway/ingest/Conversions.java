@@ -21,9 +21,17 @@ final class Conversions {
     boolean unsigned = type == ColumnType.UNSIGNED;
     if (column.type() != ColumnType.DOUBLE) {
       row.integerField(column.id(), value);
-      return value >= 0 || (!unsigned && column.type() == ColumnType.TIMESTAMP);
+    } else {
+      row.doubleField(column.id(), unsigned && value < 0 ? (value >>> 1) * 2.0 : (double) value);
     }
-    row.doubleField(column.id(), unsigned && value < 0 ? (value >>> 1) * 2.0 : (double) value);
+    return isExact(column.type(), type, value);
+  }
+
+  static boolean isExact(ColumnType column, ColumnType type, long value) {
+    boolean unsigned = type == ColumnType.UNSIGNED;
+    if (column != ColumnType.DOUBLE) {
+      return value >= 0 || (!unsigned && column == ColumnType.TIMESTAMP);
+    }
     long magnitude = unsigned ? value : Math.abs(value);
     int spare = Long.numberOfLeadingZeros(magnitude) + Long.numberOfTrailingZeros(magnitude);
     return Long.SIZE - spare <= DOUBLE_DIGITS;

@@ -24,7 +24,7 @@ public final class LineEncoder implements LineParser.Sink {
     final TablePlan table;
     Column[] columns = new Column[0];
     int[] ids = new int[0];
-    boolean complete;
+    final List<ColumnDefinition> missing = new ArrayList<>();
 
     /** Every field is a float, for a float column. */
     boolean allFloats;
@@ -38,6 +38,7 @@ public final class LineEncoder implements LineParser.Sink {
   private record Found(Binding table, ColumnRole role, ColumnType type, Column column) {}
 
   private final WritePlan plan;
+  private final AwaitedSeries awaited;
   private final RowBuilder row = new RowBuilder();
   private @Nullable Binding[] bindings = new Binding[16];
 
@@ -46,6 +47,7 @@ public final class LineEncoder implements LineParser.Sink {
 
   private LineEncoder(WritePlan plan) {
     this.plan = plan;
+    awaited = new AwaitedSeries(plan);
   }
 
   public static RowSource of(Body body, Precision precision) {
@@ -83,7 +85,10 @@ public final class LineEncoder implements LineParser.Sink {
     if (line.isReshaped()) {
       bind(line, binding);
     }
-    if (!binding.complete || !admitted) {
+    if (!binding.missing.isEmpty()) {
+      ask(line, binding);
+    }
+    if (!binding.missing.isEmpty() || !admitted) {
       countTags(line, binding.table.census());
       return;
     }
@@ -99,15 +104,58 @@ public final class LineEncoder implements LineParser.Sink {
         addField(line, slot, binding);
       }
     }
+    awaited.leaveRoom(binding.table, row);
     binding.table.append(row, line.time());
+  }
+
+  /** Asks for the columns that a line lacks, unless it would be refused once they are there. */
+  private void ask(Line line, Binding binding) {
+    for (int slot = line.tagCount(); slot < line.count(); slot++) {
+      ColumnType type = line.type(slot);
+      String name = line.name(slot).text();
+      Column column = find(binding, line.name(slot), ColumnRole.FIELD, type);
+      ColumnType held = column != null ? column.type() : binding.table.wantedType(name);
+      if (held != null
+          && held != type
+          && Conversions.accepts(held, type)
+          && !Conversions.isExact(held, type, line.bits(slot))) {
+        throw inexact(binding, name, held);
+      }
+    }
+    row.clear();
+    long hash = 0;
+    boolean hasTags = binding.missing.getFirst().role() != ColumnRole.TAG;
+    for (int slot = 0; slot < line.tagCount(); slot++) {
+      hash += AwaitedSeries.hashOf(line.name(slot).text(), hashOfValue(line, slot));
+      if (hasTags) {
+        row.tag(
+            binding.ids[slot], line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
+      }
+    }
+    awaited.admit(
+        binding.table,
+        hasTags ? row : null,
+        hash,
+        () -> {
+          if (line.isReshaped()) {
+            binding.table.want(binding.missing);
+          }
+        });
+  }
+
+  private static BadLine inexact(Binding binding, String field, ColumnType held) {
+    return binding.table.refuse(
+        "field '" + field + "': the integer does not convert exactly to " + TablePlan.spell(held));
+  }
+
+  private static int hashOfValue(Line line, int slot) {
+    return ByteBuffer.wrap(line.textBytes(slot), line.textOffset(slot), line.textLength(slot))
+        .hashCode();
   }
 
   private static void countTags(Line line, @Nullable TagCensus census) {
     for (int slot = 0; census != null && slot < line.tagCount(); slot++) {
-      census.add(
-          line.name(slot).text(),
-          ByteBuffer.wrap(line.textBytes(slot), line.textOffset(slot), line.textLength(slot))
-              .hashCode());
+      census.add(line.name(slot).text(), hashOfValue(line, slot));
     }
   }
 
@@ -129,11 +177,7 @@ public final class LineEncoder implements LineParser.Sink {
     } else if (type == column.type()) {
       row.integerField(column.id(), line.bits(slot));
     } else if (!Conversions.add(row, column, type, line.bits(slot))) {
-      throw binding.table.refuse(
-          "field '"
-              + column.name()
-              + "': the integer does not convert exactly to "
-              + TablePlan.spell(column.type()));
+      throw inexact(binding, column.name(), column.type());
     }
   }
 
@@ -172,23 +216,19 @@ public final class LineEncoder implements LineParser.Sink {
       binding.ids = new int[line.count()];
       binding.columns = new Column[line.count()];
     }
-    List<ColumnDefinition> missing = new ArrayList<>();
+    binding.missing.clear();
     binding.allFloats = true;
     for (int slot = 0; slot < line.count(); slot++) {
       Name name = line.name(slot);
       ColumnRole role = slot < line.tagCount() ? ColumnRole.TAG : ColumnRole.FIELD;
       Column column = find(binding, name, role, line.type(slot));
       if (column == null) {
-        missing.add(new ColumnDefinition(name.text(), line.type(slot), role));
+        binding.missing.add(new ColumnDefinition(name.text(), line.type(slot), role));
       } else {
         binding.columns[slot] = column;
         binding.ids[slot] = column.id();
         binding.allFloats &= role == ColumnRole.TAG || line.type(slot) == ColumnType.DOUBLE;
       }
-    }
-    binding.complete = missing.isEmpty();
-    if (!binding.complete) {
-      binding.table.want(missing);
     }
   }
 }

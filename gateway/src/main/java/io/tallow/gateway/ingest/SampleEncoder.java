@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class SampleEncoder {
 
   private final WritePlan plan;
   private final CodedInputStream input;
+  private final AwaitedSeries awaited;
   private final RowBuilder row = new RowBuilder();
   private final Map<String, ByteString> labels = new LinkedHashMap<>();
   private long[] samples = new long[16];
@@ -52,6 +54,7 @@ public final class SampleEncoder {
 
   private SampleEncoder(WritePlan plan, CodedInputStream input) {
     this.plan = plan;
+    awaited = new AwaitedSeries(plan);
     this.input = input;
   }
 
@@ -192,14 +195,28 @@ public final class SampleEncoder {
       missing.add(new ColumnDefinition(VALUE, ColumnType.DOUBLE, ColumnRole.FIELD));
     }
     if (field == null || !missing.isEmpty()) {
-      table.want(missing);
+      ask(table, missing);
       TagCensus census = table.census();
       if (census != null) {
         labels.forEach((name, value) -> census.add(name, value.hashCode()));
       }
     } else {
+      awaited.leaveRoom(table, row);
       appendSamples(table, field);
     }
+  }
+
+  /** Asks for the columns that a series lacks, unless it would be refused once they are there. */
+  private void ask(TablePlan table, List<ColumnDefinition> missing) {
+    if (IntStream.range(0, sampleCount).noneMatch(i -> table.isInRange(samples[2 * i]))) {
+      throw table.refuseTime(samples[0]);
+    }
+    long hash =
+        labels.entrySet().stream()
+            .mapToLong(label -> AwaitedSeries.hashOf(label.getKey(), label.getValue().hashCode()))
+            .sum();
+    boolean hasTags = missing.getFirst().role() != ColumnRole.TAG;
+    awaited.admit(table, hasTags ? row : null, hash, () -> table.want(missing));
   }
 
   /** A sample whose time is refused is reported, but does not cost the series its other samples. */

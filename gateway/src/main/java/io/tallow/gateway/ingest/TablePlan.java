@@ -107,9 +107,21 @@ public final class TablePlan {
         requireFit(column.name(), column.role(), column.type(), earlier.role(), earlier.type());
       }
     }
+    // The coordinators would refuse the whole change, and with it the rows that fit.
+    int held = table == null ? 1 : table.schema().columns().size();
+    if (held + wanted.size() + added.size() > TableSchema.MOST_COLUMNS) {
+      throw refuse(
+          "table '" + name + "' would have more than " + TableSchema.MOST_COLUMNS + " columns");
+    }
     wanted.putAll(added);
     plan.countWanted(added.size());
     incomplete = true;
+  }
+
+  /** The type that an earlier row has asked for, if any. */
+  @Nullable ColumnType wantedType(String column) {
+    ColumnDefinition definition = wanted.get(column);
+    return definition == null ? null : definition.type();
   }
 
   /** Returns what counts the values of tags, as long as there is no table and it wants more. */
@@ -169,8 +181,7 @@ public final class TablePlan {
     TableView view = requireNonNull(table);
     if (activeSeries != null
         && !activeSeries.admit(view.schema().id(), row.key(firstTagId), plan.nowNanos())) {
-      throw plan.refuseByOption(
-          "the series is new, and the database is at its max_series of " + activeSeries.quota());
+      throw plan.refuseSeries(activeSeries);
     }
     int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));
     RowBatchWriter writer = writers[region];

@@ -127,6 +127,11 @@ public final class WritePlan {
         : "auto_create is off";
   }
 
+  BadLine refuseSeries(ActiveSeries full) {
+    return refuseByOption(
+        "the series is new, and the database is at its max_series of " + full.quota());
+  }
+
   void expireBy(long nanos) {
     expiryNanos = nanos;
   }

@@ -8,6 +8,7 @@ import com.google.protobuf.UnknownFieldSet.Field;
 import io.tallow.gateway.SimulatedGateway;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.model.Column;
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.fair.Job;
@@ -56,6 +57,20 @@ class SampleEncoderTest {
   }
 
   @Test
+  void aSeriesPastTheTtlOrTheQuotaMakesNoTable() {
+    cluster.coordinator.addDatabase(
+        "brief", new Database.Options(true, 1000, 0, 0, 0, 0, 0, 0, null));
+    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 1, 0, 0, 0, 0, null));
+    cluster.probe();
+    ByteString stray = series(List.of("__name__", "stray"), 1);
+
+    assertThat(write("brief", stray).refusals().describe()).contains("TTL");
+    assertThat(write("small", series(List.of("__name__", "up"), 1), stray).refusals().describe())
+        .contains("series 2", "max_series");
+    assertThat(cluster.coordinator.changes.toString()).doesNotContain("stray");
+  }
+
+  @Test
   void aBadSeriesCostsNoOther() {
     WriteOutcome outcome =
         write(series(List.of("job", "farm"), 1), series(List.of("__name__", "up"), 2));
@@ -88,11 +103,15 @@ class SampleEncoderTest {
   }
 
   private WriteOutcome write(ByteString... series) {
+    return write("north", series);
+  }
+
+  private WriteOutcome write(String database, ByteString... series) {
     byte[] message = request(series);
     return cluster.world.await(
         cluster.writer.write(
-            Job.unmetered(cluster.router.loop(), "north"),
-            "north",
+            Job.unmetered(cluster.router.loop(), database),
+            database,
             SampleEncoder.of(message, message.length),
             Runnable::run));
   }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,16 @@ class WriterTest {
 
     assertThat(cluster.owner.firstValues()).containsOnlyKeys(0L, 1L);
     assertThat(outcome.refusals().describe()).contains("line 2", "too many columns");
+  }
+
+  @Test
+  void aLineWithTooManyColumnsCostsNoOtherItsTable() {
+    String wide =
+        IntStream.range(0, 5000).mapToObj(n -> "f" + n + "=1").collect(Collectors.joining(","));
+    WriteOutcome outcome = cluster.write("m v=1 1\nm " + wide + " 2\nm v=3,w=1 3");
+
+    assertThat(cluster.owner.firstValues()).containsOnlyKeys(1L, 3L);
+    assertThat(outcome.refusals().describe()).startsWith("1 refused").contains("4096 columns");
   }
 
   @Test
@@ -207,6 +218,42 @@ class WriterTest {
 
     cluster.world.runFor(Duration.ofMinutes(62));
     assertThat(cluster.world.await(cluster.send("small", "m,t=c v=1 3")).samples()).isEqualTo(1);
+  }
+
+  @Test
+  void aLineWithAnInexactIntegerMakesNoColumn() {
+    cluster.write("m v=1.5 1");
+    WriteOutcome outcome =
+        cluster.write(
+            "m v=9007199254740993i,a=1 2\nm w=1.5 3\nm,t=x w=9007199254740993i 4\nm v=2i,b=1 5");
+
+    assertThat(outcome.refusals().count()).isEqualTo(2);
+    assertThat(cluster.coordinator.table("m").columns())
+        .extracting(Column::name)
+        .containsExactly("time", "v", "w", "b");
+  }
+
+  @Test
+  void aLinePastTheSeriesQuotaMakesNoTableOrColumn() {
+    cluster.coordinator.addDatabase("small", new Database.Options(true, 0, 0, 2, 0, 0, 0, 0, null));
+    cluster.world.await(cluster.send("small", "m,t=a v=1 1"));
+    cluster.coordinator.changes.clear();
+
+    String lines =
+        """
+        m,t=a,last=room v=1 2
+        m,t=b v=1 3
+        m,t=a,request=r v=1 4
+        m,t=c stray=1 5
+        stray v=1 6
+        m,t=a v=1,known=1 7
+        m,last=room,t=a v=1 8
+        """;
+    assertThat(cluster.world.await(cluster.send("small", lines)).refusals().count()).isEqualTo(4);
+    assertThat(cluster.owner.firstValues()).containsOnlyKeys(1L, 2L, 7L, 8L);
+    assertThat(cluster.coordinator.changes.toString())
+        .contains("last", "known")
+        .doesNotContain("request", "stray");
   }
 
   @Test

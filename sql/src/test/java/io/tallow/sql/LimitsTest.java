@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.SqlLimits;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LimitsTest {
   private final Client client =
@@ -75,6 +77,9 @@ class LimitsTest {
         "ORDER BY time, farm, turbine",
         "ORDER BY time DESC, power",
         "ORDER BY farm, turbine, time",
+        "ORDER BY farm, power DESC",
+        "ORDER BY turbine, power % 3, -power LIMIT 3000 OFFSET 5",
+        "ORDER BY time DESC, farm, turbine, power FETCH FIRST 2500 ROWS WITH TIES",
         "ORDER BY turbine DESC, farm NULLS FIRST, time DESC",
         "WHERE farm IN ('marge', 'f3') AND power > 5 ORDER BY farm, time, power",
         "WHERE turbine IS DISTINCT FROM 't1' ORDER BY farm DESC, time, turbine LIMIT 2500 OFFSET 9"
@@ -96,7 +101,7 @@ class LimitsTest {
   @Test
   void aSortInPartsStaysInOrderWhileRowsArrive() {
     client.backend.rows.clear();
-    for (int row = 0; row < 320; row++) {
+    for (int row = 0; row < 4000; row++) {
       client.backend.add(1, "f" + row % 8, "t" + row, 1.0);
     }
     client.backend.beforeScan =
@@ -108,7 +113,56 @@ class LimitsTest {
 
     var rows = client.run("SELECT power, time, farm, turbine FROM fleet ORDER BY time, farm");
 
-    assertThat(rows.subList(0, 320)).noneMatch(row -> row.toString().contains("new"));
+    assertThat(rows.subList(0, 4000)).noneMatch(row -> row.toString().contains("new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY farm",
+        "ORDER BY farm LIMIT 1500",
+        "ORDER BY farm, power > 1200 LIMIT 1900",
+        "ORDER BY farm FETCH FIRST 1 ROW WITH TIES",
+        "ORDER BY farm, power > 1200 OFFSET 3 FETCH FIRST 1 ROW WITH TIES",
+        "ORDER BY time DESC FETCH FIRST 2 ROWS WITH TIES"
+      })
+  void anyNumberOfRowsMayTie(String clauses) {
+    Client roomy = new Client();
+    roomy.backend.rows.addAll(client.backend.rows);
+    String sql = "SELECT farm, power, time FROM fleet " + clauses;
+
+    assertThat(client.run(sql)).isNotEmpty().isEqualTo(roomy.run(sql));
+  }
+
+  @Test
+  void aSortInPassesLeavesOutRowsOfLaterTimes() {
+    Result result = client.start("SELECT power FROM fleet ORDER BY farm, power");
+    client.backend.add(-1, "marge", "t01", 0.5);
+
+    assertThat(Client.rows(result))
+        .isEqualTo(IntStream.range(0, 2000).mapToObj(Integer::toString).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LIMIT 1500"})
+  void aSortInPassesNeverGivesARowTwice(String limit) {
+    Result result = client.start("SELECT power, time FROM fleet ORDER BY farm, power " + limit);
+    client.backend.rows.removeFirst();
+    client.backend.add(0, "marge", "t01", 1000.5);
+
+    assertThatThrownBy(() -> Client.rows(result)).hasMessageContaining("rows changed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no pass sees the rows as they were",
+      withExceptions = TallowException.class)
+  void aSortInPassesOutlastsACorrection() {
+    Result result = client.start("SELECT power, time FROM fleet ORDER BY farm, power");
+    client.backend.rows.removeFirst();
+    client.backend.add(0, "marge", "t01", 1000.5);
+
+    assertThat(Client.rows(result)).hasSize(2000);
   }
 
   @Test

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bytes that tenants share, each piece of work through a {@link Reservation}. No tenant may hold
  * more than is left free, so a busy one gets half and a newcomer always finds room. A tenant's only
- * reservation may take three quarters. Its small ones have a little room of their own besides, so
- * that it can still list and cancel its large ones. It is thread-safe.
+ * large reservation may take three quarters. Its small ones have a little room of their own
+ * besides, so that it can still list and cancel its large ones. It is thread-safe.
  */
 public final class MemoryBudget {
   /** As shares of the capacity: a small reservation, and all those of a tenant. */
@@ -246,12 +246,22 @@ public final class MemoryBudget {
             "the request needs more than its limit of " + largest() + " bytes of " + what);
       }
       long own = heldBy(tenant);
-      boolean pastShare = own > amount && own + bytes + spare > free - bytes - spare;
+      boolean pastShare = !standsAlone(bytes) && own + bytes + spare > free - bytes - spare;
       if (bytes > 0 && (bytes > free || (pastShare && !staysSmall(bytes)))) {
         return false;
       }
       add(bytes);
       return true;
+    }
+
+    /** Small ones do not count against a large one, as a DECLARE must not against its cursor. */
+    private boolean standsAlone(long bytes) {
+      long others = heldBy(tenant) - amount;
+      long smallOthers = smallByTenant.getOrDefault(tenant, 0L) - ifSmall(amount);
+      return others == 0
+          || (others == smallOthers
+              && others <= capacity / ALL_SMALL
+              && ifSmall(amount + bytes) == 0);
     }
 
     private boolean staysSmall(long bytes) {

@@ -43,6 +43,17 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aTenantsSmallRequestsDoNotHalveItsOnlyLargeOne() {
+    var large = new MemoryBudget("memory", 1024, ErrorCode.LIMIT_EXCEEDED);
+    large.open("a").charge(4);
+    Reservation only = large.open("a");
+    only.charge(2);
+    only.charge(large.largest() - 2);
+    assertRefused(ErrorCode.OVERLOADED, () -> large.open("a").charge(5));
+    assertThat(large.heldBy("a")).isEqualTo(772);
+  }
+
+  @Test
   void theWaiterWhoseTenantHoldsLeastGoesFirst() {
     Reservation large = held("a", 70);
     held("b", 10);

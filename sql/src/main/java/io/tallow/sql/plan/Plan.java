@@ -110,7 +110,8 @@ public sealed interface Plan {
    */
   record Repeat(Plan start, Function<Page, Plan> step, boolean distinct) implements Plan {}
 
-  record Limit(Plan input, long offset, long count) implements Plan {}
+  /** Further rows are kept as long as they equal the last one in {@code ties}, if there are any. */
+  record Limit(Plan input, long offset, long count, List<SortKey> ties) implements Plan {}
 
   /**
    * Adds a row for each bucket that a series lacks.

@@ -78,7 +78,8 @@ public final class PlanText {
       case Plan.Repeat repeat -> add("Repeat until no row is new", repeat.start(), indent);
       case Plan.Limit limit -> {
         String count = limit.count() == Long.MAX_VALUE ? "all" : Long.toString(limit.count());
-        add("Limit: " + count + " offset " + limit.offset(), limit.input(), indent);
+        String ties = limit.ties().isEmpty() ? "" : " with ties";
+        add("Limit: " + count + ties + " offset " + limit.offset(), limit.input(), indent);
       }
       case Plan.FillGaps fill ->
           add("Fill gaps in " + names.apply(fill.bucket()), fill.input(), indent);

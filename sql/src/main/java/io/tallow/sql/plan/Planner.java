@@ -88,7 +88,10 @@ public final class Planner {
         yield new Layout(exactly(compute.input(), values).plan(), List.copyOf(wanted));
       }
       case Node.Group group -> group(group, null);
-      case Node.Top top -> top(top, wanted);
+      case Node.Top top -> {
+        FirstRanks first = FirstRanks.under(top, wanted);
+        yield first == null ? top(top, wanted) : ranked(top, first, wanted);
+      }
       case Node.Window window -> window(window, wanted);
       case Node.Union(var columns, var branches) -> {
         List<Supplier<Plan>> plans = new ArrayList<>();
@@ -192,7 +195,14 @@ public final class Planner {
     }
     return partitioned || (top.offset() == 0 && top.count() == Node.NO_LIMIT)
         ? rows
-        : rows.from(new Plan.Limit(rows.plan(), top.offset(), top.count()));
+        : rows.from(new Plan.Limit(rows.plan(), top.offset(), top.count(), List.of()));
+  }
+
+  /** The rows up to a rank come in order, and the later ones need not be read. */
+  private Layout ranked(Node.Top top, FirstRanks first, Set<Column> wanted) {
+    Layout rows = top(new Node.Top(first.input(), top.order(), 0, 0, Node.NO_LIMIT), wanted);
+    Plan within = new Plan.Limit(rows.plan(), 0, first.reach(), rows.sortKeys(top.order()));
+    return rows.from(new Plan.Limit(within, top.offset(), top.count(), List.of()));
   }
 
   private Layout window(Node.Window window, Set<Column> wanted) {

@@ -31,8 +31,8 @@ public final class Refiltering {
           new Plan.Group(withScan(input, change), keys, reductions);
       case Plan.Sort(Plan input, var keys, int partitionKeys, long skip, long keep) ->
           new Plan.Sort(withScan(input, change), keys, partitionKeys, skip, keep);
-      case Plan.Limit(Plan input, long offset, long count) ->
-          new Plan.Limit(withScan(input, change), offset, count);
+      case Plan.Limit(Plan input, long offset, long count, var ties) ->
+          new Plan.Limit(withScan(input, change), offset, count, ties);
       default -> throw new IllegalArgumentException("not a plan of one scan: " + plan);
     };
   }

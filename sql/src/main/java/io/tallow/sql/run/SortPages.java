@@ -11,18 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its whole input. When it keeps only some rows, it drops hopeless rows as it goes, so memory
- * stays small. Stored rows that would fill the memory are sorted in {@link SortParts}.
+ * stays small. Stored rows that would fill the memory are sorted in {@link SortParts}, or else in
+ * {@link SortPasses}.
  */
 final class SortPages implements Pages {
   /** The sorted copy, the next round of the scan and other queries need the rest. */
   private static final int SHARE_OF_MEMORY = 4;
+
+  /** Passes cost more than parts, so they begin later. */
+  private static final int SHARE_BEFORE_PASSES = 2;
 
   private final Execution execution;
   private final Pages input;
   private final Plan.Sort sort;
   private final HeldRows held;
   private int rowsAfterPruning;
-  private boolean hasTriedParts;
+  private @Nullable List<Plan.Sort> cut;
   private @Nullable Pages parts;
 
   SortPages(Execution execution, Pages input, Plan.Sort sort) {
@@ -41,26 +45,43 @@ final class SortPages implements Pages {
         .thenCompose(_ -> parts == null ? best(sort.skip()) : parts.next());
   }
 
-  /** Gives the page, or an empty last one if parts take over. */
+  /** Gives the page, or an empty last one if parts or passes take over. */
   private CompletableFuture<Page> endIfCut(Page page) {
     long values = held.values() + HeldRows.valuesIn(page);
-    if (hasTriedParts || page.last() || values <= execution.mostHeld() / SHARE_OF_MEMORY) {
+    boolean isFull = values > execution.mostHeld() / SHARE_BEFORE_PASSES;
+    boolean isLarge = isFull || (!page.last() && values > execution.mostHeld() / SHARE_OF_MEMORY);
+    if (isLarge && cut == null) {
+      // Parts are smaller than what was too much, since rows are seldom spread evenly.
+      return new SortParts(execution, sort, Math.max(1, (held.rows() + page.size()) / 2))
+          .cut()
+          .thenCompose(plans -> {
+            cut = plans;
+            return endIfCut(page);
+          });
+    }
+    if (cut == null || cut.isEmpty() || (cut.size() == 1 && !isFull)) {
       return CompletableFuture.completedFuture(page);
     }
-    hasTriedParts = true;
-    // Parts are smaller than what was too much, since rows are seldom spread evenly.
-    return new SortParts(execution, sort, Math.max(1, (held.rows() + page.size()) / 2))
-        .cut()
-        .thenApply(plans -> {
-          if (plans.size() < 2) {
-            return page;
-          }
-          held.clear();
-          List<Supplier<Plan>> each =
-              plans.stream().<Supplier<Plan>>map(plan -> () -> plan).toList();
-          parts = new Stages(execution).concatenate(new Plan.Concatenate(sort.types(), each));
-          return HeldRows.none(sort.types());
-        });
+    held.clear();
+    parts = cut.size() == 1 ? new SortPasses(execution, cut.getFirst()) : inTurn(cut);
+    return CompletableFuture.completedFuture(HeldRows.none(sort.types()));
+  }
+
+  /** Each part keeps only as many rows as those before it have left to give. */
+  private Pages inTurn(List<Plan.Sort> plans) {
+    long[] left = {sort.keep()};
+    List<Supplier<Plan>> each =
+        plans.stream()
+            .<Supplier<Plan>>map(
+                part -> () -> new Plan.Sort(part.input(), part.keys(), 0, 0, left[0]))
+            .toList();
+    Pages all = new Stages(execution).concatenate(new Plan.Concatenate(sort.types(), each));
+    return () ->
+        all.next()
+            .thenApply(page -> {
+              left[0] -= page.size();
+              return page.range(0, page.size(), page.last() || left[0] <= 0);
+            });
   }
 
   private CompletableFuture<?> add(Page page) {

@@ -30,15 +30,19 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
   private static final int MOST_TIME_PARTS = 4096;
   private static final Aggregate COUNT = new Aggregate(Aggregate.Function.COUNT, null, null);
 
-  /** Gives fewer than two if it cannot be cut. */
-  CompletableFuture<List<Plan>> cut() {
+  /**
+   * Gives none unless the first key is the time or a tag, and only one if all rows have the same
+   * values of the leading keys that are.
+   */
+  CompletableFuture<List<Plan.Sort>> cut() {
     return sort.partitionKeys() > 0
         ? completedFuture(List.of())
         : cutBy(0, null)
             .thenApply(scans ->
                 scans.stream()
                     .map(part ->
-                        Refiltering.withScan(sort, whole -> new Plan.Scan(whole.table(), part)))
+                        (Plan.Sort)
+                            Refiltering.withScan(sort, whole -> new Plan.Scan(whole.table(), part)))
                     .toList());
   }
 
@@ -46,31 +50,40 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
    * {@code narrowed} keeps to the one value that each earlier key had. A row that has been written
    * since with another value would otherwise come out in the wrong part.
    */
-  private CompletableFuture<List<ScanPlan>> cutBy(int position, @Nullable ScanPlan narrowed) {
+  private CompletableFuture<List<ScanPlan>> cutBy(int position, Plan.@Nullable Scan narrowed) {
     Source whole =
         position < sort.keys().size()
             ? sourceOf(sort.input(), sort.keys().get(position).column())
             : null;
-    if (whole == null) {
-      return completedFuture(List.of());
+    if (whole == null || !(whole.isTime() || whole.isTag())) {
+      return narrowed == null ? completedFuture(List.of()) : untilNewestRow(narrowed);
     }
-    Source source =
-        narrowed == null
-            ? whole
-            : new Source(new Plan.Scan(whole.scan.table(), narrowed), whole.column);
+    Source source = narrowed == null ? whole : new Source(narrowed, whole.column);
     Plan.SortKey key = sort.keys().get(position);
-    ScanPlan.Table table = source.scan.scan().table();
-    CompletableFuture<List<ScanPlan>> parts =
-        source.column.id() == table.timeColumnId()
-            ? byTime(source, key)
-            : table.tagIds().contains(source.column.id()) ? byTag(source, key) : null;
-    return parts == null
-        ? completedFuture(List.of())
-        : parts.thenCompose(found ->
-            found.size() == 1 ? cutBy(position + 1, found.getFirst()) : completedFuture(found));
+    return (source.isTime() ? byTime(source, key.descending()) : byTag(source, key))
+        .thenCompose(found ->
+            found.size() == 1
+                ? cutBy(position + 1, new Plan.Scan(whole.scan.table(), found.getFirst()))
+                : completedFuture(found));
   }
 
-  private record Source(Plan.Scan scan, Expression.Column column) {}
+  /** Leaves out the rows of times to come, which would disturb {@link SortPasses}. */
+  private CompletableFuture<List<ScanPlan>> untilNewestRow(Plan.Scan rows) {
+    ScanPlan all = rows.scan();
+    var time = new Expression.Column(all.table().timeColumnId(), ValueType.TIMESTAMP);
+    return byTime(new Source(rows, time), false)
+        .thenApply(parts -> List.of(all.within(all.minTime(), parts.getLast().maxTime())));
+  }
+
+  private record Source(Plan.Scan scan, Expression.Column column) {
+    boolean isTime() {
+      return column.id() == scan.scan().table().timeColumnId();
+    }
+
+    boolean isTag() {
+      return scan.scan().table().tagIds().contains(column.id());
+    }
+  }
 
   /** The stored column that a step passes on at a position, if it does. */
   private static @Nullable Source sourceOf(Plan plan, int position) {
@@ -85,7 +98,7 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
   }
 
   /** Equal stretches, or just one if all rows have the same time. */
-  private CompletableFuture<List<ScanPlan>> byTime(Source source, Plan.SortKey key) {
+  private CompletableFuture<List<ScanPlan>> byTime(Source source, boolean descending) {
     List<Aggregate> extent =
         List.of(
             COUNT,
@@ -108,7 +121,7 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
             parts.add(all.within(first, first + step - 1));
           }
           parts.add(all.within(first, last));
-          return key.descending() ? parts.reversed() : parts;
+          return descending ? parts.reversed() : parts;
         });
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,5 +28,19 @@ class TakenAddressTest {
     assertThat(stage.run(new Operation.RemoveNode(former)).failure()).isNull();
     stage.until("the new node is up", () -> stage.report("new").state().equals("up"));
     stage.settle();
+  }
+
+  @Test
+  void aNodeThatRestartsUnderAnotherLabelIsNeverTakenForOneOfItsOldHost() {
+    Stage stage = new Stage(1);
+    stage.stopLoad();
+    for (int i = 0; i < 20; i++) {
+      String host = "label-" + i;
+      long before = stage.state().node("disk-3").identity().bootId();
+      stage.cluster.replaceNode(stage.world.machine("disk-3"), "disk-3", Role.DISK, host);
+      stage.until("it joins", () -> stage.state().node("disk-3").identity().bootId() != before);
+      stage.world.runFor(Duration.ofSeconds(1));
+      assertThat(stage.state().node("disk-3").identity().host()).isEqualTo(host);
+    }
   }
 }

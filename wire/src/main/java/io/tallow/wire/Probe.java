@@ -92,7 +92,7 @@ public record Probe(
    * @param busy whether its loop has been behind with its own work since the last reply
    * @param wallNanos the node's wall clock, which {@code Presence} fills in
    * @param cores the same
-   * @param node the name of a node that has no lease to prove who it is
+   * @param node who answers, unless that is a storage node, which proves it by its lease
    */
   public record Reply(
       long bootId,
@@ -104,7 +104,7 @@ public record Probe(
       boolean busy,
       long wallNanos,
       @Since(value = 3, hint = true) @Nullable Cores cores,
-      @Since(value = 4, hint = true) @Nullable String node) {
+      @Since(value = 4, hint = true) @Nullable NodeIdentity node) {
     public Reply(
         long bootId,
         long lease,
@@ -133,9 +133,9 @@ public record Probe(
           bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately, node);
     }
 
-    public Reply from(@Nullable String name) {
+    public Reply from(@Nullable NodeIdentity self) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, name);
+          bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, self);
     }
   }
 }

@@ -207,19 +207,19 @@ public final class Prober {
   private static boolean isStranger(Node node, Probe.Reply reply) {
     return node.role() != Role.STORAGE
         && reply.bootId() != node.identity().bootId()
-        && !node.name().equals(reply.node());
+        && (reply.node() == null || !node.name().equals(reply.node().name()));
   }
 
   /** Whether the reply is from the life and the lease that the state knows. */
   private boolean confirms(Node node, Probe probe, Probe.Reply reply) {
-    NodeIdentity known = node.identity();
-    if (reply.bootId() == known.bootId()) {
+    if (reply.bootId() == node.identity().bootId()) {
       return probe.lease() == 0 || reply.lease() == probe.lease();
     }
-    if (node.role() == Role.STORAGE) {
+    NodeIdentity restarted = reply.node();
+    if (node.role() == Role.STORAGE || restarted == null) {
       gone(node);
     } else {
-      listener.restarted(known.withBootId(reply.bootId()));
+      listener.restarted(restarted);
     }
     return false;
   }

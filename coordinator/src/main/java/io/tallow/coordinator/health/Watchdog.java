@@ -4,7 +4,10 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.disk.client.LogSealer;
+import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,9 +92,21 @@ public final class Watchdog {
       // What ends the wait may bring this node back too, so it then gets as long again, or 2 s.
       long longer = Math.max(now, node.sparedUntil) + 2 * Health.REVIEW_PERIOD.toNanos();
       node.sparedUntil = Math.min(longer, now + 4 * health.hostSilence);
-    } else if (now >= node.sparedUntil) {
+    } else if (now >= node.sparedUntil && hasHeardReplicas(lease)) {
       revoke.accept(lease.id(), node.evidence.reason());
     }
+  }
+
+  /** A new leader has yet to learn which disk nodes were cut off with the last one. */
+  private boolean hasHeardReplicas(Lease lease) {
+    Segment open = lease.lastSegment();
+    return open == null
+        || LogSealer.canVouch(
+            open,
+            replica -> {
+              Probe.Reply reply = liveness.lastReply(replica.name());
+              return reply == null ? null : reply.bootId();
+            });
   }
 
   private boolean hasRoom(Lease lease) {

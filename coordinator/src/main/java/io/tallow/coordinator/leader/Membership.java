@@ -21,6 +21,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** Admits nodes, grants leases and revokes them. */
 final class Membership implements Prober.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Duration FIRST_ANSWERS = Duration.ofMillis(10);
   private static final String GONE = "its process is gone";
 
   private final Workspace workspace;
@@ -58,7 +60,7 @@ final class Membership implements Prober.Listener {
     watchdog.start();
     if (predecessor != null) {
       // Before the requests that have waited for a leader, which may take many reviews' time.
-      predecessor.missed().thenRun(() -> workspace.term().soon(watchdog::check));
+      predecessor.missed().thenRun(() -> workspace.term().schedule(FIRST_ANSWERS, watchdog::check));
     }
   }
 
@@ -164,7 +166,7 @@ final class Membership implements Prober.Listener {
   @Override
   public void restarted(NodeIdentity node) {
     Node known = state.findNode(node.name());
-    if (known != null && !known.identity().equals(node)) {
+    if (known != null && known.role() == node.role() && !known.identity().equals(node)) {
       register(node);
     }
   }

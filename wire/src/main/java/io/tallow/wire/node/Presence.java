@@ -19,7 +19,7 @@ public final class Presence {
   private final Loop loop;
   private final CoordinatorClient coordinator;
   private final Supplier<Probe.Reply> state;
-  private @Nullable String name;
+  private @Nullable NodeIdentity self;
   private boolean probed;
   private @Nullable NodeIdentity rackToReport;
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
@@ -36,7 +36,7 @@ public final class Presence {
 
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
   public void register(NodeIdentity node) {
-    name = node.name();
+    self = node;
     reportRackLater(node);
     coordinator
         .call(new CoordinatorRequest.Register(node), SILENCE)
@@ -78,7 +78,7 @@ public final class Presence {
     Duration hold = Duration.ofMillis(probe.holdMillis());
     long dueAt = loop.nanoTime() + hold.toNanos();
     return loop.sleep(hold)
-        .thenApply(_ -> state.get().at(loop.wallNanos(), cores(dueAt)).from(name));
+        .thenApply(_ -> state.get().at(loop.wallNanos(), cores(dueAt)).from(self));
   }
 
   private Probe.Cores cores(long dueAt) {

@@ -19,12 +19,15 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.JavaUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Consensus among one or three coordinators, on Apache Ratis. */
 public final class RatisConsensus implements Consensus {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
+  private static final Duration FILE_CHECK_PERIOD = Duration.ofMillis(500);
+  private static final int FILE_CHECKS = 4;
 
   private final RaftConfig config;
   private final Loop loop;
@@ -74,6 +77,7 @@ public final class RatisConsensus implements Consensus {
             onFailure.accept(TallowException.unwrap(failure));
           } else {
             supervise(started, leadership);
+            watchFiles(feed, 0);
           }
         });
   }
@@ -164,6 +168,29 @@ public final class RatisConsensus implements Consensus {
     }
     loop.schedule(CHECK_PERIOD, () -> supervise(member, leadership));
     leadership.watch(member);
+  }
+
+  /** Files are missing for a moment while a snapshot from the leader takes their place. */
+  private void watchFiles(ReplicaFeed feed, int failures) {
+    loop.offload(
+            () -> {
+              boolean installing = feed.getLifeCycleState() != LifeCycle.State.RUNNING;
+              if (!installing) {
+                feed.secureFiles();
+              }
+              return installing;
+            })
+        .whenComplete((_, failure) -> {
+          if (link.isClosed()) {
+            return;
+          }
+          if (failure != null && failures + 1 >= FILE_CHECKS) {
+            onFailure.accept(TallowException.unwrap(failure));
+          } else {
+            loop.schedule(
+                FILE_CHECK_PERIOD, () -> watchFiles(feed, failure == null ? 0 : failures + 1));
+          }
+        });
   }
 
   private CompletableFuture<Void> ask(

@@ -13,6 +13,7 @@ import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +87,8 @@ final class RatisReceiver implements Network.Handler {
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(delivery.message()), delivery);
       case APPEND -> {
         var append = AppendEntriesRequestProto.parseFrom(delivery.message());
-        yield passIf(guard.mayFollow(append.getLeaderTerm()), () -> server.appendEntries(append));
+        yield passIf(
+            guard.mayFollow(append.getLeaderTerm()), () -> secured(server.appendEntries(append)));
       }
       case SNAPSHOT -> {
         var chunk = InstallSnapshotRequestProto.parseFrom(delivery.message());
@@ -106,7 +108,7 @@ final class RatisReceiver implements Network.Handler {
     // Ratis discounts the vote of an empty log unless the log is left out. The guard is stricter,
     // and with it two empty members can elect the one that has everything.
     Callable<MessageLite> vote =
-        () -> self.server().requestVote(request).toBuilder().clearLastEntry().build();
+        () -> secured(self.server().requestVote(request).toBuilder().clearLastEntry().build());
     if (self.isAdmitted() && delivery.senderAdmitted()) {
       return passIf(true, vote);
     }
@@ -115,6 +117,11 @@ final class RatisReceiver implements Network.Handler {
             ? TermIndex.valueOf(request.getCandidateLastEntry())
             : TermIndex.INITIAL_VALUE;
     return peers.isBestOfAll(candidate).thenCompose(isBest -> passIf(isBest, vote));
+  }
+
+  private MessageLite secured(MessageLite reply) throws IOException {
+    self.feed().secureFiles();
+    return reply;
   }
 
   private CompletableFuture<Delivered> passIf(boolean allowed, Callable<MessageLite> intoRatis) {

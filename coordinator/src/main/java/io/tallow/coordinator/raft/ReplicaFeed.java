@@ -5,6 +5,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -43,6 +45,10 @@ final class ReplicaFeed extends BaseStateMachine {
   private final Snapshots snapshots = new Snapshots();
   private final Semaphore room = new Semaphore(MAX_QUEUED);
   private final long bootId = new SecureRandom().nextLong();
+
+  @SuppressWarnings("NullAway.Init") // Ratis calls initialize first.
+  private volatile LogFolder logFolder;
+
   private volatile boolean admitted;
   private volatile boolean stopped;
   private volatile boolean snapshotIsDamaged;
@@ -94,6 +100,20 @@ final class ReplicaFeed extends BaseStateMachine {
     }
   }
 
+  /** Throws if what this member has said so far might not outlast a restart. It blocks. */
+  void secureFiles() throws IOException {
+    logFolder.secure(getLastAppliedTermIndex().getIndex());
+    SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
+    if (latest != null && Files.notExists(latest.getFile().getPath())) {
+      throw new IOException(latest.getFile().getPath() + " was removed while the node ran");
+    }
+  }
+
+  private long snapshotIndex() {
+    SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
+    return latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex();
+  }
+
   boolean needsSnapshot() {
     return snapshotIsDamaged;
   }
@@ -108,6 +128,8 @@ final class ReplicaFeed extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, storage);
     snapshots.init(storage);
+    logFolder =
+        new LogFolder(storage.getStorageDir().getCurrentDir().toPath(), this::snapshotIndex);
     restore();
   }
 
@@ -115,6 +137,15 @@ final class ReplicaFeed extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
     ByteString entry = logged.getStateMachineLogEntry().getLogData();
+    if (transaction.getServerRole() == RaftPeerRole.LEADER) {
+      try {
+        // A leader counts its own copy without having acknowledged it to anybody.
+        logFolder.secure(logged.getIndex());
+      } catch (IOException failure) {
+        fail(failure);
+        return CompletableFuture.failedFuture(failure);
+      }
+    }
     if (Entries.isForReplica(entry)) {
       byte[] body = Entries.body(entry);
       parts.clear();

@@ -2,8 +2,10 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -58,5 +60,37 @@ class LastCopyTest {
     assertThat(stage.ledger().result(seal).failure()).isNull();
     stage.cluster.machines().forEach(stage.cluster::bootIfDown);
     stage.settle();
+  }
+
+  @Test
+  void oneOfThreeHostsIsNotDrainedEvenWhileItIsSilent() {
+    Stage stage = new Stage(1);
+    assertThat(stage.run(new Operation.Drain("disk-4")).failure()).isNull();
+    stage.world.machine("disk-3").pause();
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(stage.run(new Operation.Drain("disk-3")).failure())
+        .asString()
+        .contains("add one first");
+  }
+
+  @Test
+  void aDiskWithAnOnlyCopyIsNotUpOnceMoreCopiesAreWanted() {
+    Stage stage = new Stage(1, null, cluster -> cluster.copies = 1);
+    stage.stopLoad();
+    stage.cluster.copies = 3;
+    for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+      stage.cluster.restartAs(coordinator, VersionRange.OF_THIS_BUILD);
+    }
+    // With the others away, no batch of repair can give the region more disks.
+    String holder = stage.region().contents().disks().getFirst();
+    stage.cluster.machines(Role.DISK).stream()
+        .filter(disk -> !disk.equals(stage.world.machine(holder)))
+        .forEach(Machine::kill);
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.report(holder).state()).isEqualTo("catching_up");
+
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.until("it is up", () -> stage.report(holder).state().equals("up"));
+    assertThat(stage.region().contents().disks()).hasSizeGreaterThan(1);
   }
 }

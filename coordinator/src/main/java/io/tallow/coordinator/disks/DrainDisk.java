@@ -33,10 +33,15 @@ public sealed interface DrainDisk extends Task {
     return Submission.system(TYPE, node, List.of(), new AwaitReplacement(node));
   }
 
-  /** Refuses to drain working disks if too few hosts or racks would be left for the copies. */
+  /**
+   * Refuses to drain disks if too few hosts or racks would be left for the copies. A silent one may
+   * wake and delete its copies, so only its removal, which has marked it already, is let through.
+   */
   static void requireOtherHosts(Context context, List<Node> leaving) {
     if (leaving.stream()
-        .noneMatch(node -> node.role() == Role.DISK && context.liveness().isUp(node.name()))) {
+        .noneMatch(node ->
+            node.role() == Role.DISK
+                && (!node.draining() || context.liveness().isUp(node.name())))) {
       return;
     }
     List<NodeIdentity> staying =

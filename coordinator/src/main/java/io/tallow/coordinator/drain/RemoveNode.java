@@ -30,7 +30,8 @@ public sealed interface RemoveNode extends Task {
                 + " is a coordinator, and the others count on its vote; start it on another host instead");
       }
       requireDown(context, name);
-      return context.after(List.of(Drain.of(name)), new Forget(name));
+      return new Outcome.Next<>(
+          List.of(new Change.NodeDraining(name, true)), new Forget(name), List.of(Drain.of(name)));
     }
   }
 

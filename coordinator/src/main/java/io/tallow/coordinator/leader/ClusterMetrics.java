@@ -39,7 +39,7 @@ final class ClusterMetrics {
 
     Map<Map<String, String>, Integer> nodes = new LinkedHashMap<>();
     Map<Map<String, String>, Integer> doubted = new LinkedHashMap<>();
-    long missingCopies = 0;
+    long missingCopies = reporter.unplacedCopies();
     Reports.Nodes report = reporter.nodes();
     for (Reports.Node node : report.nodes()) {
       String role = node.role().name().toLowerCase(Locale.ROOT);
@@ -55,7 +55,7 @@ final class ClusterMetrics {
     metrics.add(
         Metric.of(
             "tallow_copies_missing",
-            "Copies that disk nodes lack, and regions with a copy on a disk node that is down",
+            "Copies that disk nodes lack, and regions with a copy on a disk node that is down or on too few",
             (double) missingCopies));
     metrics.add(
         Metric.of(

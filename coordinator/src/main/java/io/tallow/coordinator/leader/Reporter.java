@@ -32,7 +32,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +53,11 @@ final class Reporter {
   }
 
   Reports.Nodes nodes() {
+    Set<String> soleHolders = soleHolders();
     return new Reports.Nodes(
         state.nodes().stream()
             .sorted(Comparator.comparing(Node::name))
-            .map(this::describe)
+            .map(node -> describe(node, soleHolders.contains(node.name())))
             .toList(),
         RackRisks.of(workspace.context().domains(), workspace.context().strays()));
   }
@@ -161,7 +164,30 @@ final class Reporter {
         ErrorCode.UNKNOWN_OBJECT, "procedure " + id + " does not exist, or its result has expired");
   }
 
-  private Reports.Node describe(Node node) {
+  /** How many copies of regions have no disk node at all. */
+  long unplacedCopies() {
+    long placed =
+        state.nodes(Role.DISK).stream()
+            .mapToLong(disk -> state.regions().countPlacedOn(disk.name()))
+            .sum();
+    return Math.max(0, (long) workspace.config().copies() * state.regions().all().size() - placed);
+  }
+
+  /**
+   * The disk nodes with the only copy of a region that should have more. They cannot be spared, so
+   * are not up.
+   */
+  private Set<String> soleHolders() {
+    return unplacedCopies() == 0
+        ? Set.of()
+        : state.regions().all().stream()
+            .map(region -> region.contents().disks())
+            .filter(disks -> disks.size() < workspace.config().fewestCopies())
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+  }
+
+  private Reports.Node describe(Node node, boolean soleHolder) {
     Lease lease = state.leases().findLive(node.lease());
     int regions =
         lease != null
@@ -173,7 +199,7 @@ final class Reporter {
         node.role(),
         node.identity().host(),
         node.identity().address(),
-        stateOf(node, lease, regions),
+        stateOf(node, lease, regions, soleHolder),
         node.name().equals(workspace.config().self().name()),
         regions,
         lease == null ? 0 : lease.id(),
@@ -192,7 +218,7 @@ final class Reporter {
     return reply == null || reply.disk() == null ? 0 : reply.disk().missingCopies();
   }
 
-  private String stateOf(Node node, @Nullable Lease lease, int regions) {
+  private String stateOf(Node node, @Nullable Lease lease, int regions, boolean soleHolder) {
     Probe.Reply reply = liveness.lastReply(node.name());
     if (!liveness.isUp(node.name()) || (node.role() == Role.STORAGE && lease == null)) {
       return "down";
@@ -210,7 +236,7 @@ final class Reporter {
               case COORDINATOR ->
                   consensus.members().contains(new Consensus.Member(node.name(), true));
               case STORAGE -> lease != null && liveness.canServe(lease);
-              case DISK -> reply.disk() != null && reply.disk().caughtUp();
+              case DISK -> reply.disk() != null && reply.disk().caughtUp() && !soleHolder;
               case GATEWAY -> true;
             };
     return caughtUp ? "up" : "catching_up";

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.disk.io.FileBytes;
 import io.tallow.model.ObjectName;
+import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.DiskRequest.CopyObjects;
 import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.PutObject;
+import io.tallow.wire.DiskRequest.WitnessPact;
 import io.tallow.wire.runtime.Volume;
+import io.tallow.wire.simulated.SimulatedVolume;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,35 @@ class LostFilesTest {
     cluster.disk(0).volume().delete("objects");
     assertThatThrownBy(() -> cluster.ask(0, new CopyObjects(REGION, List.of(NAME), List.of())))
         .hasMessageContaining("lacks");
+  }
+
+  @Test
+  void aWitnessOnAnEmptyDiskKnowsOfVoidPactsBeforeItIsReady() {
+    DiskCluster cluster = withObject(3);
+    cluster.ask(0, new WitnessPact(-7, true));
+    cluster.ask(1, new WitnessPact(-7, true));
+    cluster.restartWith(0, new SimulatedVolume());
+    cluster.awaitCaughtUp(0);
+    cluster.disk(0).losePower();
+    cluster.disk(1).kill();
+    cluster.disk(2).kill();
+    cluster.restart(0);
+    assertThat(cluster.ask(0, new WitnessPact(-7, false)).isVoid()).isTrue();
+    assertThat(cluster.ask(0, new WitnessPact(9, false)).isVoid()).isFalse();
+  }
+
+  @Test
+  void aLoneCoordinatorIsShownItsLastStampAfterAPowerLoss() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    var stamp = new CatalogStamp(-3, 42);
+    cluster.coordinator.stampGiven = stamp;
+    cluster.run(3000);
+    cluster.disk(0).losePower();
+    cluster.coordinator.stampGiven = null;
+    cluster.coordinator.stampShown = null;
+    cluster.restart(0);
+    cluster.run(100);
+    assertThat(cluster.coordinator.stampShown).isEqualTo(stamp);
   }
 
   /** The first scrub is over by the time it returns. */

@@ -3,6 +3,7 @@ package io.tallow.disk;
 import io.tallow.disk.client.Replicas;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest.ChooseDisks;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
@@ -40,6 +41,8 @@ final class ModelCoordinator implements Network.Handler {
   final Map<Long, Placement> regions = new TreeMap<>();
   final Set<String> draining = new HashSet<>();
   int copies = 3;
+  CatalogStamp stampGiven;
+  CatalogStamp stampShown;
 
   /** Runs when a roll arrives, before it is decided. */
   Runnable beforeRoll = () -> {};
@@ -102,6 +105,7 @@ final class ModelCoordinator implements Network.Handler {
   }
 
   private DiskDuties duties(FetchDuties request) {
+    stampShown = request.stamp();
     List<LogDuty> logDuties = new ArrayList<>();
     logs.forEach((lease, log) ->
         logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments), false)));
@@ -113,6 +117,6 @@ final class ModelCoordinator implements Network.Handler {
         regionDuties.add(new RegionDuty(regionId, placement));
       }
     });
-    return new DiskDuties(draining.contains(request.disk()), logDuties, regionDuties);
+    return new DiskDuties(draining.contains(request.disk()), logDuties, regionDuties, stampGiven);
   }
 }

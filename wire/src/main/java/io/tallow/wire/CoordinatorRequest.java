@@ -182,7 +182,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *
    * @param leases the logs that it has some of
    * @param regionIds the regions that it has a folder for, or null to leave regions out
+   * @param stamp the last one that came with its duties
    */
-  record FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds)
-      implements CoordinatorRequest<DiskDuties> {}
+  record FetchDuties(
+      String disk,
+      List<Long> leases,
+      @Nullable List<Long> regionIds,
+      @Since(value = 4, hint = true) @Nullable CatalogStamp stamp)
+      implements CoordinatorRequest<DiskDuties> {
+    public FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds) {
+      this(disk, leases, regionIds, null);
+    }
+  }
 }

@@ -2,13 +2,28 @@ package io.tallow.wire;
 
 import io.tallow.model.version.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every log and region that names a disk node, and those that it asked about. One that it asked
  * about and that is left out no longer exists.
+ *
+ * @param stamp for the node to keep, if the coordinator is alone
  */
-public record DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions)
+public record DiskDuties(
+    boolean draining,
+    List<LogDuty> logs,
+    List<RegionDuty> regions,
+    @Since(value = 4, hint = true) @Nullable CatalogStamp stamp)
     implements SharedReply {
+  public DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions) {
+    this(draining, logs, regions, null);
+  }
+
+  public DiskDuties stamped(CatalogStamp with) {
+    return new DiskDuties(draining, logs, regions, with);
+  }
+
   /**
    * A lease's log. Nobody needs its entries before {@code trimmedBefore} any more.
    *

@@ -110,7 +110,9 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   record FolderDigest(long regionId, long digest) {}
 
-  record Listings(List<Listing> listings) {}
+  /** {@code voidPacts} is null if the node knows of none. */
+  record Listings(
+      List<Listing> listings, @Since(value = 4, hint = true) @Nullable List<Long> voidPacts) {}
 
   record Listing(long regionId, List<ObjectName> names, @Nullable Retention retention) {}
 

@@ -126,6 +126,7 @@ final class Roles {
             self.name(), members, folder.resolve("raft"), RaftConfig.DEFAULT_SNAPSHOT_ENTRIES);
     var consensus = new RatisConsensus(raft, environment.loop(), peerLoop, peerNetwork, onFailure);
     var node = new CoordinatorNode(environment, coordinatorConfig(self), consensus);
+    node.failure().thenAccept(onFailure);
     begin(environment.loop(), node::start);
     return new RunningNode(
         environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);

@@ -25,6 +25,7 @@ import io.tallow.wire.node.Presence;
 import io.tallow.wire.node.SyncTimer;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Presence presence;
   private final SyncTimer syncTimer;
   private final Vigil vigil;
+  private final @Nullable LoneGuard loneGuard;
   private final HostClocks clocks;
   private Committed committed = new Committed();
   private CatalogPages pages;
@@ -66,6 +68,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     vigil = new Vigil(environment, config, () -> committed.cluster());
+    loneGuard =
+        config.coordinators().size() == 1
+            ? new LoneGuard(environment, config.self().bootId(), () -> committed.cluster())
+            : null;
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
   }
@@ -78,6 +84,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   /** Call it on the loop. */
   public void start() {
     environment.network().serve(this::handle);
+    if (loneGuard != null) {
+      loneGuard.start();
+    }
     consensus.start(this);
     presence.register(config.self());
     keepSpare();
@@ -88,6 +97,11 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   /** What this coordinator has applied, for metrics and checks. Read it on the loop. */
   public Committed committed() {
     return committed;
+  }
+
+  /** Completes if this coordinator finds that it must not go on. */
+  public CompletableFuture<IOException> failure() {
+    return loneGuard == null ? new CompletableFuture<>() : loneGuard.failure();
   }
 
   public boolean isLeader() {
@@ -139,6 +153,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void lead(long newTerm) {
     resign();
     term = newTerm;
+    if (loneGuard != null) {
+      loneGuard.leading();
+    }
     LOG.info(
         "leading term {} with {} unfinished procedures",
         term,
@@ -221,7 +238,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     }
 
     if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
-      return leader.handle(forLeader);
+      Leader current = leader;
+      return loneGuard == null
+          ? current.handle(forLeader)
+          : loneGuard.pass(forLeader, () -> current.handle(forLeader));
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
       CatalogDelta later = pages.laterPage(fetch);

@@ -5,7 +5,9 @@ import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
+import io.tallow.disk.upkeep.StampFile;
 import io.tallow.disk.upkeep.Upkeep;
+import io.tallow.disk.upkeep.VoidPacts;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.DiskHealth;
@@ -38,6 +40,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A disk node: one replica of some logs and of some regions' objects. */
@@ -114,16 +117,26 @@ public final class DiskNode {
   private final class Service {
     final LogStore logs;
     final ObjectFolders objects;
+    final VoidPacts pacts;
     final WriterGate gate;
     final Upkeep upkeep;
     final Presence presence;
     final SyncTimer syncTimer = new SyncTimer(environment);
 
     Service(LogStore logs, ObjectFolders objects) {
+      StampFile stamp;
+      try {
+        // These are tiny, and nothing is served yet.
+        pacts = new VoidPacts(environment.loop(), environment.volume());
+        stamp = new StampFile(environment.loop(), environment.volume());
+      } catch (IOException unreadable) {
+        throw new CompletionException(unreadable);
+      }
       this.logs = logs;
       this.objects = objects;
       this.gate = new WriterGate(logs, self.bootId());
-      this.upkeep = new Upkeep(environment, self, coordinator, settings, logs, gate, objects);
+      this.upkeep =
+          new Upkeep(environment, self, coordinator, settings, logs, gate, objects, pacts, stamp);
       this.presence = new Presence(environment.loop(), coordinator, this::state);
     }
 
@@ -204,8 +217,7 @@ public final class DiskNode {
                 .thenCompose(_ -> objects.link(link.parentId(), link.childId(), link.names()));
         case CompareFolders compare ->
             CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
-        case DiskRequest.WitnessPact witness ->
-            environment.loop().offload(() -> VoidPacts.witness(environment.volume(), witness));
+        case DiskRequest.WitnessPact witness -> pacts.witness(witness);
         case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -56,6 +57,7 @@ public final class ObjectRepair {
   private final Network network;
   private final NodeIdentity self;
   private final ObjectFolders folders;
+  private final VoidPacts pacts;
   private final HedgedReads reads;
   private final Throttle throttle;
   private final WorkLimit fetches;
@@ -65,12 +67,14 @@ public final class ObjectRepair {
       Environment environment,
       NodeIdentity self,
       ObjectFolders folders,
+      VoidPacts pacts,
       HedgedReads reads,
       Throttle throttle) {
     this.loop = environment.loop();
     this.network = environment.network();
     this.self = self;
     this.folders = folders;
+    this.pacts = pacts;
     this.reads = reads;
     this.throttle = throttle;
     this.fetches = new WorkLimit(loop, MOST_FETCHES, MOST_WAITING_FETCHES);
@@ -94,7 +98,8 @@ public final class ObjectRepair {
         request.digests().stream()
             .filter(theirs -> !theirs.equals(folders.digest(theirs.regionId())))
             .map(theirs -> folders.list(theirs.regionId()))
-            .toList());
+            .toList(),
+        pacts.ids().isEmpty() ? null : pacts.ids());
   }
 
   /** Returns the objects that are known to be missing and are being fetched. */
@@ -167,10 +172,12 @@ public final class ObjectRepair {
                     peer,
                     new CompareFolders(regionIds.stream().map(folders::digest).toList()),
                     LIST_TIMEOUT)
-                .handle((reply, failure) -> {
-                  if (failure == null) {
-                    reply.listings().forEach(listing -> learn(listing, elsewhere));
-                  } else {
+                .thenCompose(reply -> {
+                  reply.listings().forEach(listing -> learn(listing, elsewhere));
+                  return pacts.learn(Objects.requireNonNullElse(reply.voidPacts(), List.of()));
+                })
+                .handle((_, failure) -> {
+                  if (failure != null) {
                     shortfall.silentPeers.add(peer);
                   }
                   return 0;

@@ -44,6 +44,7 @@ public final class Upkeep {
   private final LogStore logs;
   private final WriterGate gate;
   private final ObjectFolders folders;
+  private final StampFile stamp;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
 
@@ -64,7 +65,9 @@ public final class Upkeep {
       DiskSettings settings,
       LogStore logs,
       WriterGate gate,
-      ObjectFolders folders) {
+      ObjectFolders folders,
+      VoidPacts pacts,
+      StampFile stamp) {
     this.loop = environment.loop();
     this.self = self;
     this.coordinator = coordinator;
@@ -72,10 +75,11 @@ public final class Upkeep {
     this.logs = logs;
     this.gate = gate;
     this.folders = folders;
+    this.stamp = stamp;
     HedgedReads reads = new HedgedReads(loop, environment.network());
     Throttle throttle = new Throttle(loop, settings.repairBytesPerSecond());
     this.logRepair = new LogRepair(loop, self, logs, reads, throttle);
-    this.objectRepair = new ObjectRepair(environment, self, folders, reads, throttle);
+    this.objectRepair = new ObjectRepair(environment, self, folders, pacts, reads, throttle);
   }
 
   public void start() {
@@ -116,11 +120,20 @@ public final class Upkeep {
     return missingSegments + Math.max(objects, filling ? objectRepair.backlog() : 0);
   }
 
+  private CompletableFuture<DiskDuties> fetchDuties(
+      List<Long> leases, @Nullable List<Long> regionIds) {
+    return coordinator
+        .call(new FetchDuties(self.name(), leases, regionIds, stamp.latest()), COORDINATOR_LIMIT)
+        .thenApply(duties -> {
+          stamp.note(duties.stamp());
+          return duties;
+        });
+  }
+
   private void tendLogs() {
     List<Long> held = logs.leases();
 
-    coordinator
-        .call(new FetchDuties(self.name(), held, null), COORDINATOR_LIMIT)
+    fetchDuties(held, null)
         .thenAccept(duties -> applyLogDuties(held, duties))
         .whenComplete(
             (_, _) -> loop.schedule(logsChecked ? LOG_PERIOD : RETRY_PAUSE, this::tendLogs));
@@ -165,8 +178,7 @@ public final class Upkeep {
     }
     List<Long> held = folders.regionIds();
     long moment = folders.now();
-    coordinator
-        .call(new FetchDuties(self.name(), List.of(), held), COORDINATOR_LIMIT)
+    fetchDuties(List.of(), held)
         .thenCompose(duties -> applyRegionDuties(held, moment, duties.regions()))
         .whenComplete((settled, failure) -> {
           comparing = false;

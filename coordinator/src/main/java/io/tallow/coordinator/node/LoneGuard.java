@@ -1,0 +1,146 @@
+package io.tallow.coordinator.node;
+
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CatalogStamp;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.FetchDuties;
+import io.tallow.wire.DiskDuties;
+import io.tallow.wire.Done;
+import io.tallow.wire.Role;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Stops a lone coordinator that was started on an older copy of its folder. It has no peers to tell
+ * it so (S15), but disk nodes have heard of later changes, and would delete what they hold of them.
+ */
+final class LoneGuard {
+  /** Each start commits a little, and would in the end pass for current. So the finding is kept. */
+  static final String OUTDATED = "outdated";
+
+  static final String ACCEPTED = "accept-loss";
+
+  private enum Standing {
+    UNREAD,
+    UNPROVEN,
+    ACCEPTED,
+    OUTDATED
+  }
+
+  private final Environment environment;
+  private final long bootId;
+  private final Supplier<ClusterState> committed;
+  private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private Standing standing = Standing.UNREAD;
+  private long indexAtStart = -1;
+  private boolean awaitsDisk;
+
+  LoneGuard(Environment environment, long bootId, Supplier<ClusterState> committed) {
+    this.environment = environment;
+    this.bootId = bootId;
+    this.committed = committed;
+  }
+
+  void start() {
+    environment
+        .loop()
+        .offload(this::readStanding)
+        .whenComplete((read, unreadable) -> {
+          if (unreadable != null) {
+            failure.complete(new IOException("cannot read the coordinator's folder", unreadable));
+            return;
+          }
+          standing = read;
+          if (read == Standing.OUTDATED) {
+            failure.complete(refusal());
+          }
+        });
+  }
+
+  CompletableFuture<IOException> failure() {
+    return failure;
+  }
+
+  /** Call it when the whole log is applied, and before any change is made. */
+  void leading() {
+    if (indexAtStart < 0) {
+      indexAtStart = committed.get().index();
+      awaitsDisk = !committed.get().nodes(Role.DISK).isEmpty();
+    }
+  }
+
+  /** Lets the leader answer, unless a disk node or a new owner could then destroy newer data. */
+  CompletableFuture<?> pass(CoordinatorRequest<?> request, Supplier<CompletableFuture<?>> leader) {
+    if (request instanceof FetchDuties fetch && standing == Standing.UNPROVEN && knowsMore(fetch)) {
+      standing = Standing.OUTDATED;
+      environment
+          .loop()
+          .offload(this::noteOutdated)
+          .whenComplete((_, _) -> failure.complete(refusal()));
+    }
+    boolean held =
+        switch (request) {
+          case FetchDuties _ -> standing == Standing.UNREAD;
+          case CoordinatorRequest.AcquireLease _, CoordinatorRequest.CommitManifest _ -> awaitsDisk;
+          default -> false;
+        };
+    if (held || standing == Standing.OUTDATED) {
+      return CompletableFuture.failedFuture(
+          new TallowException(
+              ErrorCode.NOT_LEADER,
+              "no disk node has confirmed that the coordinator's folder is current"));
+    }
+    if (!(request instanceof FetchDuties)) {
+      return leader.get();
+    }
+    awaitsDisk = false;
+    var stamp = new CatalogStamp(bootId, committed.get().index());
+    return leader.get().thenApply(duties -> ((DiskDuties) duties).stamped(stamp));
+  }
+
+  /** Ids are used only once they are committed (S1), which shows changes since the last stamp. */
+  private boolean knowsMore(FetchDuties disk) {
+    CatalogStamp stamp = disk.stamp();
+    long nextId = committed.get().nextId();
+    return (stamp != null && stamp.bootId() != bootId && stamp.index() > indexAtStart)
+        || Stream.of(disk.leases(), Objects.requireNonNullElse(disk.regionIds(), List.<Long>of()))
+            .flatMap(List::stream)
+            .anyMatch(id -> id >= nextId);
+  }
+
+  /** An operator's acceptance holds for one start. */
+  private Standing readStanding() throws IOException {
+    Volume volume = environment.volume();
+    List<String> names = volume.list("");
+    if (names.contains(OUTDATED)) {
+      return Standing.OUTDATED;
+    }
+    if (!names.contains(ACCEPTED)) {
+      return Standing.UNPROVEN;
+    }
+    volume.delete(ACCEPTED);
+    volume.syncFolder("");
+    return Standing.ACCEPTED;
+  }
+
+  private Done noteOutdated() throws IOException {
+    environment.volume().create(OUTDATED).close();
+    environment.volume().syncFolder("");
+    return Done.DONE;
+  }
+
+  private static IOException refusal() {
+    return new IOException(
+        "this coordinator's folder is older than what the disk nodes hold; put the latest one back. "
+            + "To go on and lose all that is newer, rename its file \"%s\" to \"%s\""
+                .formatted(OUTDATED, ACCEPTED));
+  }
+}

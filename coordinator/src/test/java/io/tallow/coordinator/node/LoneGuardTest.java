@@ -1,0 +1,111 @@
+package io.tallow.coordinator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Observer;
+import io.tallow.wire.Address;
+import io.tallow.wire.CatalogStamp;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.FetchDuties;
+import io.tallow.wire.DiskDuties;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LoneGuardTest {
+  private static final NodeIdentity DISK =
+      new NodeIdentity("d", Role.DISK, "h", new Address("d", 1), 1);
+
+  private final World world = new World(1);
+  private final Machine machine = world.machine("coordinator");
+  private ClusterState state;
+  private LoneGuard guard;
+
+  @Test
+  void aCurrentFolderGrantsLeasesOnceADiskHasAsked() {
+    CatalogStamp stamp = stampAfter(10);
+    startWith(10);
+    var lease = new CoordinatorRequest.AcquireLease(DISK, 0);
+    assertThat(ask(lease)).isCompletedExceptionally();
+    assertThat(ask(duties(stamp))).isCompleted();
+    assertThat(ask(lease)).isCompleted();
+
+    commit(5);
+    CatalogStamp own = ((DiskDuties) ask(duties(stamp)).join()).stamp();
+    assertThat(ask(duties(own))).isCompleted();
+    assertThat(guard.failure()).isNotDone();
+  }
+
+  @Test
+  void anOlderFolderStaysRefusedHoweverMuchItCommits() {
+    CatalogStamp stamp = stampAfter(10);
+    startWith(9);
+    commit(20);
+    assertThat(ask(duties(stamp))).isCompletedExceptionally();
+    assertThat(world.await(guard.failure())).hasMessageContaining("older");
+
+    machine.losePower();
+    startWith(29);
+    assertThat(guard.failure()).isDone();
+    assertThat(ask(duties(stamp))).isCompletedExceptionally();
+  }
+
+  @Test
+  void aRegionThatTheFolderNeverHeardOfShowsItWithoutAStamp() {
+    startWith(9);
+    assertThat(ask(new FetchDuties("d", List.of(), List.of(state.nextId()))))
+        .isCompletedExceptionally();
+    assertThat(world.await(guard.failure())).hasMessageContaining("older");
+  }
+
+  @Test
+  void anOperatorCanAcceptTheLossForOneStart() throws IOException {
+    CatalogStamp stamp = stampAfter(10);
+    startWith(9);
+    ask(duties(stamp));
+    world.await(guard.failure());
+    machine.volume().rename(LoneGuard.OUTDATED, LoneGuard.ACCEPTED);
+    startWith(9);
+    assertThat(ask(duties(stamp))).isCompleted();
+    startWith(9);
+    assertThat(ask(duties(stamp))).isCompletedExceptionally();
+  }
+
+  private CatalogStamp stampAfter(int changes) {
+    startWith(changes);
+    return ((DiskDuties) ask(duties(null)).join()).stamp();
+  }
+
+  private void startWith(int changes) {
+    state = new ClusterState(ClusterState.Image.EMPTY);
+    commit(changes);
+    guard = new LoneGuard(machine.boot(), world.random().nextLong(), () -> state);
+    guard.start();
+    guard.leading();
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void commit(int changes) {
+    for (int i = 0; i < changes; i++) {
+      state.apply(new Change.NodeJoined(DISK), new Observer(_ -> {}, _ -> {}));
+    }
+  }
+
+  private static FetchDuties duties(CatalogStamp stamp) {
+    return new FetchDuties("d", List.of(), List.of(), stamp);
+  }
+
+  private CompletableFuture<?> ask(CoordinatorRequest<?> request) {
+    return guard.pass(
+        request,
+        () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())));
+  }
+}

@@ -79,6 +79,7 @@ public final class CoordinatorClient {
   private final class Call<R> {
     final CoordinatorRequest<R> request;
     final Duration limit;
+    final long began = loop.nanoTime();
     final CompletableFuture<R> reply = new CompletableFuture<>();
     final BitSet outstanding = new BitSet();
     Loop.@Nullable Timer next;
@@ -104,6 +105,11 @@ public final class CoordinatorClient {
     }
 
     void sendFrom(int first) {
+      // After a stall this can run before the timer, when the request's client has long moved on.
+      if (limit.minusNanos(loop.nanoTime() - began).isNegative()) {
+        expire();
+        return;
+      }
       for (int i = 0; i < coordinators.size(); i++) {
         int target = (first + i) % coordinators.size();
         if (!outstanding.get(target)) {

@@ -1,0 +1,47 @@
+package io.tallow.wire.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorClientTest {
+  @Test
+  void aNodeThatWakesAfterARequestsLimitDoesNotSendItAgain() {
+    World world = new World(1);
+    Machine caller = world.machine("caller");
+    List<Machine> coordinators = List.of(world.machine("one"), world.machine("two"));
+    List<Request<?>> received = new ArrayList<>();
+    for (Machine coordinator : coordinators) {
+      coordinator
+          .boot()
+          .network()
+          .serve(request -> {
+            received.add(request);
+            return new CompletableFuture<>();
+          });
+    }
+    Environment node = caller.boot();
+    var client =
+        new CoordinatorClient(
+            node.loop(), node.network(), coordinators.stream().map(Machine::address).toList());
+
+    var reply = client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(3));
+    world.runFor(Duration.ofMillis(200));
+    caller.pause();
+    world.runFor(Duration.ofSeconds(10));
+    caller.resume();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(received).hasSize(1);
+  }
+}

@@ -6,6 +6,7 @@
 
 **Cause.** The time of expiry was never later than the leader's clock, and a change of TTL records what has expired by that time.
 
-**Fix.** The time is [the median of the hosts' clocks](a-slow-leader-and-the-undrop-window.md). With only two hosts it is still the earlier one, which loses no row.
+**Fix.** The time is [the median of the hosts' clocks](a-slow-leader-and-the-undrop-window.md). A model-run outside test of that fix showed the bug again with one or two clocks, where the earlier one counted.
+The time now never goes back unless the later clock does too (`HostClocksTest.aClockThatFallsBehindTakesBackNoTimeThatWasReached`).
 
 **Test.** `WrongClockTest.expiredRowsStayGoneUnderALeaderThatIsBehind`. Its first form passed without the fix. It let the rows expire before the clock went back, and by then they were probably deleted.

@@ -38,6 +38,7 @@ public final class HostClocks {
   private long sortedAt;
   private Reading steady;
   private boolean jumped;
+  private long reached = Long.MIN_VALUE;
 
   public HostClocks(Loop loop) {
     this.loop = loop;
@@ -65,7 +66,7 @@ public final class HostClocks {
       sorted = LongStream.concat(offsets, LongStream.of(own.offset())).sorted().toArray();
       sortedAt = own.at();
     }
-    return new Range(
+    return between(
         own.at() + sorted[(sorted.length - 1) / 2], own.at() + sorted[sorted.length / 2]);
   }
 
@@ -84,9 +85,15 @@ public final class HostClocks {
               "The clock has jumped by {} s. For a day, or until a restart, rows expire by the earlier time",
               jump.toSeconds());
     }
-    return new Range(
+    return between(
         own.at() + Math.min(own.offset(), steady.offset()),
         own.at() + Math.max(own.offset(), steady.offset()));
+  }
+
+  /** What has expired stays so, unless even the later clock goes back. */
+  private Range between(long earlier, long later) {
+    reached = Math.clamp(reached, earlier, later);
+    return new Range(reached, later);
   }
 
   private Reading read(long wallNanos) {

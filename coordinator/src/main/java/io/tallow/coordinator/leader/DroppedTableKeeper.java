@@ -26,13 +26,19 @@ final class DroppedTableKeeper {
 
   private static final Duration PAUSE_AFTER_A_TRY = Duration.ofSeconds(5);
 
+  private static final Duration LARGEST_ERROR_OF_A_DATE = Duration.ofSeconds(5);
+
   private final Workspace workspace;
 
   /** By table: when its parking was last started. */
   private final Map<Long, Long> tried = new HashMap<>();
 
+  /** Tables from this id on were dropped since the hosts' time was last known. */
+  private long firstUndated;
+
   DroppedTableKeeper(Workspace workspace) {
     this.workspace = workspace;
+    firstUndated = workspace.state().nextId();
   }
 
   void start() {
@@ -55,7 +61,13 @@ final class DroppedTableKeeper {
       long window = database.options().undropWindow().toNanos();
       for (Table table : catalog.droppedOf(database.id())) {
         Dropped dropped = requireNonNull(table.dropped());
-        if (window == 0 || (now != Probe.UNKNOWN_TIME && now - dropped.atNanos() > window)) {
+        if (table.id() >= firstUndated
+            && now - dropped.atNanos() > LARGEST_ERROR_OF_A_DATE.toNanos()) {
+          workspace.change(
+              new Change.TableKept(
+                  table.schema(),
+                  new Dropped(now, dropped.truncatedFrom(), dropped.parked(), dropped.bytes())));
+        } else if (window == 0 || (now != Probe.UNKNOWN_TIME && now - dropped.atNanos() > window)) {
           if (!workspace.entryIsFull()) {
             workspace.change(new Change.TableRemoved(table.id()));
           }
@@ -67,6 +79,9 @@ final class DroppedTableKeeper {
           workspace.executor().submit(ParkTable.of(table));
         }
       }
+    }
+    if (now != Probe.UNKNOWN_TIME) {
+      firstUndated = workspace.state().nextId();
     }
   }
 }

@@ -53,11 +53,8 @@ sealed interface DropTable extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       TableSchema table = context.catalog().table(tableId).schema();
-      var dropped = new DroppedTables(context, table.databaseId());
-      if (dropped.lacksTime(purge)) {
-        return context.waitForTime();
-      }
-      List<Change> changes = dropped.takeRegions(table, false, purge);
+      List<Change> changes =
+          new DroppedTables(context, table.databaseId()).takeRegions(table, false, purge);
       changes.addAll(new Views(context.catalog(), table.databaseId()).removalOf(List.of(table)));
       return context.done(changes);
     }

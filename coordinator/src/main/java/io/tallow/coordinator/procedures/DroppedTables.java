@@ -64,11 +64,6 @@ record DroppedTables(Context context, long databaseId) {
     }
   }
 
-  /** Whether a table that is to be kept cannot be dated yet. */
-  boolean lacksTime(boolean purge) {
-    return keeps(purge) && context.expiryTime() == Probe.UNKNOWN_TIME;
-  }
-
   /**
    * Takes a table's visible regions from it, to be kept or removed. They must be marked (S6). A
    * purge also frees what its truncations left, but spares an earlier table of its name.
@@ -77,8 +72,9 @@ record DroppedTables(Context context, long databaseId) {
     List<Change> changes = new ArrayList<>();
     long keptId = context.state().nextId();
     if (keeps(purge)) {
-      // A clock that is behind must not shorten the window.
+      // If the hosts' time is not known yet, DroppedTableKeeper corrects this once it is.
       long now = context.liveness().time().latest();
+      now = now == Probe.UNKNOWN_TIME ? context.wallNanos() : now;
       changes.add(
           new Change.TableKept(
               SchemaEditor.heirOf(table, keptId, table.name()),

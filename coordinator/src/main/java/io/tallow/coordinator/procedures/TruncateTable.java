@@ -73,11 +73,8 @@ sealed interface TruncateTable extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       TableSchema old = context.catalog().table(swap.tableId()).schema();
-      var dropped = new DroppedTables(context, old.databaseId());
-      if (dropped.lacksTime(swap.purge())) {
-        return context.waitForTime();
-      }
-      List<Change> changes = dropped.takeRegions(old, true, swap.purge());
+      List<Change> changes =
+          new DroppedTables(context, old.databaseId()).takeRegions(old, true, swap.purge());
       for (Region region : context.regions().ofTable(swap.tableId())) {
         if (region.hidden()) {
           changes.add(

@@ -57,10 +57,30 @@ class HostClocksTest {
   }
 
   @Test
-  void aLoneHostThatFallsBehindStillKnowsHowLateItMayBe() {
+  void aClockThatFallsBehindTakesBackNoTimeThatWasReached() {
+    long reached = clocks.alone().earliest();
     machine.shiftWallClock(YEAR.negated());
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(clocks.alone()).isEqualTo(new Range(reached, world.wallNanos()));
 
-    assertThat(clocks.alone()).isEqualTo(new Range(loop.wallNanos(), world.wallNanos()));
+    clocks.heard("host-2", world.wallNanos());
+    assertThat(clocks.amongHosts()).isEqualTo(new Range(reached, world.wallNanos()));
+  }
+
+  @Test
+  void clocksThatAllGoBackAreBelieved() {
+    machine.shiftWallClock(YEAR);
+    clocks.heard("host-2", loop.wallNanos());
+    assertThat(clocks.amongHosts().earliest()).isEqualTo(loop.wallNanos());
+
+    machine.shiftWallClock(Duration.ZERO);
+    world.runFor(Duration.ofSeconds(1));
+    clocks.heard("host-2", world.wallNanos());
+    assertThat(clocks.amongHosts().earliest()).isEqualTo(world.wallNanos());
+
+    machine.shiftWallClock(YEAR);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(clocks.amongHosts().earliest()).isEqualTo(world.wallNanos());
   }
 
   @Test

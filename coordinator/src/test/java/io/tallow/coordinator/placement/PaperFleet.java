@@ -77,6 +77,7 @@ final class PaperFleet implements Network {
   }
 
   final World world;
+  boolean hostsTellTime;
   private final Loop loop;
   private final Committed committed = new Committed();
   private final Leader leader;
@@ -223,7 +224,8 @@ final class PaperFleet implements Network {
       case Probe _ ->
           to.host().equals("DISK")
               ? new Probe.Reply(host.bootId, 0, true, List.of(), SOUND)
-              : new Probe.Reply(host.bootId, host.lease, true, List.of()).at(0, cores(host));
+              : new Probe.Reply(host.bootId, host.lease, true, List.of())
+                  .at(hostsTellTime ? world.wallNanos() : Probe.UNKNOWN_TIME, cores(host));
       case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
               new byte[0], hostAt(relay.to()).silent ? CallFailure.Kind.TIMED_OUT : null);
@@ -310,7 +312,7 @@ final class PaperFleet implements Network {
                     new Segment(segment, lease, 0, Segment.OPEN, disks))));
   }
 
-  private void change(SchemaChange change) {
+  void change(SchemaChange change) {
     await(new CoordinatorRequest.ChangeSchema(change, "request " + requests++));
   }
 

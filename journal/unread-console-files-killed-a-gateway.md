@@ -9,6 +9,9 @@ Charging before the write would let such a flood keep the console from clients t
 
 **Cost.** A slow reader of a flooding tenant can lose its connection.
 
+**Wrong guess.** The charge first ended when a connection closed. Netty keeps its objects until the loop has read all other sockets, so a crowd reused the same room within one poll,
+and `hostile-tenant` killed both gateways. The charge now ends in a later task (`HoldingTest`).
+
 **Left.** What TLS keeps for a connection, and the decoder's buffer for one long line of a chunked body, are bounded only by the number of connections.
 
 **Test.** `TenantMemoryTest.unreadFilesOfTheConsole` and `headsThatNeverEnd`.

@@ -25,7 +25,7 @@ final class Hoards {
         http("catalogs", 300, request("GET", "/admin/catalog?db=" + database, "").repeat(20)),
         http("flushes", 300, request("POST", "/admin/flush?db=" + database, "")),
         http("writes", 300, request("POST", "/write?db=" + database, line.repeat(130))),
-        http("endless heads", 300, "GET /ping HTTP/1.1\r\n" + "a:b\r\n".repeat(3000)),
+        http("endless heads", 1500, "GET /ping HTTP/1.1\r\n" + "a:b\r\n".repeat(5000)),
         postgres(
             "pipelines",
             300,

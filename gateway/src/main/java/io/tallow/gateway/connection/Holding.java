@@ -22,7 +22,14 @@ public final class Holding {
     this.budget = budget;
     this.channel = channel;
     this.freeBytes = freeBytes;
-    channel.closeFuture().addListener(_ -> hold(0));
+    channel.closeFuture().addListener(_ -> releaseLater());
+  }
+
+  /** A closed connection keeps its objects until the loop has read all its other sockets. */
+  private void releaseLater() {
+    if (memory != null) {
+      channel.eventLoop().execute(memory::close);
+    }
   }
 
   /** Moves the charge to another tenant, or closes the connection if that one has no room. */
@@ -37,7 +44,10 @@ public final class Holding {
 
   /** Makes the charge that for this many bytes, or throws like {@link Reservation#charge}. */
   public void hold(long bytes) {
-    long due = channel.isOpen() ? Math.max(0, bytes - freeBytes) : 0;
+    if (!channel.isOpen()) {
+      return;
+    }
+    long due = bytes - freeBytes;
     if (due > 0) {
       memory = memory == null ? budget.open(tenant) : memory;
       memory.release(memory.held() - due);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The recent requests of all gateways that answered, added up. */
 final class ClusterTraffic {
@@ -26,15 +27,17 @@ final class ClusterTraffic {
   }
 
   /** One kind's requests in the interval that begins at a time. */
-  record Moment(long nanos, String kind, Rates rates, long gateways) {}
+  record Moment(long nanos, String kind, Rates rates, long gateways, @Nullable Long missing) {}
 
   private final List<Traffic> answers;
+  private final @Nullable Integer asked;
   private final long currentInterval;
   private final int intervals;
   private final Map<RecentTraffic.Key, Tally> sums = new HashMap<>();
 
-  ClusterTraffic(List<Traffic> answers, long currentInterval) {
-    this.answers = answers;
+  ClusterTraffic(OtherGateways.Answers<Traffic> all, long currentInterval) {
+    answers = all.given();
+    asked = all.asked();
     this.currentInterval = currentInterval;
     intervals = answers.stream().mapToInt(Traffic::intervals).max().orElse(0);
     answers.forEach(answer ->
@@ -50,7 +53,7 @@ final class ClusterTraffic {
       long nanos = (currentInterval - age) * RecentTraffic.INTERVAL.toNanos();
       for (String kind : Latencies.Kind.TRAFFIC) {
         var rates = new Rates(RecentTraffic.sum(sums, age, kind), INTERVAL_SECONDS);
-        moments.add(new Moment(nanos, kind, rates, gatewaysCovering(age)));
+        moments.add(new Moment(nanos, kind, rates, gatewaysCovering(age), missingAt(age)));
       }
     }
     return moments;
@@ -61,6 +64,17 @@ final class ClusterTraffic {
     return new Rates(
         RecentTraffic.sum(sums, databaseId, kind.traffic),
         Math.max(1, intervals) * INTERVAL_SECONDS);
+  }
+
+  /**
+   * For answers by database: how many gateways lack some of the time, or null if that is unknown.
+   */
+  @Nullable Long missing() {
+    return missingAt(intervals);
+  }
+
+  private @Nullable Long missingAt(int age) {
+    return asked == null ? null : asked - gatewaysCovering(age);
   }
 
   private long gatewaysCovering(int age) {

@@ -1,8 +1,8 @@
 package io.tallow.gateway.query;
 
 import io.tallow.gateway.routing.Router;
-import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
@@ -10,14 +10,36 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Asks all other gateways. It must work in bad times, so it leaves out those that are silent. */
+/** Asks all other gateways. It must work in bad times, so it goes on without the silent. */
 final class OtherGateways {
+  /**
+   * What the other gateways said.
+   *
+   * @param asked how many there are, or null if no coordinator has ever listed them
+   * @param silent those that gave no answer, though their processes may run
+   */
+  record Answers<R>(List<R> given, @Nullable Integer asked, List<String> silent) {
+    static <R> Answers<R> none() {
+      return new Answers<>(List.of(), 0, List.of());
+    }
+
+    /** Adds this gateway's own. */
+    Answers<R> with(R own) {
+      return new Answers<>(
+          Stream.concat(given.stream(), Stream.of(own)).toList(),
+          asked == null ? null : asked + 1,
+          silent);
+    }
+  }
+
   private static final Duration LIMIT = Duration.ofSeconds(1);
 
   private final Router router;
   private final String self;
-  private List<Address> known = List.of();
+  private @Nullable List<Reports.Node> known;
 
   OtherGateways(Router router, String self) {
     this.router = router;
@@ -25,7 +47,7 @@ final class OtherGateways {
   }
 
   /** While the coordinators are away, it asks the gateways that they last listed. */
-  <R> CompletableFuture<List<R>> ask(GatewayRequest<R> request) {
+  <R> CompletableFuture<Answers<R>> ask(GatewayRequest<R> request) {
     return router
         .ask(new AdminRequest.ListNodes(), LIMIT)
         .thenAccept(this::learn)
@@ -37,15 +59,27 @@ final class OtherGateways {
     known =
         all.nodes().stream()
             .filter(node -> node.role() == Role.GATEWAY && !node.node().equals(self))
-            .map(Reports.Node::address)
             .toList();
   }
 
-  private <R> CompletableFuture<List<R>> askKnown(GatewayRequest<R> request) {
-    List<R> answers = new ArrayList<>();
+  private <R> CompletableFuture<Answers<R>> askKnown(GatewayRequest<R> request) {
+    if (known == null) {
+      return CompletableFuture.completedFuture(new Answers<>(List.of(), null, List.of()));
+    }
+    var answers = new Answers<R>(new ArrayList<>(), known.size(), new ArrayList<>());
     return CompletableFuture.allOf(
             known.stream()
-                .map(gateway -> router.call(gateway, request, LIMIT).thenAccept(answers::add))
+                .map(gateway ->
+                    router
+                        .call(gateway.address(), request, LIMIT)
+                        .whenComplete((answer, failure) -> {
+                          if (failure == null) {
+                            answers.given().add(answer);
+                          } else if (!(failure instanceof CallFailure call
+                              && call.kind() == CallFailure.Kind.REFUSED)) {
+                            answers.silent().add(gateway.node());
+                          }
+                        }))
                 .toArray(CompletableFuture[]::new))
         .handle((_, _) -> answers);
   }

@@ -22,12 +22,10 @@ import io.tallow.wire.Request;
 import io.tallow.wire.Token;
 import io.tallow.wire.fair.Job;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** The statements that run on this gateway, and the way to those of others. Use it on its loop. */
 public final class Statements {
@@ -99,20 +97,14 @@ public final class Statements {
     }
   }
 
-  /** Lists what the client may see on all gateways, the oldest first. */
-  CompletableFuture<List<Query>> list(Principal principal) {
+  /** Lists what the client may see on all gateways. */
+  CompletableFuture<OtherGateways.Answers<Queries>> list(Principal principal) {
     Token token = principal.token();
     if (token.right() == Token.Right.WRITE) {
-      return completedFuture(List.of());
+      return completedFuture(OtherGateways.Answers.none());
     }
     var request = new ListQueries(token.databaseId());
-    return others
-        .ask(request)
-        .thenApply(answers ->
-            Stream.concat(answers.stream(), Stream.of(list(request)))
-                .flatMap(answer -> answer.queries().stream())
-                .sorted(Comparator.comparingLong(Query::ageNanos).reversed())
-                .toList());
+    return others.ask(request).thenApply(answers -> answers.with(list(request)));
   }
 
   /** Adds up the recent requests that the client may see, over all gateways. */
@@ -121,14 +113,11 @@ public final class Statements {
     RecentTraffic own = latencies.recent();
     long now = own.currentNumber();
     if (token.right() == Token.Right.WRITE) {
-      return completedFuture(new ClusterTraffic(List.of(), now));
+      return completedFuture(new ClusterTraffic(OtherGateways.Answers.none(), now));
     }
     var request = new ListTraffic(token.databaseId(), byDatabase);
     Traffic here = own.read(request);
-    return others
-        .ask(request)
-        .thenApply(answers ->
-            new ClusterTraffic(Stream.concat(answers.stream(), Stream.of(here)).toList(), now));
+    return others.ask(request).thenApply(answers -> new ClusterTraffic(answers.with(here), now));
   }
 
   /** An administrator may stop any query that it sees, and another token only its own. */
@@ -139,7 +128,9 @@ public final class Statements {
             id, token.databaseId(), token.right() == Token.Right.ADMIN ? null : token.id());
     return running.containsKey(id)
         ? completedFuture(cancel(request).found())
-        : others.ask(request).thenApply(answers -> answers.stream().anyMatch(Cancelled::found));
+        : others
+            .ask(request)
+            .thenApply(answers -> answers.given().stream().anyMatch(Cancelled::found));
   }
 
   private CompletableFuture<?> answer(Request<?> request) {

@@ -17,6 +17,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.wire.GatewayRequest.Queries;
 import io.tallow.wire.GatewayRequest.Query;
 import io.tallow.wire.Reports.DroppedTable;
 import io.tallow.wire.Reports.Failover;
@@ -25,6 +26,7 @@ import io.tallow.wire.Reports.Node;
 import io.tallow.wire.Reports.Procedure;
 import io.tallow.wire.Reports.Region;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -87,17 +89,20 @@ final class SystemTables {
           new Field<>("procedure_id", BIGINT, Lock::procedureId),
           new Field<>("granted", BOOLEAN, Lock::granted));
 
-  private static final List<Field<Query>> QUERIES =
+  /** Without a query, it stands for whatever runs on a gateway that did not answer. */
+  private record Running(@Nullable String gateway, @Nullable Query query) {}
+
+  private static final List<Field<Running>> QUERIES =
       List.of(
-          new Field<>("id", BIGINT, Query::id),
-          new Field<>("database", TEXT, Query::database),
-          new Field<>("statement", TEXT, Query::statement),
-          new Field<>("seconds", DOUBLE, query -> query.ageNanos() / 1e9),
-          new Field<>("state", TEXT, query -> query.working() ? "running" : "sending"),
-          new Field<>("gateway", TEXT, Query::gateway),
-          new Field<>("token", TEXT, Query::token),
-          new Field<>("nodes", TEXT, query -> String.join(",", query.nodes())),
-          new Field<>("memory_bytes", BIGINT, Query::memoryBytes));
+          ofQuery("id", BIGINT, Query::id),
+          ofQuery("database", TEXT, Query::database),
+          ofQuery("statement", TEXT, Query::statement),
+          ofQuery("seconds", DOUBLE, query -> query.ageNanos() / 1e9),
+          new Field<>("state", TEXT, row -> stateOf(row.query())),
+          new Field<>("gateway", TEXT, Running::gateway),
+          ofQuery("token", TEXT, Query::token),
+          ofQuery("nodes", TEXT, query -> String.join(",", query.nodes())),
+          ofQuery("memory_bytes", BIGINT, Query::memoryBytes));
 
   private static final List<Field<TableSize>> TABLES =
       List.of(
@@ -127,9 +132,10 @@ final class SystemTables {
           new Field<>("samples_per_second", DOUBLE, m -> m.rates().samples()),
           new Field<>("p50_ms", DOUBLE, m -> m.rates().tally().percentileMillis(0.5)),
           new Field<>("p99_ms", DOUBLE, m -> m.rates().tally().percentileMillis(0.99)),
-          new Field<>("gateways", BIGINT, Moment::gateways));
+          new Field<>("gateways", BIGINT, Moment::gateways),
+          new Field<>("gateways_missing", BIGINT, Moment::missing));
 
-  private record Tenant(String database, Rates writes, Rates queries) {}
+  private record Tenant(String database, Rates writes, Rates queries, @Nullable Long missing) {}
 
   private static final List<Field<Tenant>> TENANTS =
       List.of(
@@ -139,7 +145,8 @@ final class SystemTables {
           new Field<>("queries_per_second", DOUBLE, t -> t.queries().requests()),
           new Field<>("errors_per_second", DOUBLE, t -> t.writes().errors() + t.queries().errors()),
           new Field<>("write_p99_ms", DOUBLE, t -> t.writes().tally().percentileMillis(0.99)),
-          new Field<>("query_p99_ms", DOUBLE, t -> t.queries().tally().percentileMillis(0.99)));
+          new Field<>("query_p99_ms", DOUBLE, t -> t.queries().tally().percentileMillis(0.99)),
+          new Field<>("gateways_missing", BIGINT, Tenant::missing));
 
   private final Router router;
   private final VisibleReports reports;
@@ -162,7 +169,8 @@ final class SystemTables {
       case "procedures" ->
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
-      case "queries" -> statements.list(principal).thenApply(rows -> tabulate(QUERIES, rows));
+      case "queries" ->
+          statements.list(principal).thenApply(all -> tabulate(QUERIES, running(all)));
       case "failovers" ->
           reports
               .failovers()
@@ -197,6 +205,29 @@ final class SystemTables {
         new Field<>("recovery_ms", BIGINT, f -> f.recoveryMillis(nowMillis)));
   }
 
+  private static Field<Running> ofQuery(
+      String name, ValueType type, Function<Query, @Nullable Object> value) {
+    return new Field<>(name, type, row -> row.query() == null ? null : value.apply(row.query()));
+  }
+
+  private static String stateOf(@Nullable Query query) {
+    return query == null ? "unknown" : query.working() ? "running" : "sending";
+  }
+
+  /** The oldest first. */
+  private static List<Running> running(OtherGateways.Answers<Queries> answers) {
+    List<Running> rows = new ArrayList<>();
+    answers.given().stream()
+        .flatMap(answer -> answer.queries().stream())
+        .sorted(Comparator.comparingLong(Query::ageNanos).reversed())
+        .forEach(query -> rows.add(new Running(query.gateway(), query)));
+    answers.silent().forEach(gateway -> rows.add(new Running(gateway, null)));
+    if (answers.asked() == null) {
+      rows.add(new Running(null, null));
+    }
+    return rows;
+  }
+
   private List<Tenant> tenants(ClusterTraffic traffic) {
     return TableSizes.readableDatabases(router, principal).stream()
         .map(view -> view.database())
@@ -204,7 +235,8 @@ final class SystemTables {
             new Tenant(
                 database.name(),
                 traffic.of(database.id(), Latencies.Kind.WRITE),
-                traffic.of(database.id(), Latencies.Kind.QUERY)))
+                traffic.of(database.id(), Latencies.Kind.QUERY),
+                traffic.missing()))
         .toList();
   }
 

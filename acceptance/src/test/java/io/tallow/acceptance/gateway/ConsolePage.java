@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
@@ -96,6 +97,11 @@ final class ConsolePage implements AutoCloseable {
   /** Puts a statement in the editor at once, as pasting does. */
   void paste(String statement) {
     await("the editor", () -> find("#run").isEnabled());
+    overwrite(statement);
+  }
+
+  /** The same, whether or not a statement runs. */
+  void overwrite(String statement) {
     script(
         "statement.value = arguments[0]; statement.dispatchEvent(new Event('input'))", statement);
   }
@@ -114,6 +120,37 @@ final class ConsolePage implements AutoCloseable {
           browser.findElement(button).click();
           return true;
         });
+  }
+
+  /** Holds back the replies to requests that have this text in their path or body. */
+  void holdReplies(String text) {
+    script(
+        """
+        const [text, real, gate] = [arguments[0], fetch, Promise.withResolvers()];
+        Object.assign(window, {releaseReplies: gate.resolve, heldReplies: 0});
+        window.fetch = async (path, options) => {
+          const reply = await real(path, options);
+          if (!`${path} ${options.body}`.includes(text)) return reply;
+          heldReplies++;
+          const aborted = Promise.withResolvers();
+          options.signal.addEventListener('abort', () => aborted.reject(options.signal.reason));
+          await Promise.race([gate.promise, aborted.promise]);
+          return reply;
+        };\
+        """,
+        text);
+  }
+
+  void awaitHeldReplies(long count) {
+    await(count + " held replies", () -> (Long) script("return heldReplies") >= count);
+  }
+
+  void releaseReplies() {
+    script("releaseReplies()");
+  }
+
+  Alert question() {
+    return browser.switchTo().alert();
   }
 
   Actions actions() {

@@ -104,7 +104,7 @@ class ConsoleUnderFaultsTest {
     try {
       page.await("the outage", () -> page.text("#summary strong").equals("0 of 72"));
       page.awaitText("#status", "72 regions not serving");
-      page.awaitText("#attention", "Hosts in doubt");
+      page.awaitText("#attention", "Nodes in doubt");
       assertThat(page.count(".region.good")).isZero();
       page.screenshot("outage");
 

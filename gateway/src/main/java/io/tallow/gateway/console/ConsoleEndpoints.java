@@ -11,6 +11,7 @@ import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -53,6 +54,7 @@ public final class ConsoleEndpoints {
           "main.js",
           "procedures.js",
           "queries.js",
+          "rights.js",
           "session.js",
           "statement.js",
           "status.js",
@@ -70,7 +72,8 @@ public final class ConsoleEndpoints {
 
   private static final Duration CONFIRM_LIMIT = Duration.ofSeconds(1);
 
-  private record Listing(List<String> databases, List<ListedTable> tables, boolean confirmed) {}
+  private record Listing(
+      List<String> databases, List<ListedTable> tables, boolean confirmed, String reads) {}
 
   private record ListedTable(
       String name, long version, int regions, long ttlMillis, List<ListedColumn> columns) {}
@@ -132,7 +135,7 @@ public final class ConsoleEndpoints {
             .toList();
     String chosen = call.parameter("db");
     if (chosen == null || !readable.contains(chosen)) {
-      return new Listing(readable, List.of(), confirmed);
+      return new Listing(readable, List.of(), confirmed, reads(call.principal()));
     }
     return new Listing(
         readable,
@@ -140,7 +143,17 @@ public final class ConsoleEndpoints {
             .map(ConsoleEndpoints::listed)
             .sorted(Comparator.comparing(ListedTable::name))
             .toList(),
-        confirmed);
+        confirmed,
+        reads(call.principal()));
+  }
+
+  /** Lists leave out what a token may not read, so an empty one says nothing without this. */
+  private static String reads(Principal principal) {
+    if (principal.mayEverywhere(Access.READ)) {
+      return "all";
+    }
+    String own = principal.ownDatabase();
+    return own != null && principal.may(own, Access.READ) ? "own" : "nothing";
   }
 
   private static ListedTable listed(TableView table) {

@@ -2,14 +2,6 @@
 
 import { currentToken, sessionSignal, startSession } from "./session.js";
 
-/** Keeps as digits the integers that a JavaScript number would round. */
-function exactly(key, value, context) {
-  const rounded = typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source);
-  return rounded ? context.source : value;
-}
-
-export const parse = (text) => JSON.parse(text, exactly);
-
 /**
  * Gives a successful reply, whose body is still to be read. A refusal is an error with the reply's `status`, and a
  * refused token ends the session.
@@ -28,10 +20,14 @@ export async function send(method, path, { parameters = {}, headers = {}, body, 
 }
 
 /** Says why a call failed. The browser's own words, such as "Failed to fetch", help nobody. */
-export const reasonOf = (error) => (error.status === undefined ? "the gateway does not answer" : error.message);
+export function reasonOf(error) {
+  if (error.status !== undefined) return error.message;
+  // The request may have waited in the browser, or the gateway for others.
+  return error.name === "TimeoutError" ? "no answer came in time" : "the gateway does not answer";
+}
 
 export async function get(path, parameters, signal) {
-  return parse(await (await send("GET", path, { parameters, signal })).text());
+  return (await send("GET", path, { parameters, signal })).json();
 }
 
 const ownStatements = new Set();
@@ -42,7 +38,7 @@ export const isOwnStatement = (statement) => ownStatements.has(statement);
 /** Gives a query's rows as objects, by column name. */
 export async function records(statement, signal) {
   ownStatements.add(statement);
-  const { columns, rows } = parse(await (await send("POST", "sql", { body: statement, signal })).text());
+  const { columns, rows } = await (await send("POST", "sql", { body: statement, signal })).json();
   return rows.map((row) => Object.fromEntries(columns.map((column, i) => [column.name, row[i]])));
 }
 

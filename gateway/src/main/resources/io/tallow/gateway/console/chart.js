@@ -85,8 +85,15 @@ const widthOfLabels = (plot, labels) =>
 
 /** A point between two gaps is part of no line, and would not be seen without a dot. */
 function lonePoints(plot, series) {
-  const values = plot.data[series];
-  const own = [...values.keys()].filter((i) => values[i] !== undefined);
-  const isGap = (position) => (values[own[position]] ?? null) === null;
-  return own.filter((_, position) => !isGap(position) && isGap(position - 1) && isGap(position + 1));
+  const lone = [];
+  let afterGap = true;
+  let previous = -1;
+  plot.data[series].forEach((value, i) => {
+    if (value === undefined) return;
+    if (value !== null && afterGap) lone.push(i);
+    else if (value !== null && lone.at(-1) === previous) lone.pop();
+    afterGap = value === null;
+    previous = i;
+  });
+  return lone;
 }

@@ -1,4 +1,4 @@
-// What serves and what does not: regions, hosts in doubt, and the map of hosts.
+// What serves and what does not: regions, nodes in doubt, and the map of hosts.
 
 import { records } from "./api.js";
 import { byId, card, column, element, figure, note, numberColumn, render, span, stateLabel, table, textColumn, toneOf }
@@ -25,7 +25,7 @@ const showHosts = listing("hosts", {
 });
 
 export const clusterFeed = {
-  panels: ["status", "summary", "attention", "hosts"],
+  panels: ["status", "summary", "attention", "ownerless", "hosts"],
   period: 1000,
   load: (signal) => Promise.all([
     records(NODES, signal),
@@ -39,13 +39,16 @@ export const clusterFeed = {
     const unserved = regions.filter((region) => !serves(region));
     const up = nodes.filter((node) => node.state === "up");
     const doubted = nodes.filter((node) => node.doubt !== null);
-    showStatus(nodes, unserved.length);
+    showStatus(nodes, regions.length, unserved.length);
     render(byId("summary"),
       share("Regions serving", regions.length - unserved.length, regions.length),
       nodes.length > 0 && share("Nodes up", up.length, nodes.length));
     render(byId("attention"), doubted.length > 0 && doubtCard(doubted), unserved.length > 0 && unservedCard(unserved));
-    document.body.classList.toggle("tenant", nodes.length === 0);
-    showHosts(hostsOf(nodes, Map.groupBy(regions, (region) => region.node)));
+    // The two lists are of two moments, so a region may name a node that is not listed.
+    const listed = new Set(nodes.map((node) => node.node));
+    const byOwner = Map.groupBy(regions, (region) => (listed.has(region.node) ? region.node : null));
+    render(byId("ownerless"), nodes.length > 0 && byOwner.has(null) && card("Without an owner", regionCells(byOwner.get(null))));
+    showHosts(hostsOf(nodes, byOwner));
   },
 };
 
@@ -56,7 +59,8 @@ function noteEpochs(regions) {
   }));
 }
 
-const share = (label, part, all) => figure(label, `${whole(part)} of ${whole(all)}`, part === all ? "good" : "bad");
+const share = (label, part, all) =>
+  figure(label, `${whole(part)} of ${whole(all)}`, part < all ? "bad" : all > 0 ? "good" : "");
 
 function firstRows(columns, rows, keyOf) {
   const more = rows.length - SHOWN_ROWS;
@@ -66,11 +70,10 @@ function firstRows(columns, rows, keyOf) {
 function doubtCard(doubted) {
   const keyOf = (node) => JSON.stringify([node.host, node.health, node.doubt]);
   const groups = [...Map.groupBy(doubted, keyOf).values()].sort(([a], [b]) => byName(a.host, b.host));
-  return card("Hosts in doubt", firstRows([
-    textColumn("Host", ([node]) => node.host),
+  return card("Nodes in doubt", firstRows([
+    textColumn("Nodes", (nodes) => `${nodes.map((node) => node.node).join(", ")} on ${nodes[0].host}`),
     column("Health", ([node]) => stateLabel(node.health)),
     textColumn("Why", ([node]) => node.doubt),
-    textColumn("Nodes", (nodes) => nodes.map((node) => node.node).join(", ")),
   ], groups, ([node]) => keyOf(node)));
 }
 
@@ -100,7 +103,15 @@ function nodeRow(node, regions) {
   return element("div", { className: "node", key: node.node },
     element("div", {}, span("", node.node), span("faint", detail),
       stateLabel(node.state === "up" && node.doubt !== null ? node.health : node.state)),
-    element("div", { className: "regions" }, regions.slice(0, SHOWN_PER_NODE).map(regionCell)));
+    regionCells(regions));
+}
+
+/** If some must be left out, those are ones that serve. */
+function regionCells(regions) {
+  const more = regions.length - SHOWN_PER_NODE;
+  const shown = more > 0
+    ? regions.toSorted((a, b) => (a.state === "open") - (b.state === "open")).slice(0, SHOWN_PER_NODE) : regions;
+  return element("div", { className: "regions" }, shown.map(regionCell), more > 0 && span("faint", `and ${whole(more)} more`));
 }
 
 function regionCell(region) {

@@ -3,17 +3,20 @@
 import { reasonOf } from "./api.js";
 import { drawChart, dropChart } from "./chart.js";
 import { byId, column, once, render, span, table } from "./dom.js";
-import { currentTab, onTurn, openDraft } from "./drafts.js";
+import { branchOff, currentTab, onTurn, openDraft, runningCount, saveDrafts } from "./drafts.js";
 import { refresh } from "./feeds.js";
 import { count, duration } from "./format.js";
 import { linesOf, NUMERIC } from "./lines.js";
 import { listing } from "./listing.js";
-import { chosenDatabase, sessionSignal } from "./session.js";
+import { chosenDatabase, onChoice, sessionSignal } from "./session.js";
 import { execute, isInconclusive, onlyReads } from "./statement.js";
 
 const CHART_HEIGHT = 280;
 const LONGEST_CELL = 2000;
 const HINT = byId("outcome").textContent;
+const UNKNOWN = "the outcome is unknown, and the change may still take effect, or may have stopped half-way";
+/** A browser opens six connections to a gateway, and the views need some. */
+const MOST_RUNNING = 4;
 
 let columns = [];
 
@@ -31,6 +34,8 @@ byId("statement").onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) run();
 };
 
+byId("statement").addEventListener("input", showOutcome);
+onChoice(showOutcome);
 onTurn(showTab);
 
 /** Opens a query in a tab of the editor, and runs it unless it is running there. */
@@ -40,7 +45,7 @@ export function propose(query) {
   run();
 }
 
-/** A tab has its own `outcome`, its `result`, and `running` to cancel its statement with. */
+/** A tab has its own `outcome` and `result`. */
 function showTab() {
   const { result = null } = currentTab();
   showOutcome();
@@ -54,26 +59,44 @@ function showTab() {
   if (lines.length > 0) drawChart(byId("chart"), lines, { height: CHART_HEIGHT });
 }
 
+const inDatabase = (database, text) => `${database === "" ? "No database" : `Database ${database}`}: ${text}`;
+
+const isEdited = ({ ran }) => ran !== undefined && ran.statement !== byId("statement").value;
+
+const runsThisAlready = (tab) => Boolean(tab.running) && !isEdited(tab) && tab.ran.database === chosenDatabase();
+
 function showOutcome() {
-  const { running = null, outcome: [className, textContent] = ["faint", HINT] } = currentTab();
+  const tab = currentTab();
+  const [className, textContent] = tab.outcome
+    ?? (tab.unsettled ? ["busy", inDatabase(tab.ran.database, `${UNKNOWN} (the page was left)`)] : ["faint", HINT]);
   Object.assign(byId("outcome"), { className, textContent });
-  byId("run").disabled = running !== null;
-  byId("cancel").hidden = running === null;
+  byId("run").disabled = runsThisAlready(tab);
+  byId("cancel").hidden = !tab.running;
+  byId("earlier").hidden = !isEdited(tab);
+  render(byId("earlier-statement"), isEdited(tab) && tab.ran.statement);
 }
 
 async function run() {
-  const [tab, statement] = [currentTab(), byId("statement").value];
-  if (tab.running || statement.trim() === "") return;
-  const [database, session, started] = [chosenDatabase(), sessionSignal(), performance.now()];
+  const statement = byId("statement").value;
+  if (runsThisAlready(currentTab()) || statement.trim() === "") return;
+  if (currentTab().running) branchOff();
+  const [tab, database, session, started] = [currentTab(), chosenDatabase(), sessionSignal(), performance.now()];
   const elapsed = () => duration(Math.round(performance.now() - started));
   const report = (tone, text) => {
-    tab.outcome = [tone, `${database === "" ? "No database" : `Database ${database}`}: ${text}`];
+    tab.outcome = [tone, inDatabase(database, text)];
     showOutcome();
   };
+  const hasRoom = runningCount() < MOST_RUNNING;
+  Object.assign(tab, { ran: { statement, database }, result: null, unsettled: hasRoom && !onlyReads(statement) });
+  saveDrafts();
+  if (!hasRoom) {
+    report("bad", `not run, since ${MOST_RUNNING} statements run in other tabs; wait for one, or cancel it`);
+    return showTab();
+  }
   let waiting = null;
   const ticker = setInterval(() => (waiting === null ? report("faint", `running for ${elapsed()}…`)
     : report("busy", `no outcome after ${elapsed()}; asking again (${reasonOf(waiting)})`)), 500);
-  Object.assign(tab, { running: new AbortController(), result: null });
+  tab.running = new AbortController();
   const signal = AbortSignal.any([tab.running.signal, session]);
   report("faint", "running…");
   showTab();
@@ -81,9 +104,12 @@ async function run() {
     const result = await execute(statement, database, signal, (error) => { waiting = error; });
     report(...outcomeOf(result, elapsed()));
     if (result.columns.length > 0) tab.result = result;
+    tab.unsettled = false;
   } catch (error) {
-    report(...failureOf(statement, error, signal.aborted));
+    tab.unsettled = tab.unsettled && isInconclusive(error);
+    report(...failureOf(error, signal.aborted, tab.unsettled));
   }
+  if (!session.aborted) saveDrafts();
   clearInterval(ticker);
   tab.running = null;
   if (tab === currentTab()) showTab();
@@ -97,21 +123,31 @@ function outcomeOf({ command, columns: names, rows, cutBy, failed }, time) {
   return ["faint", `${names.length === 0 ? command : shown} in ${time}`];
 }
 
-function failureOf(statement, error, cancelled) {
+function failureOf(error, cancelled, unsettled) {
   const reason = cancelled ? "cancelled" : reasonOf(error);
-  return onlyReads(statement) || !isInconclusive(error)
-    ? [cancelled ? "faint" : "bad", reason]
-    : ["busy", `the outcome is unknown, and the change may still take effect (${reason})`];
+  return unsettled ? ["busy", `${UNKNOWN} (${reason})`] : [cancelled ? "faint" : "bad", reason];
 }
 
 function resultColumns() {
-  return columns.map(({ name, type }, i) => column(name, (row) => cellOf(row[i]),
+  return columns.map(({ name, type }, i) => column(name, (row) => cellOf(row[i], type),
     NUMERIC.test(type) ? "number" : type.startsWith("timestamp") ? "" : "text"));
 }
 
-function cellOf(value) {
+/** A number may have been kept as text. A double's is spelled as JavaScript does, which rounds nothing. */
+function textOf(value, type) {
+  if (Array.isArray(value)) {
+    const inner = type.replace("[]", "");
+    return `[${value.map((each) => (each !== null && NUMERIC.test(inner) ? textOf(each, inner) : JSON.stringify(each)))}]`;
+  }
+  if (!/^(double|real)/.test(type)) return String(value);
+  return Object.is(Number(value), -0) ? "-0" : String(Number(value));
+}
+
+function cellOf(value, type) {
   if (value === null) return span("faint", "NULL");
-  const text = typeof value === "object" ? JSON.stringify(value) : String(value);
+  const text = textOf(value, type);
   const more = text.length - LONGEST_CELL;
   return more > 0 ? [text.slice(0, LONGEST_CELL), span("faint", ` and ${count(more, "more character")}`)] : text;
 }
+
+showTab();

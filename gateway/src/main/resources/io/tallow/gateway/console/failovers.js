@@ -4,9 +4,10 @@ import { records } from "./api.js";
 import { byId, column, element, note, numberColumn, render, span, table, textColumn } from "./dom.js";
 import { duration, moment, whole } from "./format.js";
 import { listing } from "./listing.js";
+import { readsCluster } from "./rights.js";
 
 const LATEST = 3;
-const NONE = "No failover is on record.";
+const none = () => (readsCluster() ? "No failover is on record." : "Only a token for all databases sees failovers.");
 
 const COLUMNS = [
   column("Started (UTC)", (failover) => moment(failover.started_at)),
@@ -33,7 +34,7 @@ export const failoversFeed = {
     pageSize: 25,
     draw,
     textOf: ({ started_at, node, host, cause }) => [moment(started_at), node, host, cause].join(" "),
-    empty: () => `${NONE} Only a token for all databases sees them.`,
+    empty: none,
   }),
 };
 
@@ -41,5 +42,5 @@ export const latestFailoversFeed = {
   panels: ["latest-failovers"],
   period: 1000,
   load: (signal) => records(`${ALL} LIMIT ${LATEST}`, signal),
-  show: (failovers) => render(byId("latest-failovers"), failovers.length > 0 ? draw(failovers) : note(NONE)),
+  show: (failovers) => render(byId("latest-failovers"), failovers.length > 0 ? draw(failovers) : note(none())),
 };

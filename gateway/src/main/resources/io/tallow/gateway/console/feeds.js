@@ -1,11 +1,12 @@
 // Keeps panels fresh, and says so when it cannot.
 //
 // A feed has `panels` (ids), a `period` in milliseconds, `load(signal)` and `show(data)`. Its panels lose their colours
-// unless its last load succeeded and the next is not overdue.
+// unless its last load succeeded in time and the next is not overdue.
 
 import { pause, reasonOf } from "./api.js";
 import { byId, render } from "./dom.js";
 import { duration } from "./format.js";
+import { requireReader } from "./rights.js";
 import { onSessionEnd } from "./session.js";
 
 const OVERDUE_MILLIS = 2500;
@@ -42,12 +43,16 @@ async function keepFresh(feed, signal) {
       if (!signal.aborted && !troubles.has(feed)) setTrouble(feed, "waiting for an answer");
     }, patience);
     try {
-      const data = await feed.load(AbortSignal.any([signal, AbortSignal.timeout(GIVE_UP_MILLIS)]));
+      const wanted = AbortSignal.any([signal, AbortSignal.timeout(GIVE_UP_MILLIS)]);
+      await requireReader(wanted);
+      const data = await feed.load(wanted);
       if (signal.aborted) return;
       feed.show(data);
-      shownAt.set(feed, performance.now());
-      usualMillis = Math.min(performance.now() - started, OVERDUE_MILLIS);
-      setTrouble(feed, null);
+      shownAt.set(feed, started);
+      const took = performance.now() - started;
+      usualMillis = Math.min(took, OVERDUE_MILLIS);
+      // It may tell of the time before whatever held it up.
+      setTrouble(feed, took > patience ? "the last answer came late" : null);
     } catch (error) {
       if (!signal.aborted) setTrouble(feed, reasonOf(error));
     } finally {

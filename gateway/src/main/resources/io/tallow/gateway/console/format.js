@@ -15,8 +15,21 @@ function inUnits(value, units) {
   return `${rounded(Math.max(value, 0) / size)} ${name}`;
 }
 
-export const duration = orUnknown((millis) =>
-  inUnits(millis, [[1, "ms"], [1e3, "s"], [6e4, "min"], [36e5, "h"], [864e5, "d"]]));
+/** For a rate that may lack some gateways' requests. */
+export const rateOfGateways = (value, missing) => (missing === 0 || value === undefined ? "" : "≥ ") + rate(value);
+
+export const missingGateways = (missing) =>
+  (missing === null ? "any other gateways, which no coordinator has listed" : count(missing, "gateway"));
+
+const TIME_UNITS = [[1, "ms"], [1e3, "s"], [6e4, "min"], [36e5, "h"], [864e5, "d"]];
+
+export const duration = orUnknown((millis) => inUnits(millis, TIME_UNITS));
+
+/** For a setting, which must not be rounded. */
+export function exactDuration(millis) {
+  const [size, name] = TIME_UNITS.findLast(([unit]) => millis % unit === 0);
+  return `${whole(millis / size)} ${name}`;
+}
 
 export const bytes = orUnknown((size) =>
   inUnits(size, ["B", "kB", "MB", "GB", "TB", "PB"].map((name, power) => [1000 ** power, name])));

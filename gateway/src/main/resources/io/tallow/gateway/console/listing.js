@@ -15,7 +15,7 @@ export function pager(label, back, forward) {
  */
 export function listing(panel, { pageSize, draw, textOf, empty }) {
   const filter = byId(`${panel}-filter`);
-  let rows = [];
+  let rows = null;
   let page = 0;
 
   function show(latest = rows, wantedPage = page) {
@@ -33,9 +33,9 @@ export function listing(panel, { pageSize, draw, textOf, empty }) {
         turnTo(page - 1), turnTo(page + 1)));
   }
 
-  filter?.addEventListener("input", () => show(rows, 0));
+  filter?.addEventListener("input", () => rows === null || show(rows, 0));
   onSessionEnd(() => {
-    rows = [];
+    rows = null;
     page = 0;
   });
   return show;

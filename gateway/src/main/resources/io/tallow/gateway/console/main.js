@@ -3,6 +3,7 @@
 import { clusterFeed } from "./cluster.js";
 import { databasesFeed } from "./databases.js";
 import { byId, render } from "./dom.js";
+import { mayAbandon } from "./drafts.js";
 import "./editor.js";
 import { failoversFeed, latestFailoversFeed } from "./failovers.js";
 import { follow, refresh } from "./feeds.js";
@@ -55,7 +56,7 @@ byId("sign-in").onsubmit = (event) => {
   startSession(byId("token").value.trim());
   byId("token").value = "";
 };
-byId("sign-out").onclick = () => startSession(null);
+byId("sign-out").onclick = () => mayAbandon() && startSession(null);
 byId("database").onchange = () => {
   chooseDatabase(byId("database").value);
   refresh();

@@ -3,7 +3,7 @@
 import { isOwnStatement, reasonOf, records } from "./api.js";
 import { button, byId, column, element, numberColumn, once, render, span, table, textColumn } from "./dom.js";
 import { refresh } from "./feeds.js";
-import { bytes, duration } from "./format.js";
+import { bytes, duration, missingGateways } from "./format.js";
 import { listing } from "./listing.js";
 import { onSessionEnd, sessionSignal } from "./session.js";
 
@@ -25,22 +25,28 @@ const showList = listing("queries", {
   pageSize: 50,
   draw: (queries) => table(COLUMNS, queries, (query) => query.id),
   textOf: ({ database, statement, token, gateway }) => [database, statement, token, gateway].join(" "),
-  empty: () => "No statement is running.",
+  empty: () => (silent.length > 0 ? "None on the gateways that answered." : "No statement is running."),
 });
 
 let shown = [];
+/** The gateways whose statements are unknown. Null stands for all others. */
+let silent = [];
 
 onSessionEnd(() => {
   shown = [];
 });
 
 export const queriesFeed = {
-  panels: ["queries"],
+  panels: ["queries", "queries-partial"],
   period: 1000,
   patience: 3500,
   load: async (signal) => (await records("SELECT * FROM system.queries ORDER BY seconds DESC", signal))
     .filter((query) => !isOwnStatement(query.statement)),
-  show(queries) {
+  show(rows) {
+    const queries = rows.filter((row) => row.id !== null);
+    silent = rows.filter((row) => row.id === null).map((row) => row.gateway);
+    render(byId("queries-partial"), silent.length > 0
+      && `Partial: nothing is known of the statements on ${silent.map((name) => name ?? missingGateways(null)).join(", ")}.`);
     shown = byId("queries").matches(":hover") ? inTheirPlaces(queries) : queries;
     showList(shown);
   },
@@ -50,7 +56,8 @@ export const queriesFeed = {
 function inTheirPlaces(queries) {
   const latest = new Map(queries.map((query) => [query.id, query]));
   const known = new Set(shown.map((query) => query.id));
-  const rows = [...shown.map((old) => latest.get(old.id) ?? { ...old, state: "ended", ended: true }),
+  const gone = (old) => ({ ...old, state: silent.includes(old.gateway) ? "unknown" : "ended", ended: true });
+  const rows = [...shown.map((old) => latest.get(old.id) ?? gone(old)),
     ...queries.filter((query) => !known.has(query.id))];
   return rows.slice(0, rows.findLastIndex((query) => !query.ended) + 1);
 }
@@ -63,7 +70,7 @@ async function cancel(id) {
     const statement = `SELECT pg_cancel_backend(${BigInt(id)}) AS found`;
     const [{ found }] = await records(statement, AbortSignal.timeout(CANCEL_MILLIS));
     if (found) say("", "The query was cancelled.");
-    else say("busy", "Not cancelled: it has ended, it is a change, or it is another token's.");
+    else say("busy", "Not known to be cancelled: it has ended, it is a change or another token's, or its gateway is silent.");
     if (!session.aborted) refresh();
   } catch (error) {
     say("bad", `It may not be cancelled: ${reasonOf(error)}`);

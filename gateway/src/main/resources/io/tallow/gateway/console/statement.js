@@ -1,18 +1,28 @@
 // Sends a user's statement, and finds out what became of it.
 
-import { parse, pause, send } from "./api.js";
+import { pause, send } from "./api.js";
 
 /** A browser cannot hold much more. */
 const MOST_CHARACTERS = 16 << 20;
 const RETRY_MILLIS = 1000;
 
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
+/** A number that JavaScript would round, or spell in another way, stays text. */
+const parse = (json) => JSON.parse(json.replace(STRING_OR_NUMBER,
+  (token) => (token[0] === '"' || String(Number(token)) === token ? token : `"${token}"`)));
+
+/** Comments nest. */
 function firstWord(statement) {
-  let rest = statement;
-  for (let before = null; rest !== before;) {
-    before = rest;
-    rest = rest.replace(/^(?:[\s(]+|--[^\n]*|\/\*[^]*?\*\/)/, "");
+  const [outside, inside] = [/--[^\n\r]*|\/\*|[^\s(;]\w*/g, /\/\*|\*\//g];
+  for (let at = 0, depth = 0; ;) {
+    const tokens = Object.assign(depth > 0 ? inside : outside, { lastIndex: at });
+    const [token] = tokens.exec(statement) ?? [""];
+    at = tokens.lastIndex;
+    if (token === "/*") depth++;
+    else if (token === "*/") depth--;
+    else if (!token.startsWith("--")) return token.toUpperCase();
   }
-  return /^\w*/.exec(rest)[0].toUpperCase();
 }
 
 /** Whether it is known to change nothing, so that a failure leaves no doubt. */

@@ -12,10 +12,11 @@ export function servingTest(nodes) {
   return (region) => region.state === "open" && !down.has(region.node);
 }
 
-export function showStatus(nodes, unservedCount) {
+export function showStatus(nodes, regionCount, unservedCount) {
   const troubled = nodes.filter((node) => node.state !== "up" || node.doubt !== null).length;
   const [tone, verdict] = unservedCount > 0 ? ["bad", `${count(unservedCount, "region")} not serving`]
-    : troubled > 0 ? ["busy", `Serving; ${count(troubled, "node")} to look at`] : ["good", "All serving"];
+    : troubled > 0 ? ["busy", `${regionCount > 0 ? "Serving" : "No regions"}; ${count(troubled, "node")} to look at`]
+    : regionCount > 0 ? ["good", "All serving"] : ["faint", "No regions"];
   render(byId("status"),
     element("a", { href: "#overview", className: `pill when-fresh ${tone}` }, verdict),
     span("pill when-stale", "State unknown"));
@@ -31,6 +32,7 @@ export const statusFeed = {
   ]),
   show([nodes, groups]) {
     const serves = servingTest(nodes);
-    showStatus(nodes, groups.reduce((sum, group) => sum + (serves(group) ? 0 : group.regions), 0));
+    const regionsIn = (some) => some.reduce((sum, group) => sum + group.regions, 0);
+    showStatus(nodes, regionsIn(groups), regionsIn(groups.filter((group) => !serves(group))));
   },
 };

@@ -4,7 +4,7 @@ import { records } from "./api.js";
 import { loadCatalog, showDatabases } from "./databases.js";
 import { button, byId, card, column, element, note, numberColumn, render, table, textColumn } from "./dom.js";
 import { propose } from "./editor.js";
-import { bytes, count, duration, whole } from "./format.js";
+import { bytes, count, exactDuration, whole } from "./format.js";
 import { NUMERIC } from "./lines.js";
 import { listing } from "./listing.js";
 import { chosenDatabase, onChoice, onSessionEnd } from "./session.js";
@@ -91,7 +91,7 @@ function hint() {
 function tableCard({ name, version, regions, ttl_millis, columns }) {
   // Only a view has no regions.
   const facts = regions === 0 ? ["A view"]
-    : [count(regions, "region"), `version ${version}`, `kept for ${ttl_millis > 0 ? duration(ttl_millis) : "ever"}`];
+    : [count(regions, "region"), `version ${version}`, `kept for ${ttl_millis > 0 ? exactDuration(ttl_millis) : "ever"}`];
   const time = columns.find((each) => each.role === "time");
   return card(name, note(facts.join(" · ")),
     element("div", { className: "actions" },

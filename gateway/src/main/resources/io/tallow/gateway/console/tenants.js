@@ -1,8 +1,8 @@
 // Load and disk use, by database.
 
 import { records } from "./api.js";
-import { byId, element, numberColumn, span, table, textColumn } from "./dom.js";
-import { byName, bytes, duration, rate, whole } from "./format.js";
+import { byId, element, numberColumn, render, span, table, textColumn } from "./dom.js";
+import { byName, bytes, duration, missingGateways, rateOfGateways, whole } from "./format.js";
 import { listing } from "./listing.js";
 import { chooseDatabase, onSessionEnd } from "./session.js";
 
@@ -27,7 +27,11 @@ const showRows = listing("tenants", {
   empty: () => "There is no database.",
 });
 
+/** It is the same for all databases. */
+const missing = () => (loads.length > 0 ? loads[0].gateways_missing : 0);
+
 function show() {
+  render(byId("tenants-partial"), missing() !== 0 && `Partial: the loads lack requests of ${missingGateways(missing())}.`);
   const none = sizes === null ? {} : { tables: 0, bytes: 0, series: 0 };
   showRows(loads.map((load) => ({ ...load, ...(sizes?.get(load.database) ?? none) }))
     .sort((a, b) => (b[order] ?? -1) - (a[order] ?? -1) || byName(a.database, b.database)));
@@ -37,6 +41,7 @@ function columns() {
   const sortable = (heading, name, format) => numberColumn(
     element("button", { className: "link", ariaPressed: String(name === order), onclick: () => sortBy(name) }, heading),
     (tenant) => format(tenant[name]));
+  const rate = (value) => rateOfGateways(value, missing());
   return [
     textColumn("Database", ({ database }) =>
       element("a", { href: "#tables", onclick: () => chooseDatabase(database) }, database)),
@@ -59,7 +64,7 @@ function sortBy(name) {
 
 export const tenantFeeds = [
   {
-    panels: ["tenants"],
+    panels: ["tenants", "tenants-partial"],
     period: 2500,
     patience: 3500,
     load: (signal) => records("SELECT * FROM system.tenants", signal),

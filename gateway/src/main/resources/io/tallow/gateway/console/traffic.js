@@ -3,13 +3,13 @@
 import { records } from "./api.js";
 import { drawChart } from "./chart.js";
 import { byId, figure, render } from "./dom.js";
-import { duration, rate } from "./format.js";
+import { duration, missingGateways, moment, rate, rateOfGateways } from "./format.js";
 
 const HEIGHT = 150;
 const [AMBER, BLUE, RED] = ["#d97706", "#3b82f6", "#dc2626"];
 
 export const trafficFeed = {
-  panels: ["rates", "traffic"],
+  panels: ["rates", "traffic-partial", "traffic"],
   period: 2500,
   // It waits a second for the coordinators' list of gateways, and another for a silent gateway.
   patience: 3500,
@@ -17,20 +17,31 @@ export const trafficFeed = {
   show(rows) {
     const moments = [...Map.groupBy(rows, (row) => row.time)].map(([time, kinds]) => ({
       seconds: Date.parse(time) / 1000,
+      missing: kinds[0].gateways_missing,
       errors: kinds.reduce((sum, row) => sum + row.errors_per_second, 0),
       ...Object.fromEntries(kinds.map((row) => [row.kind, row])),
     }));
     showFigures(moments.at(-1));
     showCharts(moments);
+    render(byId("traffic-partial"), remarkOn(moments));
   },
 };
 
+function remarkOn(moments) {
+  const partial = moments.findLast((each) => each.missing !== 0);
+  if (partial === undefined) return false;
+  const absent = missingGateways(partial.missing);
+  return partial === moments.at(-1)
+    ? `Partial: the rates, latencies and charts lack the requests of ${absent}.`
+    : `Partial: up to ${moment(partial.seconds * 1000)}, the charts lack the requests of ${absent} from before a start.`;
+}
+
 function showFigures(last) {
   render(byId("rates"),
-    figure("Samples a second", rate(last?.write.samples_per_second)),
+    figure("Samples a second", rateOfGateways(last?.write.samples_per_second, last?.missing)),
     figure("Write p99", duration(last?.write.p99_ms)),
     figure("Query p99", duration(last?.query.p99_ms)),
-    figure("Errors a second", rate(last?.errors), last?.errors > 0 ? "bad" : ""));
+    figure("Errors a second", rateOfGateways(last?.errors, last?.missing), last?.errors > 0 ? "bad" : ""));
 }
 
 function showCharts(moments) {

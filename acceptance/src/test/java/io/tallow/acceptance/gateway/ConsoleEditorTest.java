@@ -1,0 +1,187 @@
+package io.tallow.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
+
+/** The editor's results are exact, and are those of the statement that they stand under. */
+class ConsoleEditorTest {
+  private static final String SLOW = "SELECT 'tardy' AS answer";
+  private static final String CHANGE = "INSERT INTO copies SELECT time, v FROM masts -- tardy";
+
+  private static ConsolePage page;
+  private static SecuredCluster cluster;
+  private static TallowClient root;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    page = new ConsolePage(folder);
+    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 1, 1), folder);
+    root = cluster.root();
+    root.execute(null, "CREATE DATABASE north WITH (regions = 1)");
+    root.store("north", "masts v=7.5\ncopies v=1");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    try (var _ = cluster;
+        var _ = page) {
+      // Both are closed, even if one fails.
+    }
+  }
+
+  @BeforeEach
+  void openTheEditor() {
+    page.signIn(root.url(), cluster.rootToken());
+    page.open("SQL");
+    page.awaitText("#database", "north");
+    page.holdReplies("tardy");
+  }
+
+  @Test
+  void aStatementTypedOverARunningOneRunsInATabOfItsOwn() {
+    page.run(SLOW);
+    page.type("#statement", "SELECT 'prompt' AS answer" + Keys.chord(Keys.CONTROL, Keys.ENTER));
+    page.awaitText("#result", "prompt");
+
+    page.releaseReplies();
+    page.find("#drafts .tab").click();
+    page.awaitText("#result", "tardy");
+    assertThat(page.find("#statement").getDomProperty("value")).isEqualTo(SLOW);
+  }
+
+  @Test
+  void aProposedQueryLeavesAClearedTabToItsStatement() {
+    page.run(SLOW);
+    page.overwrite("");
+    page.open("Tables");
+    page.press("tables", "masts");
+    page.press("table", "Show some rows");
+
+    page.awaitText("#result", "7.5");
+    assertThat(page.count("#drafts .tab")).isEqualTo(2);
+  }
+
+  @Test
+  void aResultNamesItsStatementOnceTheEditorHoldsAnother() {
+    page.run(SLOW);
+    page.overwrite("SELECT 'never run'");
+    page.releaseReplies();
+    page.awaitText("#result", "tardy");
+    assertThat(page.text("#sql-view")).contains("earlier statement\n" + SLOW);
+
+    page.overwrite(SLOW);
+    assertThat(page.text("#sql-view")).doesNotContain("earlier statement");
+  }
+
+  @Test
+  void numbersKeepEveryDigit() {
+    page.run(
+        "SELECT 12345678901234567.891 AS a, 1.50 AS b, -9007199254740993 AS c, 2::float8 AS d,"
+            + " '-0'::float8 AS e, ARRAY[0.12345678901234567891, NULL] AS f, '\"1.0\\' AS g");
+    page.awaitText("#outcome", "1 row");
+    assertThat(page.text("#result tbody"))
+        .isEqualTo(
+            "12345678901234567.891 1.50 -9007199254740993 2 -0 [0.12345678901234567891,null] \"1.0\\");
+  }
+
+  @Test
+  void aTimeToLiveIsNotRounded() throws IOException {
+    root.execute(
+        "north",
+        "CREATE TABLE kept (time TIMESTAMP, v BIGINT, PRIMARY KEY (time)) WITH (ttl = '1234d')");
+    page.open("Tables");
+    page.press("tables", "kept");
+    page.awaitText("#table", "kept for");
+    assertThat(page.text("#table")).contains("kept for 1,234 d");
+  }
+
+  @Test
+  void closingATabOrSigningOutAsksWhileAChangeRuns() {
+    page.overwrite("SELECT 1");
+    page.press("drafts", "New tab");
+    page.run(CHANGE);
+
+    page.press("drafts", "Close tab");
+    assertThat(page.question().getText()).contains("half-way");
+    page.question().dismiss();
+    page.find("#sign-out").click();
+    page.question().dismiss();
+
+    page.releaseReplies();
+    page.awaitText("#outcome", "INSERT");
+    page.press("drafts", "Close tab");
+    assertThat(page.count("#drafts .tab")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/* /* nested */ SELECT */ "})
+  void aChangeThatAReloadCutOffIsCalledUnknown(String comment) {
+    page.run(comment + CHANGE);
+    assertThat(page.script("return dispatchEvent(new Event('beforeunload', {cancelable: true}))"))
+        .as("the page may be left unasked")
+        .isEqualTo(false);
+
+    page.reload();
+    page.awaitText("#outcome.busy", "Database north: the outcome is unknown");
+    assertThat(page.text("#outcome")).contains("half-way");
+
+    page.run(CHANGE);
+    page.awaitText("#outcome", "INSERT");
+    page.reload();
+    page.awaitText("#outcome", "Ctrl+Enter");
+  }
+
+  @Test
+  void statementsLeaveTheViewsSomeOfTheBrowsersConnections() {
+    for (int tab = 1; tab <= 4; tab++) {
+      page.run(SLOW);
+      page.press("drafts", "New tab");
+    }
+    page.run(SLOW);
+    page.awaitText("#outcome.bad", "not run, since 4 statements run");
+
+    page.releaseReplies();
+    page.find("#drafts .tab").click();
+    page.awaitText("#result", "tardy");
+    page.find("#drafts .tab:nth-child(5)").click();
+    page.run(SLOW);
+    page.awaitText("#result", "tardy");
+  }
+
+  @Test
+  void aLargeChartIsThinnedAndKeepsItsPeaksAndOutages() throws IOException {
+    root.store(
+        "north",
+        IntStream.range(0, 20_000)
+            .filter(second -> second < 5000 || second > 6000)
+            .mapToObj(second ->
+                "dense v=%d %d000000000".formatted(second == 12_345 ? 99 : second % 7, second))
+            .collect(Collectors.joining("\n")));
+    page.script(
+        "const {parse} = Date; window.parsed = 0; Date.parse = (text) => (parsed++, parse(text))");
+
+    page.run("SELECT time" + ", v".repeat(24) + " FROM dense");
+    page.awaitText("#chart", "v");
+
+    assertThat(page.script("return parsed")).as("times read").isEqualTo(18_999L);
+    assertThat((Long) page.script("return chart.plot.data[0].length")).isLessThan(5000);
+    assertThat(page.script("return Math.max(...chart.plot.data[24])")).isEqualTo(99L);
+    assertThat(page.script("return chart.plot.data[24].filter(y => y === null).length"))
+        .isEqualTo(1L);
+    assertThat(page.text("#chart-remark")).contains("only their highs, lows");
+  }
+}

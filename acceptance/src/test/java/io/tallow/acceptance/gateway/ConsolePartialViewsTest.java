@@ -1,0 +1,133 @@
+package io.tallow.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.cluster.ClusterShape;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the console knows only in part, or not at all, it never shows as well, empty or small. */
+class ConsolePartialViewsTest {
+  private static ConsolePage page;
+  private static SecuredCluster cluster;
+  private static TallowClient root;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    page = new ConsolePage(folder);
+    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 2, 1), folder);
+    root = cluster.root();
+    root.execute(null, "CREATE DATABASE north WITH (regions = 3)");
+    root.execute(null, "CREATE DATABASE bare");
+    root.store("north", "masts v=7.5");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    try (var _ = cluster;
+        var _ = page) {
+      // Both are closed, even if one fails.
+    }
+  }
+
+  @BeforeEach
+  void watchAWholeCluster() {
+    page.signIn(root.url(), cluster.rootToken());
+    page.awaitText("#summary", "3 of 3");
+    page.awaitText("#summary", "5 of 5");
+  }
+
+  @Test
+  void aWriteTokenIsToldThatItSeesNothing() throws IOException {
+    page.signIn(root.url(), cluster.createToken("collector", "north", "write"));
+    for (String view : List.of("Overview", "Failovers", "Queries", "Tenants", "Procedures")) {
+      page.open(view);
+      page.awaitText("#out-of-date", "may only write");
+      assertThat(page.greenElements()).isZero();
+      assertThat(page.text("main")).doesNotContain("No ", "no database", "None");
+    }
+  }
+
+  @Test
+  void aTenantWithoutRegionsIsNotToldThatAllIsWell() throws IOException {
+    page.signIn(root.url(), cluster.createToken("newcomer", "bare", "read"));
+    page.awaitText("#summary", "0 of 0");
+    assertThat(page.greenElements()).isZero();
+    page.open("Failovers");
+    page.awaitText("#failovers", "Only a token for all databases");
+    assertThat(page.text("#failovers")).doesNotContain("No failover");
+  }
+
+  @Test
+  void filteringAListThatWasNeverLoadedDoesNotCallItEmpty() {
+    page.holdReplies("system.");
+    for (String list : List.of("failovers", "queries", "tenants")) {
+      page.open(Character.toUpperCase(list.charAt(0)) + list.substring(1));
+      page.type("#" + list + "-filter", "north");
+      assertThat(page.text("#" + list)).as(list).isEmpty();
+    }
+  }
+
+  @Test
+  void anAnswerThatWasHeldUpIsNotShownAsFresh() {
+    page.holdReplies("system.regions");
+    page.awaitHeldReplies(1);
+    page.script("window.releaseFirst = releaseReplies");
+    page.holdReplies("system.regions");
+    // The console's patience is 5 s at the most.
+    page.script(
+        """
+        window.wasFresh = false;
+        new MutationObserver(() => wasFresh ||= !summary.classList.contains('stale'))
+            .observe(summary, {attributes: true});
+        setTimeout(releaseFirst, 5100);\
+        """);
+    page.awaitHeldReplies(1);
+    assertThat(page.script("return wasFresh")).isEqualTo(false);
+  }
+
+  @Test
+  void whatLacksASilentGatewaySaysSo() throws IOException {
+    cluster.nodes().pause("gateway-2");
+    try {
+      page.awaitText(
+          "#overview-view", "the rates, latencies and charts lack the requests of 1 gateway");
+      assertThat(page.text("#rates strong")).startsWith("≥");
+      page.screenshot("partial");
+      page.open("Tenants");
+      page.awaitText("#tenants-view", "lack requests of 1 gateway");
+      page.open("Queries");
+      page.awaitText("#queries-view", "nothing is known of the statements on gateway-2");
+      assertThat(page.text("#queries")).doesNotContain("No statement is running");
+      assertThat(
+              root.execute(null, "SELECT gateway, state FROM system.queries WHERE id IS NULL")
+                  .rows())
+          .hasToString("[[gateway-2, unknown]]");
+    } finally {
+      cluster.nodes().resume("gateway-2");
+    }
+    page.awaitText("#queries", "No statement is running");
+    page.open("Overview");
+    page.await("whole rates", () -> page.text("#rates strong").matches("[0-9.,]+"));
+  }
+
+  @Test
+  void aKilledProcessIsNotADeadHostAndItsRegionsStayOnTheMap() throws IOException {
+    cluster.nodes().kill("storage-1");
+    try {
+      page.awaitText("#attention", "failing over");
+      assertThat(page.count(".region.bad")).isEqualTo(3);
+      page.awaitText("#attention", "storage-1 on host-1 dead");
+      page.screenshot("ownerless");
+    } finally {
+      cluster.nodes().restart("storage-1");
+    }
+  }
+}

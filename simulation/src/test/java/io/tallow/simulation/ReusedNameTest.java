@@ -2,9 +2,13 @@ package io.tallow.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.model.SchemaChange;
+import io.tallow.model.StatementTry;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +46,23 @@ final class ReusedNameTest {
     assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures(DATABASE, 100))).procedures())
         .extracting(Reports.Procedure::type)
         .containsExactly("create_database");
+  }
+
+  @Test
+  void aLateRequestOfTheOldTenantIsRefused() {
+    long old = stage.state().catalog().database(DATABASE).id();
+    replaceDatabase();
+    var table = new SchemaChange.EnsureTable(DATABASE, "t", List.of(Stage.field("n")));
+    var success = StatementTry.begun(1).ended(StatementTry.Phase.SUCCEEDED, "INSERT 0 1");
+    for (CoordinatorRequest<?> late :
+        List.of(
+            new CoordinatorRequest.ChangeSchema(table, "key", old),
+            new CoordinatorRequest.NoteTry(DATABASE, "key", success, old))) {
+      assertThatThrownBy(() -> stage.await(stage.ask(late)))
+          .hasMessageContaining("database not found");
+    }
+    assertThat(run("SHOW TABLES")).isEqualTo("[]");
+    assertThat(stage.state().statementKeys().count()).isZero();
   }
 
   @Test

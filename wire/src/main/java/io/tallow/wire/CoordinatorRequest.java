@@ -162,16 +162,28 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * Runs a schema change, and answers once it is applied everywhere or fails with its error.
    *
    * @param idempotencyKey the client's, or a random one that the gateway keeps across its retries
+   * @param databaseId the only database that the change may reach, or 0 for whichever has the name
    */
-  record ChangeSchema(SchemaChange change, String idempotencyKey)
-      implements CoordinatorRequest<Changed> {}
+  record ChangeSchema(
+      SchemaChange change, String idempotencyKey, @Since(value = 4, hint = true) long databaseId)
+      implements CoordinatorRequest<Changed> {
+    public ChangeSchema(SchemaChange change, String idempotencyKey) {
+      this(change, idempotencyKey, 0);
+    }
+  }
 
   /**
    * Notes a try at a statement that writes rows, and is answered with the try that then has the
    * key.
+   *
+   * @param databaseId as in {@link ChangeSchema}
    */
   @Since(3)
-  record NoteTry(String database, String idempotencyKey, StatementTry attempt)
+  record NoteTry(
+      String database,
+      String idempotencyKey,
+      StatementTry attempt,
+      @Since(value = 4, hint = true) long databaseId)
       implements CoordinatorRequest<StatementTry> {}
 
   /** A catalog at {@code index} or later shows the change. */

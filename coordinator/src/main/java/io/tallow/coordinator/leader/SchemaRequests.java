@@ -43,6 +43,7 @@ final class SchemaRequests {
   CompletableFuture<CoordinatorRequest.Changed> change(CoordinatorRequest.ChangeSchema request) {
     SchemaChange change = request.change();
     CatalogLimits.checkName("database", change.database());
+    Tenancies.requireSame(workspace.state().catalog(), change.database(), request.databaseId());
     if (change instanceof SchemaChange.EnsureTable ensure) {
       return ensure(ensure);
     }

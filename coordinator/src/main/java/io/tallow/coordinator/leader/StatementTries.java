@@ -41,6 +41,7 @@ final class StatementTries {
   }
 
   CompletableFuture<StatementTry> note(CoordinatorRequest.NoteTry request) {
+    Tenancies.requireSame(workspace.state().catalog(), request.database(), request.databaseId());
     var key = new StatementKeys.Key(request.database(), request.idempotencyKey());
     StatementTry known = keys.find(key);
     if (known != null && !request.attempt().replaces(known)) {

@@ -2,6 +2,8 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Ledger;
@@ -26,6 +28,14 @@ final class Tenancies {
         .mapToLong(Result::id)
         .findFirst()
         .orElse(0);
+  }
+
+  /** Refuses a request that was allowed for one database only, if that has lost the name. */
+  static void requireSame(Catalog catalog, String name, long id) {
+    Database present = catalog.findDatabase(name);
+    if (id != 0 && (present == null || present.id() != id)) {
+      throw new TallowException(ErrorCode.UNKNOWN_DATABASE, "database not found: \"" + name + "\"");
+    }
   }
 
   /** Refuses what would be queued for one tenant, and might run on the next. */

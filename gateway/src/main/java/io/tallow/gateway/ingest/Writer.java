@@ -11,6 +11,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
@@ -35,13 +36,15 @@ public final class Writer {
   /** By then a write that waits for the coordinators stores the lines that need none. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(750);
 
+  private record Need(long databaseId, EnsureTable change) {}
+
   private final Router router;
   private final Door door;
   private final Loop loop;
   private final Quotas quotas;
   private final Backfills backfills;
   private final IngestCounts counts = new IngestCounts();
-  private final Map<EnsureTable, CompletableFuture<Catalog>> ensuring = new HashMap<>();
+  private final Map<Need, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
   public Writer(Router router, Door door) {
     this.door = door;
@@ -70,14 +73,16 @@ public final class Writer {
   }
 
   /** Collectors that bring the same new columns at once share one schema change. */
-  private CompletableFuture<Catalog> ensure(EnsureTable change) {
-    CompletableFuture<Catalog> running = ensuring.get(change);
+  private CompletableFuture<Catalog> ensure(Need need) {
+    CompletableFuture<Catalog> running = ensuring.get(need);
     if (running == null) {
       running =
           router
-              .changeSchema(change, router.randomKey(), Router.PATIENCE)
-              .whenComplete((_, _) -> ensuring.remove(change));
-      ensuring.put(change, running);
+              .changeSchema(
+                  new ChangeSchema(need.change(), router.randomKey(), need.databaseId()),
+                  Router.PATIENCE)
+              .whenComplete((_, _) -> ensuring.remove(need));
+      ensuring.put(need, running);
     }
     return running;
   }
@@ -154,7 +159,10 @@ public final class Writer {
       List<TableSchema> backfilled = plan.backfilled();
       if (!missing.isEmpty()) {
 
-        var made = missing.stream().limit(CHANGES_PER_ROUND).map(this::make);
+        var made =
+            missing.stream()
+                .limit(CHANGES_PER_ROUND)
+                .map(change -> make(plan.database().id(), change));
         planAfter(
             CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)),
             "new tables or columns",
@@ -174,8 +182,8 @@ public final class Writer {
     /**
      * A final refusal, such as of too many columns, costs only the lines that needed the change.
      */
-    CompletableFuture<Catalog> make(EnsureTable change) {
-      return ensure(change)
+    CompletableFuture<Catalog> make(long databaseId, EnsureTable change) {
+      return ensure(new Need(databaseId, change))
           .exceptionallyCompose(failure -> {
             TallowException error = TallowException.of(failure);
             ErrorCode code = error.code();

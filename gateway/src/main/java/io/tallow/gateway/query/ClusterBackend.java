@@ -25,6 +25,7 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.Collection;
@@ -213,10 +214,11 @@ final class ClusterBackend implements Backend {
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
     Deadline patience = statement().patience();
     String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
+    var request = new CoordinatorRequest.ChangeSchema(change, key, principal.token().databaseId());
     // The client's hang-up may be unread. Later, only the wait ends with the statement.
     return job.failOnStop(
         CompletableFuture.runAsync(job::check, router.loop()::afterPoll)
-            .thenCompose(_ -> router.changeSchema(change, key, patience.remaining())));
+            .thenCompose(_ -> router.changeSchema(request, patience.remaining())));
   }
 
   @Override

@@ -85,6 +85,6 @@ final class CoordinatedTry implements KeyedTry {
   }
 
   private NoteTry noteOf(StatementTry attempt) {
-    return new NoteTry(database, key, attempt);
+    return new NoteTry(database, key, attempt, statement.origin().token().databaseId());
   }
 }

@@ -209,8 +209,13 @@ public final class Router {
 
   /** Runs a schema change, and gives a catalog that shows it. */
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, String key, Duration limit) {
+    return changeSchema(new CoordinatorRequest.ChangeSchema(change, key), limit);
+  }
+
+  public CompletableFuture<Catalog> changeSchema(
+      CoordinatorRequest.ChangeSchema request, Duration limit) {
     Deadline deadline = Deadline.after(loop, limit);
-    return ask(new CoordinatorRequest.ChangeSchema(change, key), limit)
+    return ask(request, limit)
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 deadline.hasPassed()

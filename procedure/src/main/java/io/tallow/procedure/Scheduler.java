@@ -121,7 +121,8 @@ final class Scheduler<P extends Step<P>> {
 
   /** What keeps a procedure from running its step, apart from admission. */
   @Nullable String obstacle(Procedure<P> procedure) {
-    if (procedure.suspended()) {
+    boolean mayStop = !procedure.step().interruptsService();
+    if (mayStop && procedure.suspended()) {
       return "operator (suspended)";
     }
     LockTable.Blocker blocker = locks.blocker(procedure.id(), procedure.locks());
@@ -132,7 +133,7 @@ final class Scheduler<P extends Step<P>> {
     if (unfinished != null) {
       return "child procedure " + unfinished.first();
     }
-    boolean held = ledger.holds().stream().anyMatch(hold -> hold.stops(procedure));
+    boolean held = mayStop && ledger.holds().stream().anyMatch(hold -> hold.stops(procedure));
     return held ? "operator (held at " + procedure.step().name() + ")" : null;
   }
 

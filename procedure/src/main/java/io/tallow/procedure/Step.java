@@ -12,6 +12,11 @@ public interface Step<P> {
   /** What it takes to abandon the procedure when it has reached this step, but not run it. */
   Undo<P> undo();
 
+  /** Whether others wait for it to end. No hold or suspension then keeps it from running. */
+  default boolean interruptsService() {
+    return false;
+  }
+
   /** About how much memory it holds. */
   default long bytes() {
     return 0;

@@ -175,7 +175,8 @@ public final class Workspace implements Host<Task, Change> {
 
   @Override
   public Outcome<Task, Change> run(Procedure<Task> procedure) {
-    return context.attempt(() -> procedure.step().run(context));
+    Task step = procedure.step();
+    return context.attempt(() -> procedure.suspended() ? step.pause(context) : step.run(context));
   }
 
   @Override

@@ -15,6 +15,13 @@ public interface Task extends Step<Task> {
   /** Only reads. A {@code TallowException} is the same as a failed outcome. */
   Outcome<Task, Change> run(Context context);
 
+  /**
+   * Runs instead while a step that interrupts service is suspended, and leads to one that does not.
+   */
+  default Outcome<Task, Change> pause(Context context) {
+    return run(context);
+  }
+
   /** The record's name in snake case. */
   @Override
   default String name() {

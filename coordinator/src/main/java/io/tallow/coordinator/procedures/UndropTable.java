@@ -12,12 +12,14 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,15 +87,30 @@ sealed interface UndropTable extends Task {
                   RegionRequest.SampleKeys::new,
                   samples -> {
                     job.requireEmpty(samples.stream().allMatch(sample -> sample.keys().isEmpty()));
-                    return context.next(new Swap(job));
+                    return context.next(new Swap(job, false));
                   },
-                  () -> context.next(new Swap(job))));
+                  () -> context.next(new Swap(job, false))));
     }
   }
 
-  record Swap(Job job) implements UndropTable, Reversible {
+  /** While it is {@code paused}, the table's regions serve. */
+  record Swap(Job job, @Since(value = 4, hint = true) boolean paused)
+      implements UndropTable, Reversible {
+    @Override
+    public boolean interruptsService() {
+      return !paused;
+    }
+
+    @Override
+    public Outcome<Task, Change> pause(Context context) {
+      return whenServing(context, job.intoId(), this, () -> context.next(new Swap(job, true)));
+    }
+
     @Override
     public Outcome<Task, Change> run(Context context) {
+      if (paused) {
+        return context.next(new Swap(job, false));
+      }
       return RegionSteps.whenAtRest(
           context,
           () -> job.newRegions(context),
@@ -152,19 +169,29 @@ sealed interface UndropTable extends Task {
     }
   }
 
-  /** An order to release cannot be taken back, so the regions open again under new epochs. */
   record Rollback(long tableId) implements UndropTable, Final {
     @Override
-    public Outcome<Task, Change> run(Context context) {
-      for (Region region : DroppedTables.visibleRegions(context, tableId)) {
-        if (region.tenure().goal() == RegionSpec.Goal.RELEASE) {
-          return region.tenure().releasedAt() == null
-              ? context.waitOn(region.id(), "release of region " + region.id())
-              : RegionSteps.reopen(context, region, this);
-        }
-      }
-      return context.done();
+    public boolean interruptsService() {
+      return true;
     }
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return whenServing(context, tableId, this, context::done);
+    }
+  }
+
+  /** An order to release cannot be taken back, so the regions open again under new epochs. */
+  private static Outcome<Task, Change> whenServing(
+      Context context, long tableId, Task again, Supplier<Outcome<Task, Change>> then) {
+    for (Region region : DroppedTables.visibleRegions(context, tableId)) {
+      if (region.tenure().goal() == RegionSpec.Goal.RELEASE) {
+        return region.tenure().releasedAt() == null
+            ? context.waitOn(region.id(), "release of region " + region.id())
+            : RegionSteps.reopen(context, region, again);
+      }
+    }
+    return then.get();
   }
 
   /** The commit point, with the changes that make the table ready for the regions. */

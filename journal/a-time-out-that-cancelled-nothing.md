@@ -8,6 +8,6 @@
 
 **Fix.** A database's limit is lifted when a statement can no longer be cancelled. It then gets 200, or the usual 503. A session's own limit still ends its wait.
 
-**Test.** `LaggingGatewayTest.aTimeOutCancelsNothingThatGoesOn`.
+**Test.** `LaggingGatewayTest.aTimeOutCancelsNothingThatGoesOn` fails without the fix. Its first form passed either way, because the simulator's client ran statements outside a step, where no time limit counts.
 
 **Cost.** None.

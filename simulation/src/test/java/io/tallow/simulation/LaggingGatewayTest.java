@@ -79,7 +79,7 @@ final class LaggingGatewayTest {
   void aLiftedTimeOutCancelsNothing() {
     run("ALTER DATABASE south SET (statement_timeout = '100 ms')");
     lagBehind("ALTER DATABASE south SET (statement_timeout = 0)");
-    assertThat(stage.await(lagging.sql(DATABASE, "SELECT count(*) FROM t")).status())
+    assertThat(stage.await(lagging.timed(DATABASE, "SELECT count(*) FROM t")).status())
         .isIn(200, 503);
   }
 
@@ -90,7 +90,7 @@ final class LaggingGatewayTest {
     List<Machine> owners = stage.cluster.machines(Role.STORAGE);
     owners.forEach(Machine::pause);
     stage.world.schedule(Duration.ofMillis(200), () -> owners.forEach(Machine::resume));
-    assertThat(stage.await(client.sql(DATABASE, statement)).error()).isEmpty();
+    assertThat(stage.await(client.timed(DATABASE, statement)).error()).isEmpty();
   }
 
   @ParameterizedTest
@@ -118,6 +118,13 @@ final class LaggingGatewayTest {
     Answer answer = stage.await(paged);
     assertThat(answer.status()).as(answer.error()).isEqualTo(status);
     assertThat(answer.rows().size()).isEqualTo(status == 200 ? 5000 : 0);
+  }
+
+  @Test
+  void aLoweredTimeOutStopsAQuery() {
+    lagBehind("ALTER DATABASE south SET (statement_timeout = '100 ms')");
+    assertThat(stage.await(lagging.timed(DATABASE, "SELECT count(*) FROM t")).error())
+        .isEqualTo("canceling statement due to statement timeout of 100 ms");
   }
 
   @Test

@@ -116,6 +116,21 @@ final class TextClient {
                     .whenComplete((_, _) -> backend.close())));
   }
 
+  /** Runs a statement as one step, in which time limits count, and gives no rows. */
+  CompletableFuture<Answer> timed(String database, String statement) {
+    return send(router ->
+        frontOf(router)
+            .backends()
+            .open(null)
+            .thenCompose(backend -> {
+              backend.begin(database, statement, Duration.ZERO);
+              return backend
+                  .step(() -> engine.execute(new Session(backend, database), statement, null))
+                  .thenApply(_ -> withoutRows(200, ""))
+                  .whenComplete((_, _) -> backend.close());
+            }));
+  }
+
   /** Sends a statement under one idempotency key until the answer is final. */
   Answer decide(String database, String statement) {
     String key = "text" + keys++;

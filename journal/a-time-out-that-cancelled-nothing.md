@@ -2,7 +2,7 @@
 
 **Found by** a model-run outside test of the core.
 
-**How it showed.** Under a database's `statement_timeout`, a `TRUNCATE` that met a stalled node got a final 400, "canceling statement", and then took effect. An `INSERT` of values could do the same.
+**How it showed.** Under a database's `statement_timeout`, a `TRUNCATE` that met a stalled node got a final 400, "canceling statement", and then took effect.
 
 **Cause.** The limit ended the gateway's wait, but nothing can stop such a statement once it is sent.
 

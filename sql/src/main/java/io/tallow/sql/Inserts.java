@@ -68,6 +68,11 @@ public final class Inserts {
             (table, values) -> confirmNames(table, values).thenCompose(_ -> write(table, values))));
   }
 
+  /** Goes by the name alone, so it may also say so of another database's table. */
+  public boolean mayWrite(TableSchema table) {
+    return runs.stream().anyMatch(run -> run.table().name().text().equalsIgnoreCase(table.name()));
+  }
+
   /** After a failure, the position of the statement to blame. */
   public int failedAt() {
     return position;

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ColumnUse;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Backend;
@@ -21,17 +24,22 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
+import io.tallow.sql.run.Draining;
 import io.tallow.sql.run.Execution;
 import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.Syntax;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a query, and then runs, explains or describes it. */
@@ -91,6 +99,50 @@ final class Queries {
               .addAll(rows);
         })
         .thenApply(count -> Result.done("INSERT 0 " + count));
+  }
+
+  /** See {@link SqlEngine#asValues}. */
+  CompletableFuture<Optional<Statement.Insert>> asValues(
+      Context context, Statement.InsertQuery insert, Predicate<TableSchema> awaitsRows) {
+    var latest = new AtomicReference<InsertSelect>();
+    return withExecution(
+        context,
+        planning(insert, latest::set),
+        (planned, execution) ->
+            requireNonNull(latest.get()).read().stream().anyMatch(awaitsRows)
+                ? completedFuture(Optional.empty())
+                : firstTwoRows(execution, planned.columns())
+                    .thenApply(rows ->
+                        rows.size() == 1
+                            ? Optional.of(new Statement.Insert(insert.into(), rows))
+                            : Optional.empty()));
+  }
+
+  private static CompletableFuture<List<List<Syntax>>> firstTwoRows(
+      Execution execution, List<ResultColumn> columns) {
+    List<List<Syntax>> rows = new ArrayList<>();
+    Pages pages =
+        () ->
+            execution
+                .next()
+                .thenApply(page -> {
+                  int count = Math.min(page.size(), 2 - rows.size());
+                  return page.range(0, count, page.last() || rows.size() + count == 2);
+                });
+    return Draining.forEach(
+            pages,
+            page -> {
+              for (int row = 0; row < page.size(); row++) {
+                List<Syntax> values = new ArrayList<>();
+                for (ResultColumn column : columns) {
+                  Vector vector = page.column(values.size());
+                  values.add(new Syntax.Bound(Expression.Constant.at(column.type(), vector, row)));
+                }
+                rows.add(values);
+              }
+              return completedFuture(page);
+            })
+        .thenApply(_ -> rows);
   }
 
   private CompletableFuture<Result> run(Context context, Planning planning) {

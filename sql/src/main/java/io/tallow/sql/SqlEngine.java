@@ -2,6 +2,7 @@ package io.tallow.sql;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
@@ -25,7 +26,9 @@ import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +101,21 @@ public final class SqlEngine {
   public CompletableFuture<Result> execute(
       Session session, Statement statement, List<Argument> arguments) {
     return guarded(() -> run(session, statement, arguments, null));
+  }
+
+  /**
+   * Runs the query of an INSERT and stores nothing, so that its row can join a batch. Gives nothing
+   * if there is not just one row, or if the query reads a table for which earlier rows are waiting.
+   */
+  public CompletableFuture<Optional<Statement.Insert>> asValues(
+      Session session,
+      Statement.InsertQuery insert,
+      List<Argument> arguments,
+      Predicate<TableSchema> awaitsRows) {
+    return guarded(() -> {
+      session.transaction().admit(insert);
+      return queries.asValues(Context.running(session, arguments), insert, awaitsRows);
+    });
   }
 
   /** Begins a COPY FROM, whose rows the connection then adds. */

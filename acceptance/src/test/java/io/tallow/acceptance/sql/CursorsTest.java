@@ -44,6 +44,14 @@ class CursorsTest extends InDatabase {
   }
 
   @Test
+  void aReturnToASavepointClosesTheCursorsThatAreNewer() throws SQLException {
+    run("BEGIN; SAVEPOINT gone; DECLARE older CURSOR" + NUMBERS + "; RELEASE gone");
+    run("SAVEPOINT s; SAVEPOINT t; DECLARE newer CURSOR" + NUMBERS + "; ROLLBACK TO s");
+    expect("FETCH older", "[[1]]");
+    refuse("FETCH newer", "34000", "does not exist");
+  }
+
+  @Test
   void aTimeoutStopsAndClosesACursor() throws SQLException {
     run(
         "SET statement_timeout = '1s'; DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 1000000000000)");

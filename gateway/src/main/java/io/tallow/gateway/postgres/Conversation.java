@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -315,11 +316,30 @@ final class Conversation implements Stage {
 
   private CompletableFuture<?> executeOrDefer(Portal portal, int mostRows) {
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
-      batch = batch != null ? batch : new InsertBatch(session, replies, registry);
-      kept.add(KeptMemory.ofTree(portal.batchBytes()));
-      return portal.executeIn(batch, insert);
+      return defer(portal, insert);
     }
-    return storeBatch().thenCompose(_ -> execute(portal, mostRows));
+    CompletableFuture<Optional<Statement.Insert>> values =
+        portal.statement() instanceof Statement.InsertQuery insert
+                && insert.listsValues()
+                && portal.isOpen()
+            ? use(portal)
+                .ahead((own, arguments) ->
+                    engine.asValues(
+                        own, insert, arguments, table -> batch != null && batch.mayWrite(table)))
+            : completedFuture(Optional.empty());
+    return values.thenCompose(row -> {
+      CompletableFuture<?> done =
+          row.isPresent()
+              ? defer(portal, row.get())
+              : storeBatch().thenCompose(_ -> execute(portal, mostRows));
+      return done;
+    });
+  }
+
+  private CompletableFuture<?> defer(Portal portal, Statement.Insert insert) {
+    batch = batch != null ? batch : new InsertBatch(session, replies, registry);
+    kept.add(KeptMemory.ofTree(portal.batchBytes(insert)));
+    return portal.executeIn(batch, insert);
   }
 
   private CompletableFuture<?> copyIn(Statement.CopyIn statement, String text) {
@@ -362,7 +382,7 @@ final class Conversation implements Stage {
     }
     return use(portal)
         .execute(mostRows > 0 ? mostRows : Long.MAX_VALUE)
-        .thenRun(() -> registry.follow(portal.statement()));
+        .thenRun(() -> registry.follow(portal.statement(), transaction.savepointCount()));
   }
 
   private Portal use(Portal portal) {

@@ -88,7 +88,8 @@ final class Cursors implements Portal.Starter {
         new Prepared(declare.query(), prepared.text(), List.of(), prepared.text().length());
     Portal cursor = new Portal(this, session, replies, query, arguments, List.of());
     kept.add(query.keptBytes() + cursor.keptBytes(declare.cursor()));
-    registry.addCursor(declare.cursor(), cursor, declare.withHold());
+    registry.addCursor(
+        declare.cursor(), cursor, declare.withHold(), session.transaction().savepointCount());
     return await(cursor, Portal::columns);
   }
 

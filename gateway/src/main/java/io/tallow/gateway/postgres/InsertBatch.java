@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import io.tallow.model.TableSchema;
 import io.tallow.sql.Inserts;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
@@ -42,6 +43,10 @@ final class InsertBatch {
     marks.add(new Mark(replies.heldBytes(), prepared.size()));
     bytes += length;
     return tag;
+  }
+
+  boolean mayWrite(TableSchema table) {
+    return inserts.mayWrite(table);
   }
 
   void notePrepared(String name) {

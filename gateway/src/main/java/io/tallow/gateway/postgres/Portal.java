@@ -3,6 +3,7 @@ package io.tallow.gateway.postgres;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
@@ -11,9 +12,11 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.syntax.CopyFormat;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.Syntax;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -161,12 +164,32 @@ final class Portal {
 
   /** Hands an INSERT over, in place of running it. */
   CompletableFuture<?> executeIn(InsertBatch batch, Statement.Insert insert) {
-    return finish(batch.add(insert, arguments, batchBytes()));
+    return finish(batch.add(insert, arguments, batchBytes(insert)));
+  }
+
+  /** Does some work ahead of the run, as a statement of its own that can be cancelled. */
+  <T> CompletableFuture<T> ahead(BiFunction<Session, List<Argument>, CompletableFuture<T>> work) {
+    Session own = connection.forStatement(prepared.text());
+    session = own;
+    return step(() -> work.apply(own, arguments))
+        .thenApply(result -> {
+          if (own.cancellations() > 0) {
+            throw Session.cancelled();
+          }
+          return result;
+        })
+        .whenComplete((_, _) -> own.backend().close());
   }
 
   /** What an INSERT adds to a batch, whose rows are bound as if each were a statement. */
-  long batchBytes() {
-    return prepared.length() + argumentBytes();
+  long batchBytes(Statement.Insert insert) {
+    long computed = 0;
+    for (Syntax value : insert.rows().getFirst()) {
+      if (value instanceof Syntax.Bound(Expression.Constant constant) && constant.text() != null) {
+        computed += constant.text().length();
+      }
+    }
+    return prepared.length() + argumentBytes() + computed;
   }
 
   /** Without its statement, which it may share. */

@@ -28,6 +28,9 @@ final class Registry {
   /** The cursors with hold, each with whether its transaction has committed. */
   private final Map<Portal, Boolean> held = new HashMap<>();
 
+  /** By the cursor's name, how many of the standing savepoints are older than it. */
+  private final Map<String, Integer> savepointsBefore = new HashMap<>();
+
   private long statementBytes;
 
   void add(String name, Prepared statement) {
@@ -62,8 +65,9 @@ final class Registry {
     portals.put(name, portal);
   }
 
-  void addCursor(String name, Portal cursor, boolean withHold) {
+  void addCursor(String name, Portal cursor, boolean withHold, int savepoints) {
     add(name, cursor);
+    savepointsBefore.put(name, savepoints);
     if (withHold) {
       held.put(cursor, false);
     }
@@ -101,7 +105,7 @@ final class Registry {
   }
 
   /** Forgets whatever a statement that has run puts an end to. */
-  void follow(Statement statement) {
+  void follow(Statement statement, int savepointsLeft) {
     switch (statement) {
       case SessionCommand.Deallocate(String name) when name != null -> closeStatement(name);
       case SessionCommand.Deallocate _ -> closeStatements();
@@ -111,6 +115,15 @@ final class Registry {
       }
       case SessionCommand.Commit _ -> endTransaction(true);
       case SessionCommand.Rollback _ -> endTransaction(false);
+      case SessionCommand.Release _ ->
+          savepointsBefore.replaceAll((_, count) -> Math.min(count, savepointsLeft));
+      case SessionCommand.RollbackTo _ ->
+          Map.copyOf(savepointsBefore)
+              .forEach((name, count) -> {
+                if (count >= savepointsLeft) {
+                  closePortal(name);
+                }
+              });
       default -> {}
     }
   }
@@ -126,6 +139,7 @@ final class Registry {
   }
 
   void closePortal(String name) {
+    savepointsBefore.remove(name);
     Portal closed = portals.remove(name);
     if (closed != null) {
       held.remove(closed);
@@ -135,12 +149,14 @@ final class Registry {
 
   void close(Portal portal) {
     portals.values().remove(portal);
+    savepointsBefore.keySet().retainAll(portals.keySet());
     held.remove(portal);
     portal.close();
   }
 
   /** Closes all portals but the cursors with hold whose transactions have committed. */
   void endTransaction(boolean committed) {
+    savepointsBefore.clear();
     held.replaceAll((_, earlier) -> earlier || committed);
     closeIf(portal -> !held.getOrDefault(portal, false));
   }
@@ -162,5 +178,6 @@ final class Registry {
         portal.close();
       }
     }
+    savepointsBefore.keySet().retainAll(portals.keySet());
   }
 }

@@ -143,6 +143,10 @@ public final class Transaction {
     return lasting;
   }
 
+  public int savepointCount() {
+    return savepoints.size();
+  }
+
   public boolean hasSavepoints() {
     return !savepoints.isEmpty();
   }

@@ -13,9 +13,9 @@ import java.util.List;
 /**
  * The query of an INSERT, with its values converted for the table.
  *
- * @param readsTarget whether the query could come upon the rows that it inserts
+ * @param read the tables that the query reads
  */
-public record InsertSelect(Relation rows, Targets targets, boolean readsTarget) {
+public record InsertSelect(Relation rows, Targets targets, List<TableSchema> read) {
   public static InsertSelect bind(
       Context context, Tables tables, ColumnIds ids, Statement.InsertQuery insert) {
     Relation given = QueryBinder.bind(context, tables, ids, insert.query());
@@ -32,7 +32,11 @@ public record InsertSelect(Relation rows, Targets targets, boolean readsTarget) 
     for (Relation.Named column : given.columns()) {
       values.add(Targets.assign(binder, column.syntax(), targets.columns().get(values.size())));
     }
-    return new InsertSelect(
-        Relation.of(given.node(), given.names(), values), targets, read.contains(table));
+    return new InsertSelect(Relation.of(given.node(), given.names(), values), targets, read);
+  }
+
+  /** Whether the query could come upon the rows that it inserts. */
+  public boolean readsTarget() {
+    return read.contains(targets.table());
   }
 }

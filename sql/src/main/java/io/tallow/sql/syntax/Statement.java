@@ -20,7 +20,12 @@ public sealed interface Statement
     }
   }
 
-  record InsertQuery(Into into, Query query) implements Statement {}
+  record InsertQuery(Into into, Query query) implements Statement {
+    /** Whether it only lists values, some of which may come from subqueries. */
+    public boolean listsValues() {
+      return query.body() instanceof Body.Select select && select.from() == null;
+    }
+  }
 
   record CopyIn(Into into, CopyFormat format) implements Statement {}
 

@@ -115,7 +115,9 @@ public final class ConsoleEndpoints {
     Map<String, String> headers =
         Map.of(
             "Content-Type", type, "Content-Security-Policy", POLICY, "Cache-Control", "no-cache");
-    return Endpoint.open(path, () -> new Response(200, headers, read(resource), null));
+    // Read once, since anyone may ask for it, as often as they like.
+    ByteBuffer content = read(resource);
+    return Endpoint.open(path, () -> new Response(200, headers, content.duplicate(), null));
   }
 
   private static ByteBuffer read(String resource) {

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.StatementKeys;
+import io.tallow.model.StatementTry;
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -172,6 +174,23 @@ final class RepeatedInsertTest {
     stage.world.runFor(Duration.ofSeconds(10));
     assertThat(decide(INCREMENT).status()).isEqualTo(200);
     assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[1, 1]]");
+  }
+
+  @Test
+  void aLateBeginningOfATryThatGaveUpTakesNoKey() {
+    start(8);
+    StatementTry first = StatementTry.begun(1);
+    StatementTry second = StatementTry.begun(2);
+    for (StatementTry note :
+        List.of(
+            first.ended(StatementTry.Phase.HARMLESS, ""),
+            second,
+            second.ended(StatementTry.Phase.HARMLESS, ""),
+            first)) {
+      stage.await(
+          stage.ask(new CoordinatorRequest.NoteTry(DATABASE, "key of " + INCREMENT, note, 0)));
+    }
+    assertThat(decide(INCREMENT).status()).isEqualTo(200);
   }
 
   private boolean isNoted(String statement) {

@@ -8,6 +8,8 @@ import io.tallow.model.StatementTry;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Ledger;
 import io.tallow.wire.CoordinatorRequest;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives each idempotency key to one try at a statement, whichever gateways the tries reach. */
@@ -17,6 +19,9 @@ final class StatementTries {
 
   private final Workspace workspace;
   private final StatementKeys keys;
+
+  /** The latest tries that stored nothing. A key remembers only one, and requests can come late. */
+  private final SequencedSet<Long> givenUp = new LinkedHashSet<>();
 
   StatementTries(Workspace workspace) {
     this.workspace = workspace;
@@ -44,7 +49,8 @@ final class StatementTries {
     Tenancies.requireSame(workspace.state().catalog(), request.database(), request.databaseId());
     var key = new StatementKeys.Key(request.database(), request.idempotencyKey());
     StatementTry known = keys.find(key);
-    if (known != null && !request.attempt().replaces(known)) {
+    boolean isLate = noteIfGivenUp(request.attempt());
+    if (known != null && (isLate || !request.attempt().replaces(known))) {
       return workspace.answer(() -> known);
     }
     if (known == null) {
@@ -52,6 +58,16 @@ final class StatementTries {
     }
     workspace.change(new Change.StatementTried(key, request.attempt()));
     return workspace.answer(request::attempt);
+  }
+
+  /** Says whether this is the beginning of a try that has already given up. */
+  private boolean noteIfGivenUp(StatementTry attempt) {
+    if (attempt.phase() == StatementTry.Phase.HARMLESS
+        && givenUp.add(attempt.id())
+        && givenUp.size() > MOST_KEYS) {
+      givenUp.removeFirst();
+    }
+    return attempt.phase() == StatementTry.Phase.BEGUN && givenUp.contains(attempt.id());
   }
 
   private void requireRoom(CoordinatorRequest.NoteTry request) {

@@ -72,7 +72,6 @@ final class Neighbours {
   Vector valuesOf(ScanPlan.Neighbour neighbour) {
     Scratch.charge(3L * Long.BYTES * rows.size());
     Vector values = Evaluator.evaluate(neighbour.value(), rows);
-    Vector fallbacks = Evaluator.evaluate(neighbour.fallback(), rows);
     boolean later = neighbour.distance() > 0;
     int[] next =
         neighbour.ignoreNulls()
@@ -96,7 +95,7 @@ final class Neighbours {
     }
     VectorBuilder both = new VectorBuilder(neighbour.value().type(), next.length + count);
     both.addAll(values);
-    both.addAll(fallbacks.take(Arrays.copyOf(alone, count)));
+    both.addAll(Evaluator.evaluate(neighbour.fallback(), rows.subset(Arrays.copyOf(alone, count))));
     return both.build().take(sources);
   }
 

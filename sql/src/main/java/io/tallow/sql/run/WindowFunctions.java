@@ -141,20 +141,31 @@ final class WindowFunctions {
   private Vector shifted(WindowCall call, ValueType type) {
     Vector values = argument(call, 0);
     Vector.Longs distances = (Vector.Longs) argument(call, 1);
-    Vector defaults = argument(call, 2);
     Counted counted = Counted.of(values, call.ignoreNulls());
     long sign = call.kind() == WindowCall.Kind.LEAD ? 1 : -1;
-    VectorBuilder result = new VectorBuilder(type, rows.size());
+    int[] found = new int[rows.size()];
     for (int row = 0; row < rows.size(); row++) {
       long distance = sign * Math.clamp(distances.values()[row], -rows.size(), rows.size());
-      int found =
+      found[row] =
           distance < 0
               ? counted.at(distance, partitions.start[row], row)
               : distance > 0 ? counted.at(distance, row + 1, partitions.end[row]) : row;
+    }
+    // A default that no row takes must not fail the query.
+    int[] alone =
+        IntStream.range(0, rows.size())
+            .filter(row -> found[row] == NO_ROW && !distances.isNull(row))
+            .toArray();
+    Vector defaults = Evaluator.evaluate(call.arguments().get(2), rows.subset(alone));
+    VectorBuilder result = new VectorBuilder(type, rows.size());
+    int defaultsTaken = 0;
+    for (int row = 0; row < rows.size(); row++) {
       if (distances.isNull(row)) {
         result.addNull();
+      } else if (found[row] == NO_ROW) {
+        result.add(defaults, defaultsTaken++);
       } else {
-        result.add(found == NO_ROW ? defaults : values, found == NO_ROW ? row : found);
+        result.add(values, found[row]);
       }
     }
     return result.build();

@@ -7,6 +7,8 @@
 **Fix.** A lone host compares its wall clock with monotonic time, and after a jump goes by the earlier of the two. A jump that lasts a day is believed. Never believing one would stop all expiry
 on a host that started in 1970 and was then set right.
 
+The day counts from when the jump is noticed. The first fix counted from the last look, which a follower never takes; a tester of the fix read that in the code.
+
 **Test.** `HostClocksTest.aLoneHostBelievesAJumpOnlyAfterADay`.
 
 **What cannot be fixed.** A lone host that starts with its clock a year ahead has the same disk and the same clock as one that was off for a year, whose rows must expire.

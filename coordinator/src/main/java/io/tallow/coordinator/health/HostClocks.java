@@ -38,6 +38,7 @@ public final class HostClocks {
   private long sortedAt;
   private Reading steady;
   private boolean jumped;
+  private long jumpedAt;
   private long reached = Long.MIN_VALUE;
 
   public HostClocks(Loop loop) {
@@ -75,11 +76,12 @@ public final class HostClocks {
     Reading own = read(loop.wallNanos());
     Duration jump = Duration.ofNanos(own.offset() - steady.offset());
     if (jump.abs().compareTo(LEAST_JUMP) < 0
-        || own.at() - steady.at() > UNTIL_A_JUMP_COUNTS.toNanos()) {
+        || (jumped && own.at() - jumpedAt > UNTIL_A_JUMP_COUNTS.toNanos())) {
       steady = own;
       jumped = false;
     } else if (!jumped) {
       jumped = true;
+      jumpedAt = own.at();
       LoggerFactory.getLogger(HostClocks.class)
           .warn(
               "The clock has jumped by {} s. For a day, or until a restart, rows expire by the earlier time",

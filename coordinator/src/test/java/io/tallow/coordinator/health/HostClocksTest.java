@@ -48,7 +48,10 @@ class HostClocksTest {
 
   @Test
   void aLoneHostBelievesAJumpOnlyAfterADay() {
+    // A follower does not look at its clock.
+    world.runFor(Duration.ofDays(2));
     machine.shiftWallClock(YEAR);
+    assertThat(clocks.alone().earliest()).isEqualTo(world.wallNanos());
     world.runFor(Duration.ofHours(23));
     assertThat(clocks.alone()).isEqualTo(new Range(world.wallNanos(), loop.wallNanos()));
 

@@ -200,6 +200,7 @@ final class WriteDelivery extends Delivery<Delivered> {
 
   private void settleInDoubt(Call call, Part part) {
     settle(part);
+    job.waitedForOwner();
     doubt = unavailable(part, "it has left " + call.node.name() + ", which had not answered");
     // Frees the call's credit, unless it carries other regions' batches too.
     if (call.parts.stream().allMatch(other -> other.settled)) {

@@ -106,7 +106,7 @@ class RouterTest {
     cluster.world.runFor(Duration.ofSeconds(2));
     assertThat(write).isNotDone();
     cluster.coordinator.assign(region, 2, cluster.spareNode);
-    cluster.world.runFor(MOMENT.multipliedBy(3));
+    cluster.world.runFor(MOMENT);
 
     assertThat(write).isDone();
     assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -162,6 +162,22 @@ class RouterTest {
 
     assertThat(before.hasWaitedForOwner()).isFalse();
     assertThat(during.hasWaitedForOwner()).isTrue();
+  }
+
+  @Test
+  void aWriteThatAFormerOwnerLeavesInDoubtSaysThatItMetAChangeOfOwner() {
+    cluster.owner.gate = new CompletableFuture<>();
+    cluster.owner.answers.add(Outcome.UNKNOWN);
+    Job job = Job.unmetered(cluster.router.loop(), "north");
+    var write = cluster.send(job, "m v=1 1");
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+    cluster.owner.gate.complete(null);
+
+    assertThat(cluster.failureOf(write).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.spare.received).isEmpty();
+    assertThat(job.hasWaitedForOwner()).isTrue();
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One storage node dies under a query, and then another. */
 final class BlamedQueryTest {
@@ -24,6 +25,23 @@ final class BlamedQueryTest {
   void itIsRefusedIfTheyDiedAlone() {
     assertThatThrownBy(() -> killTwice(List::of))
         .hasMessageContaining("on storage-3 and then on storage-4 when they died, and is refused");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a late list cannot tell a lone death from a host's",
+      withExceptions = AssertionError.class)
+  void itIsRefusedAlsoIfTheLeaderIsSlowToListTheNodes() {
+    stage.world.links().allowRelays(false);
+    Machine gateway = stage.world.machine("gateway-1");
+    for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+      stage
+          .world
+          .links()
+          .impair(gateway.address(), coordinator.address(), Duration.ofMillis(1100), 0);
+    }
+
+    assertThatThrownBy(() -> killTwice(List::of)).hasMessageContaining("and is refused");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Work that is too much for one storage node must not be handed on until it has killed them all.
@@ -47,6 +48,19 @@ class FatalWorkTest {
     stage.world.runFor(Duration.ofMinutes(4));
     assertThat(killed).hasSize(5);
     stage.settle();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a longer hold would stop writes after unrelated crashes",
+      withExceptions = AssertionError.class)
+  void aFlushThatKillsItsOwnerKillsAtMostThreeNodes() {
+    long poisoned = stage.region().id();
+    List<Machine> killed =
+        killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() != null);
+    stage.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(killed).hasSizeLessThanOrEqualTo(3);
   }
 
   /** Each owner dies in its flush, but only if that begins soon after it has taken over. */

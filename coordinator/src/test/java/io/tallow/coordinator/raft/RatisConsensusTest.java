@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(90)
 class RatisConsensusTest {
@@ -184,6 +185,41 @@ class RatisConsensusTest {
       a.start();
       assertThat(group.settle().words).isEqualTo(words);
       await(() -> b.words.equals(words) && c.words.equals(words));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member cannot know that its disk is current",
+      withExceptions = AssertionError.class)
+  void aMemberRestartsSoonAfterAnotherHasStopped() throws Exception {
+    assertLeaderWithoutTheThirdAfterRestartOf(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member cannot know that its disk is current",
+      withExceptions = AssertionError.class)
+  void twoMembersStartWithoutTheThird() throws Exception {
+    assertLeaderWithoutTheThirdAfterRestartOf(2);
+  }
+
+  private void assertLeaderWithoutTheThirdAfterRestartOf(int restarted) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      group.addWitnesses(4);
+      group.commit("word", 5);
+      Node absent = group.followersOf(group.settle()).getFirst();
+      absent.stop();
+      List<Node> pair = group.followersOf(absent).subList(0, restarted);
+      for (Node node : pair) {
+        node.stop();
+      }
+      for (Node node : pair) {
+        node.start();
+      }
+      Thread.sleep(2 * ELECTIONS_MILLIS);
+
+      assertThat(group.leaderNow()).isPresent();
     }
   }
 

@@ -1,0 +1,60 @@
+package io.tallow.acceptance.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+@Timeout(300)
+class FullDiskStartTest {
+  /** Starts a coordinator on a small disk of its own, fills that, and starts it again. */
+  private static final String SCRIPT =
+      """
+      disk=$1 port=$2 tallow=$3
+      mount -t tmpfs -o size=64m none "$disk" || exit 1
+      start() {
+        TALLOW_JAVA_OPTIONS=-Xmx256m "$tallow" server --role coordinator --dir "$disk/node" \\
+          --port "$port" --coordinators "127.0.0.1:$port" --copies 1 &
+        for _ in $(seq 90); do
+          if curl -sf "http://127.0.0.1:$port/ready"; then echo "ready $1"; break; fi
+          kill -0 $! || break
+          sleep 1
+        done
+        kill -9 $!
+        wait
+      }
+      start "with room"
+      cat /dev/zero >"$disk/filler"
+      start "when full"
+      """;
+
+  @Test
+  @ExpectedToFail(
+      value = "Ratis writes to its folder as it starts",
+      withExceptions = AssertionError.class)
+  void aCoordinatorStartsWithNoByteFree(@TempDir Path disk) throws Exception {
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "unshare -rm true").start().waitFor() == 0,
+        "a small disk needs unshare");
+    String port = Integer.toString(Ports.freeRange(4));
+    var command = new ArrayList<>(List.of("unshare", "-rm", "bash", "-c", SCRIPT, "bash"));
+    command.addAll(List.of(disk.toString(), port));
+    command.addAll(Programs.tallow(List.of()));
+
+    String output = Programs.run(command);
+
+    if (!output.contains("ready with room")) {
+      throw new IOException(output);
+    }
+    assertThat(output).contains("ready when full");
+  }
+}

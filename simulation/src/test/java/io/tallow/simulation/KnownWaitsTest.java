@@ -1,0 +1,67 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.Applied;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Regions that wait for longer than the promises allow. The README lists each. */
+final class KnownWaitsTest {
+  private final Stage stage = new Stage(1);
+  private final Region region = stage.region();
+
+  @Test
+  @ExpectedToFail(
+      value = "only a leader can name the next owner",
+      withExceptions = AssertionError.class)
+  void aRegionThatIsBeingMovedServesWhileTheCoordinatorsAreAway() {
+    stage
+        .world
+        .links()
+        .observeWith((_, _, reply, _) -> {
+          if (reply instanceof Applied applied
+              && applied.regions().stream()
+                  .anyMatch(status -> status.state() == RegionState.RELEASED)) {
+            stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+          }
+        });
+    stage.start(new Operation.MoveRegion(region.id(), stage.bystander));
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(answersWithinTheLimit()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restarted replica may have an old disk",
+      withExceptions = AssertionError.class)
+  void aFailoverEndsThoughOneReplicaIsSilentAndAnotherHasRestarted() {
+    List<NodeIdentity> replicas =
+        stage.state().leases().get(region.lease()).segments().getLast().replicas();
+    stage.owner(region).kill();
+    stage.world.machine(replicas.get(0).name()).pause();
+    stage.killForAWhile(stage.world.machine(replicas.get(1).name()), Duration.ofSeconds(1));
+
+    assertThat(answersWithinTheLimit()).isTrue();
+  }
+
+  private boolean answersWithinTheLimit() {
+    var router = stage.cluster.router(stage.cluster.machines(Role.GATEWAY).getFirst());
+    long end = stage.world.nanoTime() + Stage.LIMIT.toNanos();
+    boolean answered = false;
+    while (!answered && stage.world.nanoTime() < end) {
+      var table = router.mirror().current().table(Stage.DATABASE, "fleet");
+      answered = stage.await(stage.client.read(router, table, true));
+    }
+    return answered;
+  }
+}

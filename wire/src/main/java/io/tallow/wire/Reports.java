@@ -102,8 +102,9 @@ public final class Reports {
   /**
    * The loss of one lease.
    *
-   * @param silentMillis how long the node's answer was overdue when it was given up
+   * @param silentMillis how long no leader had had an answer from the node when it was given up
    * @param finishedAtMillis when the last of its regions served again, or 0 until then
+   * @param silenceKnown false if that leader never heard the node, so that it could only estimate
    */
   public record Failover(
       long lease,
@@ -113,14 +114,16 @@ public final class Reports {
       int regions,
       long silentMillis,
       long startedAtMillis,
-      long finishedAtMillis) {
+      long finishedAtMillis,
+      @Since(value = 4, hint = true) boolean silenceKnown) {
     /** So far, if it has not finished. Two leaders' clocks may disagree. */
     public long recoveryMillis(long nowMillis) {
       return Math.max(0, (finishedAtMillis == 0 ? nowMillis : finishedAtMillis) - startedAtMillis);
     }
 
     public Failover finishedAt(long millis) {
-      return new Failover(lease, node, host, cause, regions, silentMillis, startedAtMillis, millis);
+      return new Failover(
+          lease, node, host, cause, regions, silentMillis, startedAtMillis, millis, silenceKnown);
     }
   }
 

@@ -119,6 +119,16 @@ class ConsolePartialViewsTest {
   }
 
   @Test
+  void anOutageThatNoLeaderWatchedIsNotCalledShort() throws IOException {
+    cluster.nodes().kill("coordinator-1");
+    cluster.nodes().kill("storage-1");
+    cluster.nodes().restart("coordinator-1");
+    cluster.nodes().restart("storage-1");
+
+    page.awaitText("#latest-failovers tbody tr", "maybe longer");
+  }
+
+  @Test
   void aKilledProcessIsNotADeadHostAndItsRegionsStayOnTheMap() throws IOException {
     cluster.nodes().kill("storage-1");
     try {

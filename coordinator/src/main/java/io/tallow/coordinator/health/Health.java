@@ -98,6 +98,8 @@ final class Health {
     node.uselessSince = NEVER;
     node.evidence = Finding.HEALTHY;
     node.dueAt = dueAt;
+    node.dueAtUptime = uptime;
+    node.vouchedUntil = uptime;
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
     node.load = 0;
@@ -131,6 +133,8 @@ final class Health {
           node.reply = reply;
           node.gone = false;
           node.dueAt = now + hold;
+          node.vouchedUntil = Math.min(uptime, node.dueAtUptime) + hold;
+          node.dueAtUptime = uptime + hold;
           if (reply.healthy() || node.identity.role() != Role.STORAGE) {
             node.uselessSince = NEVER;
           } else if (node.uselessSince == NEVER) {

@@ -47,6 +47,7 @@ public final class Liveness {
 
   private final long firstIdOfTerm;
   private long reviewedAt;
+  private Duration unwatchedBeforeTerm = Duration.ZERO;
   private long leaseLostAt = Health.NEVER;
 
   /** The storage nodes that have started since all were down. Null if there was no such time. */
@@ -163,6 +164,37 @@ public final class Liveness {
   public Duration silence(String node) {
     NodeWatch watch = health.find(node);
     return Duration.ofNanos(Math.max(0, health.now - (watch == null ? 0 : watch.dueAt)));
+  }
+
+  /** Whether this leader has no recent answer from the node, be it for its own pause or youth. */
+  public boolean isUnheard(String node) {
+    NodeWatch watch = health.find(node);
+    return watch == null
+        || watch.gone
+        || watch.reply == null
+        || unvouchedFor(watch) > health.silence;
+  }
+
+  /** Whether this leader has had the lease's node in view, and so knows when it fell silent. */
+  public boolean hasWatched(Lease lease) {
+    return lastReply(lease.node().name()) != null || lease.id() >= firstIdOfTerm;
+  }
+
+  /**
+   * For how long no leader has had an answer. Unlike {@link #silence}, it is no ground for blame.
+   */
+  public Duration outage(Lease lease) {
+    NodeWatch watch = health.find(lease.node().name());
+    Duration own = Duration.ofNanos(watch == null ? 0 : unvouchedFor(watch));
+    return hasWatched(lease) ? own : own.plus(unwatchedBeforeTerm);
+  }
+
+  public void termBeganAfter(Duration unwatched) {
+    unwatchedBeforeTerm = unwatched;
+  }
+
+  private long unvouchedFor(NodeWatch watch) {
+    return Math.max(0, health.uptime + (loop.nanoTime() - reviewedAt) - watch.vouchedUntil);
   }
 
   /** Whether a lease could serve a region if it were given one now. */

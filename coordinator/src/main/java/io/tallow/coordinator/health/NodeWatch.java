@@ -28,6 +28,12 @@ final class NodeWatch {
   /** From when the node counts as silent: the same, unless it has shown life in another way. */
   long silentFrom;
 
+  /** The same as {@link #dueAt}, by the clock that counts the leader's own pauses too. */
+  long dueAtUptime;
+
+  /** By that clock, until when its last answer speaks for it. It may have waited to be read. */
+  long vouchedUntil;
+
   /** When a witness began a try that got no answer. */
   long missedAt = NEVER;
 

@@ -53,7 +53,8 @@ final class AdminRequests {
     return switch (request) {
       case AdminRequest.ListNodes _ -> report(reporter.nodes());
       case AdminRequest.RaiseVersion r -> workspace.version().raise(r.to());
-      case AdminRequest.ListRegions r -> report(reporter.regions(r.database()));
+      case AdminRequest.ListRegions r ->
+          reporter.onceOwnersAreHeard().thenCompose(_ -> report(reporter.regions(r.database())));
       case AdminRequest.ListProcedures r ->
           report(ProcedureListings.bounded(reporter.procedures(r)));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));

@@ -43,9 +43,11 @@ final class FailoverHistory {
     List<Region> regions = state.regions().ownedBy(lease.id());
     String node = lease.node().name();
     long now = workspace.wallClockMillis();
-    long silent = workspace.liveness().silence(node).toMillis();
+    long silent = workspace.liveness().outage(lease).toMillis();
+    boolean known = workspace.liveness().hasWatched(lease);
     var failover =
-        new Failover(lease.id(), node, lease.node().host(), cause, regions.size(), silent, now, 0);
+        new Failover(
+            lease.id(), node, lease.node().host(), cause, regions.size(), silent, now, 0, known);
     workspace.change(new Change.FailoverNoted(failover));
     follow(failover, regions);
   }

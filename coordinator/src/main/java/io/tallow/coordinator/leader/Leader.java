@@ -19,6 +19,7 @@ import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Metric;
 import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +88,8 @@ public final class Leader {
     return new TallowException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
   }
 
-  public void start(@Nullable Predecessor predecessor) {
-
+  public void start(@Nullable Predecessor predecessor, Duration unwatched) {
+    workspace.liveness().termBeganAfter(unwatched);
     workspace.version().start();
     failovers.start();
     membership.start(predecessor);

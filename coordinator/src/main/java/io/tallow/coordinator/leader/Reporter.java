@@ -24,15 +24,18 @@ import io.tallow.procedure.Progress;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.StepStart;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Done;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the rows of the system tables from the leader's working state. */
 final class Reporter {
+  private static final int OWNER_CHECKS = 20;
+  private static final Duration OWNER_CHECK_PAUSE = Duration.ofMillis(25);
+
   private final Workspace workspace;
   private final Consensus consensus;
   private final ClusterState state;
@@ -60,6 +66,25 @@ final class Reporter {
             .map(node -> describe(node, soleHolders.contains(node.name())))
             .toList(),
         RackRisks.of(workspace.context().domains(), workspace.context().strays()));
+  }
+
+  /** A leader that is new, or has just woken, gives the owners a moment to answer it. */
+  CompletableFuture<Done> onceOwnersAreHeard() {
+    CompletableFuture<Done> heard = workspace.promise();
+    awaitOwners(heard, OWNER_CHECKS);
+    return heard;
+  }
+
+  private void awaitOwners(CompletableFuture<Done> heard, int checksLeft) {
+    if (checksLeft > 0
+        && state.leases().all().stream()
+            .filter(Lease::isLive)
+            .map(lease -> lease.node().name())
+            .anyMatch(owner -> liveness.isUp(owner) && liveness.isUnheard(owner))) {
+      workspace.term().schedule(OWNER_CHECK_PAUSE, () -> awaitOwners(heard, checksLeft - 1));
+    } else {
+      heard.complete(Done.DONE);
+    }
   }
 
   Reports.Regions regions(@Nullable String database) {
@@ -232,6 +257,7 @@ final class Reporter {
     }
     boolean caughtUp =
         reply != null
+            && !liveness.isUnheard(node.name())
             && switch (node.role()) {
               case COORDINATOR ->
                   consensus.members().contains(new Consensus.Member(node.name(), true));
@@ -245,8 +271,7 @@ final class Reporter {
   /** A lease outlives such trouble for as long as no other node could take its regions. */
   private boolean cannotServe(String owner) {
     Probe.Reply reply = liveness.lastReply(owner);
-    return liveness.silence(owner).compareTo(workspace.config().silence()) > 0
-        || (reply != null && !reply.healthy());
+    return liveness.isUnheard(owner) || (reply != null && !reply.healthy());
   }
 
   private Reports.Region describe(Database database, Table table, Region region) {

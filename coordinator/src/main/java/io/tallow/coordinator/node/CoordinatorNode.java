@@ -5,6 +5,7 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.OpenConnections;
+import io.tallow.coordinator.health.ProbeGaps;
 import io.tallow.coordinator.health.Vigil;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.replica.CatalogHistory;
@@ -47,6 +48,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Presence presence;
   private final SyncTimer syncTimer;
   private final Vigil vigil;
+  private final ProbeGaps probeGaps;
   private final @Nullable LoneGuard loneGuard;
   private final HostClocks clocks;
   private Committed committed = new Committed();
@@ -67,6 +69,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     clocks = new HostClocks(loop);
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
+    probeGaps = new ProbeGaps(environment.loop(), config);
     vigil = new Vigil(environment, config, () -> committed.cluster());
     loneGuard =
         config.coordinators().size() == 1
@@ -165,7 +168,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Leader elected =
         new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);
     leader = elected;
-    elected.start(vigil.handOver());
+    elected.start(vigil.handOver(), probeGaps.unwatched());
   }
 
   @Override
@@ -231,6 +234,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
+      probeGaps.probed();
       if (leader == null) {
         vigil.heard(probe);
       }

@@ -102,7 +102,7 @@ final class PaperFleet implements Network {
             new Committed(committed.snapshot()),
             new HostClocks(loop),
             () -> {});
-    leader.start(null);
+    leader.start(null, Duration.ZERO);
     await(new CoordinatorRequest.Register(self));
     addHosts(hostCount);
     tendLogs();

@@ -202,7 +202,8 @@ final class SystemTables {
         new Field<>("started_at", TIMESTAMP, f -> timeOf(f.startedAtMillis())),
         new Field<>("finished_at", TIMESTAMP, f -> timeOf(f.finishedAtMillis())),
         new Field<>("silent_ms", BIGINT, Failover::silentMillis),
-        new Field<>("recovery_ms", BIGINT, f -> f.recoveryMillis(nowMillis)));
+        new Field<>("recovery_ms", BIGINT, f -> f.recoveryMillis(nowMillis)),
+        new Field<>("silence_known", BOOLEAN, Failover::silenceKnown));
   }
 
   private static Field<Running> ofQuery(

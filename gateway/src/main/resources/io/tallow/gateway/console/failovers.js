@@ -15,12 +15,15 @@ const COLUMNS = [
   textColumn("Host", (failover) => failover.host),
   textColumn("Cause", (failover) => failover.cause),
   numberColumn("Regions", (failover) => whole(failover.regions)),
-  numberColumn("Silent for", (failover) => duration(failover.silent_ms)),
+  numberColumn("Silent for", (failover) => withSilence(failover, 0)),
   numberColumn("Recovery", (failover) => duration(failover.recovery_ms)),
-  numberColumn("Total", ({ silent_ms, recovery_ms, finished_at }) => (finished_at === null
-    ? span("bad", `${duration(silent_ms + recovery_ms)}, unfinished`)
-    : element("strong", {}, duration(silent_ms + recovery_ms)))),
+  numberColumn("Total", (failover) => (failover.finished_at === null
+    ? span("bad", `${withSilence(failover, failover.recovery_ms)}, unfinished`)
+    : element("strong", {}, withSilence(failover, failover.recovery_ms)))),
 ];
+
+const withSilence = ({ silent_ms, silence_known }, millis) =>
+  duration(silent_ms + millis) + (silence_known ? "" : ", maybe longer");
 
 const draw = (failovers) => table(COLUMNS, failovers, (failover) => failover.lease);
 

@@ -1,6 +1,7 @@
 package io.tallow.gateway.ingest;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 
 /**
@@ -24,13 +25,27 @@ final class ActiveSeries {
     return quota;
   }
 
-  /** Says whether a row may be stored: its series is active already, or there is room for it. */
-  synchronized boolean admit(long tableId, long seriesKey, long nowNanos) {
-    if (room(nowNanos) <= 0 && !holds(tableId, seriesKey)) {
-      return false;
+  /**
+   * Says whether a row may be stored: its series is active already, or there is room for it.
+   *
+   * @param added takes the series if it is new, for {@link #withdraw}
+   */
+  synchronized boolean admit(long tableId, long seriesKey, long nowNanos, LongList added) {
+    long room = room(nowNanos);
+    long series = seriesKey + tableId * ODD_MULTIPLIER;
+    if (!lastWritten.containsKey(series)) {
+      if (room <= 0) {
+        return false;
+      }
+      added.add(series);
     }
-    lastWritten.put(seriesKey + tableId * ODD_MULTIPLIER, nowNanos);
+    lastWritten.put(series, nowNanos);
     return true;
+  }
+
+  /** Frees series whose rows will not be stored, unless another request has written them since. */
+  synchronized void withdraw(LongList added, long admittedAt) {
+    added.forEach((long series) -> lastWritten.remove(series, admittedAt));
   }
 
   synchronized boolean holds(long tableId, long seriesKey) {

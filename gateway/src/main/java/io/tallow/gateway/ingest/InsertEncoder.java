@@ -51,6 +51,9 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
         plan.refusals().add("row", i + 1, String.valueOf(bad.getMessage()), planned.name());
         table.discardRows();
         return;
+      } catch (TallowException refusal) {
+        table.discardRows();
+        throw refusal;
       }
     }
   }

@@ -19,8 +19,10 @@ final class Quotas {
 
   private final Loop loop;
 
-  /** By database: when its samples so far will have been paid for. */
-  private final Map<Long, Long> paidAt = new HashMap<>();
+  /** When a database's samples so far will have been paid for. Another rate starts afresh. */
+  private record Debt(long rate, long paidAt) {}
+
+  private final Map<Long, Debt> debts = new HashMap<>();
 
   private final Map<Long, ActiveSeries> series = new HashMap<>();
 
@@ -46,15 +48,15 @@ final class Quotas {
       return;
     }
     long now = loop.nanoTime();
-    Long paid = paidAt.get(database.id());
-    long debt = paid == null ? 0 : Math.max(0, paid - now);
+    Debt known = debts.get(database.id());
+    long debt = known == null || known.rate() != rate ? 0 : Math.max(0, known.paidAt() - now);
     if (debt >= BURST) {
       throw new TallowException(
           ErrorCode.OVERLOADED, "the database is over its quota of " + rate + " samples a second");
     }
-    if (paid == null) {
-      paidAt.values().removeIf(time -> time - now < 0);
+    if (known == null) {
+      debts.values().removeIf(other -> other.paidAt() - now < 0);
     }
-    paidAt.put(database.id(), now + debt + samples * SECOND / rate);
+    debts.put(database.id(), new Debt(rate, now + debt + samples * SECOND / rate));
   }
 }

@@ -13,6 +13,8 @@ import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ public final class TablePlan {
   private final @Nullable TableView table;
 
   private final @Nullable ActiveSeries activeSeries;
+  private final LongList newSeries = new LongArrayList(0);
 
   private final boolean settled;
   private final boolean takesLines;
@@ -180,7 +183,8 @@ public final class TablePlan {
   public void append(RowBuilder row, long time) {
     TableView view = requireNonNull(table);
     if (activeSeries != null
-        && !activeSeries.admit(view.schema().id(), row.key(firstTagId), plan.nowNanos())) {
+        && !activeSeries.admit(
+            view.schema().id(), row.key(firstTagId), plan.nowNanos(), newSeries)) {
       throw plan.refuseSeries(activeSeries);
     }
     int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));
@@ -229,6 +233,9 @@ public final class TablePlan {
   void discardRows() {
     Arrays.fill(writers, null);
     reachesExpiredTimes = false;
+    if (activeSeries != null) {
+      activeSeries.withdraw(newSeries, plan.nowNanos());
+    }
   }
 
   /** Closes the batches. */

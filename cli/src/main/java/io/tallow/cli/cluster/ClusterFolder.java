@@ -10,6 +10,7 @@ import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ final class ClusterFolder {
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration STOP_GRACE = Duration.ofSeconds(5);
+  private static final int LOG_TAIL_BYTES = 64 * 1024;
 
   @Option(
       names = "--dir",
@@ -176,9 +178,15 @@ final class ClusterFolder {
   }
 
   /** Explains why a node is not running, in its own last words. */
-  IOException stopped(Member node) throws IOException {
-    List<String> lines =
-        new String(Files.readAllBytes(log(node)), StandardCharsets.UTF_8).lines().toList();
+  IOException stopped(Member node) {
+    List<String> lines;
+    try (var log = Files.newByteChannel(log(node))) {
+      log.position(Math.max(0, log.size() - LOG_TAIL_BYTES));
+      byte[] tail = Channels.newInputStream(log).readNBytes(LOG_TAIL_BYTES);
+      lines = new String(tail, StandardCharsets.UTF_8).lines().toList();
+    } catch (IOException unreadable) {
+      return new IOException(node.name() + " stopped, and its log cannot be read: " + unreadable);
+    }
     String last =
         lines.isEmpty() || lines.getLast().contains(" INFO ")
             ? ""

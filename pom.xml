@@ -311,6 +311,8 @@
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
+            <!-- As in bin/jvm.options. Netty would wrap a random one of each 128 buffers. -->
+            <io.netty.leakDetection.level>disabled</io.netty.leakDetection.level>
             <tallow.shared>${tallow.shared}</tallow.shared>
             <tallow.launcher>${maven.multiModuleProjectDirectory}/bin/tallow</tallow.launcher>
           </systemPropertyVariables>

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -22,7 +23,8 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
   /** What a spreadsheet shows in place of a time. Such a row is bad, and no comment. */
   private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#{3,}|#N/A|#[A-Z/0]+[!?]");
 
-  static CsvHeader find(SourceFile source, CsvOptions options) throws IOException {
+  static CsvHeader find(SourceFile source, CsvOptions options, Optional<TableShape> table)
+      throws IOException {
     if (options.noTime && options.header == null) {
       // Without times, nothing tells a title from the names or from a row.
       options.header = 1;
@@ -34,7 +36,8 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     if (options.noTime) {
       return new CsvHeader(top, best.line(), names, TimeColumns.NONE, List.of());
     }
-    TimeColumns time = new TimeChoice(best, names, options).choose();
+    ColumnClaims claims = ColumnClaims.of(table);
+    TimeColumns time = new TimeChoice(best, names, options, claims).choose();
     boolean certain = options.header != null || options.time != null || best.namesItsTime();
     List<Line> units = UnitLines.under(top, best.line(), time, certain);
     var header = new CsvHeader(top, best.line(), names, time, units);
@@ -45,9 +48,12 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
             .anyMatch(text -> !TimeRanges.start(text).equals(text))) {
       dash = TimeRanges.survey(header);
     }
-    return dash == Dash.RANGE
-        ? new CsvHeader(top, best.line(), names, new TimeColumns(time.positions(), true), units)
-        : header;
+    header = header.withTime(new TimeColumns(time.positions(), dash == Dash.RANGE));
+    return header.withTime(HalfOfDay.complete(header, options, claims));
+  }
+
+  private CsvHeader withTime(TimeColumns other) {
+    return new CsvHeader(top, line, names, other, units);
   }
 
   /** The position of a column that an option names, in any case if that is unambiguous. */

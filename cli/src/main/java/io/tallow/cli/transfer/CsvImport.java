@@ -23,7 +23,7 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
       throw new TransferException(
           "a table without a time column takes no --time, and a new one needs --tags for its key");
     }
-    CsvHeader header = CsvHeader.find(file, options);
+    CsvHeader header = CsvHeader.find(file, options, existing);
     CsvRows rows = new CsvSurvey(header, options, progress).run(table, existing);
     if (rows.count() == 0) {
       return 0;

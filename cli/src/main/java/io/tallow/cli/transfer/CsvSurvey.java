@@ -29,6 +29,7 @@ final class CsvSurvey {
   private final TimeSurvey times;
   private final HiddenRows hiddenRows;
   private final StatedZone statedZone;
+  private final List<Integer> halvesOfDay;
   private final Map<Integer, ValueType> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
 
@@ -48,6 +49,7 @@ final class CsvSurvey {
     times = new TimeSurvey(options.timeSpellings());
     hiddenRows = new HiddenRows(header, options);
     statedZone = new StatedZone(header, options);
+    halvesOfDay = HalfOfDay.columnsIn(header);
     for (var type : options.types.entrySet()) {
       declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
     }
@@ -258,6 +260,11 @@ final class CsvSurvey {
             .map(line::cell)
             .anyMatch(cell -> cell.isEmpty() || options.missing.contains(cell))) {
       return "a column of its key has no value";
+    }
+    for (int position : halvesOfDay) {
+      if (!HalfOfDay.isMark(line.cell(position))) {
+        return "column %s has neither AM nor PM".formatted(quote(header.names().get(position)));
+      }
     }
     String time = header.time().text(line);
     try {

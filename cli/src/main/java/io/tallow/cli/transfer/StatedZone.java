@@ -3,7 +3,6 @@ package io.tallow.cli.transfer;
 import static io.tallow.cli.transfer.TransferException.quote;
 
 import io.tallow.cli.transfer.CsvFile.Line;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -22,8 +21,7 @@ final class StatedZone {
   private final boolean assumesUtc;
   private final List<Integer> zoneColumns;
   private final Optional<String> inHeading;
-  private final List<TimeSpelling> inUtc;
-  private final List<TimeSpelling> elsewhere;
+  private final LocalTimes localTimes;
 
   StatedZone(CsvHeader header, CsvOptions options) {
     this.header = header;
@@ -34,8 +32,7 @@ final class StatedZone {
             .boxed()
             .toList();
     inHeading = assumesUtc ? inHeading(header) : Optional.empty();
-    inUtc = TimeSpelling.candidates(options.timeFormat, ZoneOffset.UTC);
-    elsewhere = TimeSpelling.candidates(options.timeFormat, ZoneOffset.MAX);
+    localTimes = new LocalTimes(options);
   }
 
   /** Any row may be the first without an offset, or the first of summer time. */
@@ -80,7 +77,6 @@ final class StatedZone {
   }
 
   private boolean dependsOnZone(Line row) {
-    String text = header.time().text(row);
-    return !TimeSpelling.readings(inUtc, text).equals(TimeSpelling.readings(elsewhere, text));
+    return localTimes.read(header.time().text(row)) != null;
   }
 }

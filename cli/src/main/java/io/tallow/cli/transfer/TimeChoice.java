@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the columns that make a row's time. */
-record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
+record TimeChoice(Candidate header, List<String> names, CsvOptions options, ColumnClaims claims) {
   private static final Pattern USUAL_NAME = Pattern.compile("(?i)_?(time|timestamp)");
   private static final Pattern TIME_NAME =
       Pattern.compile("(?i)(# +)?_?(time|timestamp|date|date.?time)");
@@ -19,7 +19,6 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
       Pattern.compile(
           "(?i)((local|utc)[ _]?)?(time|clock|hour|hr|hh:?mm(:?ss)?|(uhr)?zeit|stunde|heure|h?ora|tij?d)"
               + "([ _]?(utc|local|of.?day|ending|beginning|[(\\[].*))?");
-  private static final Pattern BARE_CLOCK = Pattern.compile(".*[T ]\\d\\d?:[\\d:.]+");
 
   static boolean isTimeName(String name) {
     return TIME_NAME.matcher(name).matches();
@@ -44,21 +43,7 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
     if (positions.size() == 1) {
       positions.addAll(clockFor(positions.getFirst()));
     }
-    positions.addAll(halfOfDayFor(new TimeColumns(List.copyOf(positions), false)));
     return new TimeColumns(List.copyOf(positions), false);
-  }
-
-  /** The column of AM and PM that completes a clock, if any. A tag or a typed column never does. */
-  private List<Integer> halfOfDayFor(TimeColumns time) {
-    List<Line> rows = header.top().rows(header.line(), time);
-    if (rows.isEmpty() || !BARE_CLOCK.matcher(time.text(rows.getFirst())).matches()) {
-      return List.of();
-    }
-    return columns()
-        .filter(at -> !time.contains(at) && !options.names(names.get(at)))
-        .filter(at -> rows.stream().allMatch(row -> row.cell(at).matches("(?i)[AP]M")))
-        .limit(1)
-        .toList();
   }
 
   private int onlyTimeColumn() throws TransferException {
@@ -100,16 +85,21 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options) {
     }
     boolean bare = dates.stream().noneMatch(text -> text.contains(":"));
     List<Integer> free =
-        columns().filter(at -> at != date && !options.names(names.get(at))).toList();
+        columns()
+            .filter(
+                at -> at != date && !options.names(names.get(at)) && !claims.isTag(names.get(at)))
+            .toList();
     List<Integer> named =
         free.stream()
             .filter(at -> CLOCK_NAME.matcher(names.get(at)).matches() && (bare || hasClocks(at)))
             .toList();
-    if (named.size() == 1) {
+    if (named.size() == 1 && !claims.isColumn(names.get(named.getFirst()))) {
       return named;
     }
     List<Integer> open = named.isEmpty() ? free.stream().filter(this::hasClocks).toList() : named;
-    if (open.isEmpty() || !bare || (options.time != null && named.isEmpty())) {
+    if (open.isEmpty()
+        || (!bare && named.size() != 1)
+        || (options.time != null && named.isEmpty())) {
       return List.of();
     }
     throw new TransferException(

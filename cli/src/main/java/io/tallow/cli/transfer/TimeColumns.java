@@ -6,6 +6,7 @@ import io.tallow.cli.transfer.CsvFile.Line;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The cells of a row that make its time, such as one for the date and one for the clock.
@@ -14,7 +15,8 @@ import java.util.regex.Pattern;
  */
 record TimeColumns(List<Integer> positions, boolean ranges) {
   static final Pattern CLOCK =
-      Pattern.compile("(?i)\\d\\d?:\\d\\d(?:[-+:.,\\u2013\\d\\h]|[AP]M|Z|UTC|GMT)*");
+      Pattern.compile(
+          "(?i)\\d\\d?:\\d\\d(?:[-+:.,\\u2013\\d\\h]|" + HalfOfDay.MARK + "|Z|UTC|GMT)*");
 
   /** Spreadsheets write a date alone with this clock. */
   private static final Pattern MIDNIGHT = Pattern.compile("[T ]0?0:00(?::00(?:\\.0+)?)?$");
@@ -30,6 +32,10 @@ record TimeColumns(List<Integer> positions, boolean ranges) {
     return positions.contains(position);
   }
 
+  TimeColumns with(int position) {
+    return new TimeColumns(Stream.concat(positions.stream(), Stream.of(position)).toList(), ranges);
+  }
+
   /** The time as one text. Cells that the line lacks count as empty. */
   String text(Line line) {
     String text = isNone() ? Instant.EPOCH.toString() : joined(line);
@@ -42,10 +48,11 @@ record TimeColumns(List<Integer> positions, boolean ranges) {
       return first;
     }
     String second = line.cell(positions.get(1));
-    if (positions.size() == 2 && CLOCK.matcher(second).matches()) {
+    String start = first + " " + second;
+    if (CLOCK.matcher(second).matches()) {
       String date = MIDNIGHT.matcher(first).replaceFirst("");
-      return date.contains(second) ? date : date + " " + second;
+      start = positions.size() == 2 && date.contains(second) ? date : date + " " + second;
     }
-    return positions.stream().map(line::cell).collect(joining(" "));
+    return start + positions.stream().skip(2).map(at -> " " + line.cell(at)).collect(joining());
   }
 }

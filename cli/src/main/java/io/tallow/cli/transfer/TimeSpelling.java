@@ -39,7 +39,7 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
           "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)\\w*,? )?"
               + (PART + "([-/. ]) ?" + PART + "[-/., ] ?" + PART)
               + "(?:(?:T|,? +|_)(\\d\\d?)[:.](\\d\\d)(?:[:.](\\d\\d)(?:[.,](\\d{1,9}))?)?"
-              + ("\\h?([AP]M)? ?" + ZONE + ")?"));
+              + ("\\h?(" + HalfOfDay.MARK + ")? ?" + ZONE + ")?"));
   private static final Pattern COMPACT =
       Pattern.compile(
           "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)"
@@ -155,7 +155,7 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     int hour = number(parts.group(5));
     if (parts.group(9) != null) {
       ChronoField.CLOCK_HOUR_OF_AMPM.checkValidValue(hour);
-      hour = hour % 12 + (parts.group(9).equalsIgnoreCase("pm") ? 12 : 0);
+      hour = hour % 12 + (Character.toUpperCase(parts.group(9).charAt(0)) == 'P' ? 12 : 0);
     }
     String fraction = Objects.requireNonNullElse(parts.group(8), "");
     int nanos = number(fraction + "0".repeat(9 - fraction.length()));

@@ -45,7 +45,8 @@ final class CsvText {
       var file = new SourceFile(Files.writeString(folder.path().resolve("file.csv"), text), UTF_8);
       var progress = new Progress(new PrintWriter(new StringWriter()));
       CsvRows rows =
-          new CsvSurvey(CsvHeader.find(file, options), options, progress)
+          new CsvSurvey(
+                  CsvHeader.find(file, options, Optional.ofNullable(table)), options, progress)
               .run("t", Optional.ofNullable(table));
       new MergeCheck(rows, progress).run();
       var read = new ArrayList<CsvRows.Prepared<String>>();

@@ -1,5 +1,6 @@
 package io.tallow.cli.transfer;
 
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -8,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** What the user says about a CSV file. The rest is worked out from the file. */
 final class CsvOptions {
@@ -44,7 +47,10 @@ final class CsvOptions {
       description = "dmy, mdy, ymd, s, ms, us, ns, excel, or a pattern such as 'dd.MM.yy HH:mm'.")
   @Nullable String timeFormat;
 
-  @Option(names = "--zone", description = "The zone of times that name none. Default: UTC.")
+  @Option(
+      names = "--zone",
+      converter = ZoneName.class,
+      description = "The zone of times that name none. Default: UTC.")
   @Nullable ZoneId zone;
 
   @Option(
@@ -105,6 +111,19 @@ final class CsvOptions {
 
   /** Whether {@link #header} is a default, and not the word of the user or of a type line. */
   boolean headerAssumed;
+
+  static final class ZoneName implements ITypeConverter<ZoneId> {
+    @Override
+    public ZoneId convert(String name) {
+      try {
+        return TimeSpelling.zone(name.strip());
+      } catch (DateTimeException _) {
+        throw new TypeConversionException(
+            TransferException.quote(name)
+                + " is no zone; give a region such as Europe/Berlin, or an offset such as -05:00");
+      }
+    }
+  }
 
   ZoneId zoneOrUtc() {
     return zone == null ? ZoneOffset.UTC : zone;

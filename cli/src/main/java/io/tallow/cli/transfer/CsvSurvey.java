@@ -46,7 +46,7 @@ final class CsvSurvey {
     this.options = options;
     this.progress = progress;
     missing.addAll(options.missing);
-    times = new TimeSurvey(options.timeSpellings());
+    times = new TimeSurvey(options.timeSpellings(), header.timeNames());
     hiddenRows = new HiddenRows(header, options);
     statedZone = new StatedZone(header, options);
     halvesOfDay = HalfOfDay.columnsIn(header);
@@ -106,6 +106,11 @@ final class CsvSurvey {
       }
       ValueType type = typeOf(position, fileStyle);
       fields.add(new Field(name, type));
+      if (known.get(position) == null && type == ValueType.TEXT && holdsTimes(position)) {
+        progress.note(
+            "kept the times in column %s as text, since a table has one time column"
+                .formatted(quote(name)));
+      }
       NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
       boolean mayRound = known.get(position) == null || declared.containsKey(position);
       sources.add(new Source(position, style, column.unit(), column.hasFractions(), mayRound));
@@ -122,7 +127,7 @@ final class CsvSurvey {
         new CsvRows(
             header,
             shape,
-            times.conclusion(),
+            times.conclusion(progress),
             repeatedHours,
             tags,
             sources,
@@ -134,6 +139,16 @@ final class CsvSurvey {
       repeatedHours.survey(surveyed);
     }
     return surveyed;
+  }
+
+  private boolean holdsTimes(int position) {
+    List<String> cells =
+        header.top().below(header.line()).stream()
+            .filter(line -> !header.isDecoration(line))
+            .map(line -> line.cell(position))
+            .filter(cell -> !cell.isEmpty() && !missing.contains(cell))
+            .toList();
+    return !cells.isEmpty() && cells.stream().allMatch(header.top()::isTime);
   }
 
   private ValueType typeOf(int position, Optional<NumberStyle> fileStyle) throws TransferException {

@@ -17,18 +17,43 @@ record FileTop(
     CsvFile file, List<Line> lines, List<TimeSpelling> spellings, @Nullable IOException malformed) {
   private static final int LINES = 200;
 
+  /** Loggers write their settings first, so the top reaches further while it has few rows. */
+  private static final int MOST_LINES = 5_000;
+
+  private static final int MOST_CHARACTERS = 1 << 20;
+  private static final int ENOUGH_ROWS = 100;
+
   static FileTop read(CsvFile file, CsvOptions options) throws IOException {
-    var lines = new ArrayList<Line>();
+    var top =
+        new FileTop(
+            file,
+            new ArrayList<>(),
+            TimeSpelling.candidates(options.timeFormat, ZoneOffset.UTC),
+            null);
     long header = options.header == null ? 0 : options.header;
-    IOException malformed = null;
     try {
       file.read(
-          line -> lines.add(line) && (lines.size() < LINES || line.number() < header + LINES));
+          new CsvFile.Visitor() {
+            long characters;
+            int rows;
+
+            @Override
+            public boolean visit(Line line) {
+              top.lines.add(line);
+              characters += line.cells().stream().mapToLong(cell -> 1 + cell.length()).sum();
+              rows += line.cells().stream().map(String::strip).anyMatch(top::isTime) ? 1 : 0;
+              return top.lines.size() < LINES
+                  || line.number() < header + LINES
+                  || (options.header == null
+                      && rows < ENOUGH_ROWS
+                      && top.lines.size() < MOST_LINES
+                      && characters < MOST_CHARACTERS);
+            }
+          });
+      return top;
     } catch (TransferException failure) {
-      malformed = failure;
+      return new FileTop(file, top.lines, top.spellings, failure);
     }
-    return new FileTop(
-        file, lines, TimeSpelling.candidates(options.timeFormat, ZoneOffset.UTC), malformed);
   }
 
   boolean isTime(String text) {

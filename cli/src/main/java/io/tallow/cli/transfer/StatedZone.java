@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /** Keeps UTC from being assumed for a file that names another zone. */
 final class StatedZone {
-  private static final Pattern SPEAKS_OF_ZONE = Pattern.compile("(?i)zone|offset|\\btz\\b");
+  private static final Pattern SPEAKS_OF_ZONE =
+      Pattern.compile("(?i)(?<!\\bo)zone|offset|\\btz\\b");
   private static final Pattern ZONE_COLUMN =
       Pattern.compile(
           "(?i)(?:(?:time|zeit).?zone|tz)(?:.?(?:id|name|offset))?|(?:utc|gmt).?offset");

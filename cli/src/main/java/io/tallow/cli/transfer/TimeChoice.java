@@ -69,7 +69,7 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options, Colu
     throw new TransferException(
         choices.isEmpty()
             ? ("no column holds times (the columns are %s); name one or more with --time, and give"
-                    + " their spelling with --time-format (excel for day numbers)")
+                    + " their spelling with --time-format (excel for day numbers), or give the line of names with --header")
                 .formatted(CsvHeader.list(names))
             : "several columns hold times (%s); choose one with --time".formatted(list(choices)));
   }

@@ -22,6 +22,9 @@ final class TimeRanges {
   private static final Pattern DASHED =
       Pattern.compile(
           "(?<![\\d:])(\\d\\d?):(\\d\\d)(:\\d\\d)?(\\h*[-\\u2013]\\h*)(\\d\\d?):(\\d\\d)(:\\d\\d)?$");
+  private static final String DATE_AND_CLOCK = "\\d[-\\w./]{5,10}[T ]\\d\\d?:\\d\\d(?::\\d\\d)?";
+  private static final Pattern DATED_RANGE =
+      Pattern.compile("(" + DATE_AND_CLOCK + ")\\h*[-\\u2013]\\h*" + DATE_AND_CLOCK);
 
   private final BitSet starts = new BitSet();
   private final BitSet ends = new BitSet();
@@ -36,7 +39,11 @@ final class TimeRanges {
   /** The text without the end of its range, if it has one. */
   static String start(String text) {
     Matcher parts = dashed(text);
-    return parts == null ? text : text.substring(0, parts.start(4));
+    if (parts != null) {
+      return text.substring(0, parts.start(4));
+    }
+    Matcher dated = DATED_RANGE.matcher(text);
+    return dated.matches() ? dated.group(1) : text;
   }
 
   /** Reads the whole file, so ask only if a time with a dash has been seen. */
@@ -62,6 +69,7 @@ final class TimeRanges {
   private void observe(String text, Line line) {
     Matcher parts = dashed(text);
     if (parts == null) {
+      mayBeOffset &= !DATED_RANGE.matcher(text).matches();
       return;
     }
     if (example == null) {

@@ -44,6 +44,8 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
       Pattern.compile(
           "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)"
               + "(?:[T _]?(\\d\\d)(?::?(\\d\\d)(?::?(\\d\\d))?)?(Z?))?");
+  private static final Pattern ANY_OFFSET = Pattern.compile("(?i)Z|(?:UTC|GMT)?(?:[-+][\\d:]+)?");
+  private static final Pattern BEFORE_SHORT_HOUR = Pattern.compile("(?<=[-+])(?=\\d:)");
   private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(?:[.,]\\d{1,20})?");
   private static final Pattern UNIVERSAL = Pattern.compile("(?<!\\p{L})(?:UTC?|GMT)(?!\\p{L})");
   private static final List<DateTimeFormatter> ZONE_NAMES =
@@ -281,9 +283,17 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
             .formatted(TransferException.quote(text)));
   }
 
+  /** As {@link ZoneId#of}, but also as people write offsets: utc-5:00. */
+  static ZoneId zone(String name) {
+    return ZoneId.of(
+        ANY_OFFSET.matcher(name).matches()
+            ? BEFORE_SHORT_HOUR.matcher(name.toUpperCase(Locale.ROOT)).replaceFirst("0")
+            : name);
+  }
+
   private static Moment at(LocalDateTime time, @Nullable String offset, ZoneId zone) {
     if (offset != null && !offset.isEmpty()) {
-      return Moment.of(time.atZone(ZoneId.of(offset.toUpperCase(Locale.ROOT))).toInstant());
+      return Moment.of(time.atZone(zone(offset)).toInstant());
     }
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
     if (offsets.isEmpty()) {

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,13 @@ final class TimeSurvey {
   private static final Instant EARLIEST = Instant.EPOCH.plusNanos(Long.MIN_VALUE + 2);
   private static final Instant LATEST = Instant.EPOCH.plusNanos(Long.MAX_VALUE - 1);
 
+  private static final String SHORT_YEAR = "yyMMddHHmm";
+  private static final Pattern UNIX_HEADING =
+      Pattern.compile("(?i)unix|epoch|posix|(?<!\\p{L})(?:s|secs?|seconds)(?!\\p{L})");
+
   /** Ten digits that read as Unix seconds may spell a date too. */
   private static final List<TimeSpelling> LIKE_UNIX_TIME =
-      Stream.of("ddMMyyyyHH", "MMddyyyyHH", "yyMMddHHmm")
+      Stream.of("ddMMyyyyHH", "MMddyyyyHH", SHORT_YEAR)
           .flatMap(pattern -> TimeSpelling.candidates(pattern, ZoneOffset.UTC).stream())
           .toList();
 
@@ -29,10 +34,13 @@ final class TimeSurvey {
   private @Nullable String firstAmbiguous;
   private @Nullable String firstRivalled;
   private boolean hasRepeatedHour;
+  private boolean hasSeveralTimes;
+  private boolean onWholeMinutes = true;
 
-  TimeSurvey(List<TimeSpelling> spellings) {
+  TimeSurvey(List<TimeSpelling> spellings, String heading) {
     this.spellings = spellings;
-    rivals = spellings.size() > 1 ? LIKE_UNIX_TIME : List.of();
+    rivals =
+        spellings.size() > 1 && !UNIX_HEADING.matcher(heading).find() ? LIKE_UNIX_TIME : List.of();
   }
 
   /** Returns false, and learns nothing, if no remaining spelling reads the cell. */
@@ -51,6 +59,7 @@ final class TimeSurvey {
     if (readings.isEmpty()) {
       return false;
     }
+    hasSeveralTimes = previous != null;
     previous = cell;
     spellings = List.copyOf(readings.keySet());
     if (firstAmbiguous == null && Set.copyOf(readings.values()).size() > 1) {
@@ -59,6 +68,7 @@ final class TimeSurvey {
     if (!rivals.isEmpty()) {
       boolean unix = spellings.getFirst().name().equals(TimeSpelling.UNIX_TIME);
       rivals = rivals.stream().filter(rival -> unix && isRecent(rival.read(cell))).toList();
+      onWholeMinutes &= readings.firstEntry().getValue().earlier().getEpochSecond() % 60 == 0;
       firstRivalled =
           firstRivalled == null ? "line %d: %s".formatted(line, quote(cell)) : firstRivalled;
     }
@@ -74,13 +84,21 @@ final class TimeSurvey {
     return hasRepeatedHour;
   }
 
-  TimeSpelling conclusion() throws TransferException {
+  TimeSpelling conclusion(Progress progress) throws TransferException {
     if (spellings.size() > 1 && firstAmbiguous != null) {
       throw new TransferException(
           "%s can be read in more than one way, and no row tells which; give --time-format %s"
               .formatted(
                   firstAmbiguous,
                   spellings.stream().map(TimeSpelling::name).collect(joining(" or "))));
+    }
+    // Many Unix times fit this pattern by chance, but its dates seldom all divide by 60.
+    if (hasSeveralTimes
+        && onWholeMinutes
+        && rivals.size() == 1
+        && rivals.getFirst().name().equals(SHORT_YEAR)) {
+      progress.note("read the times as Unix seconds; --time-format " + SHORT_YEAR + " reads dates");
+      return spellings.getFirst();
     }
     if (!rivals.isEmpty() && firstRivalled != null) {
       throw new TransferException(

@@ -21,7 +21,25 @@ final class ZoneNames {
           ("(?i)(?:UTC|GMT)[\\h_]?(?:[-+\\u2212\\u2013]|plus|minus|[pm])?[\\h_]?" + HOURS)
               + "|local[ _]?time|time[ _(\\[]*local|ortszeit");
   private static final Pattern OFFSET = Pattern.compile("(?<!\\d)[-+\\u2212\\u2013]\\h?" + HOURS);
+  private static final String UNSIGNED =
+      "(?<![-+\\u2212\\u2013]|\\+\\h|(?:UTC|GMT)(?:\\h?[-\\u2212\\u2013]\\h|_?[pm])|(?:plus|minus).?)";
+  private static final String MINUTES = "mins?|minute[ns]?";
+
+  /** The "10 min" of a sampling rate. After a sign, the number may as well be an offset. */
+  private static final Pattern INTERVAL =
+      Pattern.compile(
+          "(?i)(?<![\\d:.])(?:"
+              + (UNSIGNED + "\\d{1,4}[-_\\h]?(?:" + MINUTES + "|m|m?s|secs?|seconds?|k?hz|d|days?")
+              + "|h(?:rs?|ours?)?.(?:avg|average|mean|interval)s?)"
+              + ("|(?<!\\+\\h?)[0-5]?\\d(?:[-_\\h]?(?:" + MINUTES + ")|m|s|hz)")
+              + ")(?![\\p{L}/])");
+
+  /** These name a zone only in a caption that does not say UTC. */
+  private static final Set<String> EVERYDAY_WORDS =
+      Set.of("standard", "summer", "winter", "east", "west", "center", "met", "wake", "act");
+
   private static final Pattern REGION = Pattern.compile("\\p{Alpha}+/[\\w/]+");
+  private static final Pattern SUMMER_TIME = Pattern.compile("(?i)summer.?time");
   private static final Pattern CAPITALS =
       Pattern.compile("(?<!\\p{Alnum})\\p{Upper}{3,5}(?!\\p{Alnum})");
   private static final Pattern BETWEEN_WORDS =
@@ -78,7 +96,7 @@ final class ZoneNames {
 
   /** For text that may speak of anything, where "west" or "Berlin" is no zone. */
   static Optional<String> inProse(String text) {
-    return matches(PLAIN, text)
+    return matches(PLAIN, withoutIntervals(text))
         .findFirst()
         .or(() -> matches(REGION, text).filter(ZoneNames::isRegion).findFirst())
         .or(() -> matches(CAPITALS, text).filter(name -> Known.NAMES.contains(name)).findFirst());
@@ -87,19 +105,25 @@ final class ZoneNames {
   /** For text that describes times. */
   static Optional<String> inCaption(String text) {
     return inProse(text)
-        .or(() -> matches(OFFSET, text).findFirst())
+        .or(() -> matches(OFFSET, withoutIntervals(text)).findFirst())
         .or(() -> Optional.of(text.strip()).filter(ZoneNames::hasPhrase));
   }
 
   /** Two letters count only at the end, since "Date et heure" names no zone. */
   private static boolean hasPhrase(String text) {
     String words = " " + words(text) + " ";
+    boolean saysUtc = words.contains(" utc ") && !SUMMER_TIME.matcher(text).find();
     return !words.isBlank()
         && Known.PHRASES.stream()
+            .filter(name -> !saysUtc || !EVERYDAY_WORDS.contains(name))
             .anyMatch(name ->
                 name.length() > 2
                     ? words.contains(" " + name + " ")
                     : words.endsWith(" " + name + " "));
+  }
+
+  private static String withoutIntervals(String text) {
+    return INTERVAL.matcher(text).replaceAll("#");
   }
 
   private static boolean isRegion(String name) {

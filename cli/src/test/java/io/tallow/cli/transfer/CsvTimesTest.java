@@ -50,6 +50,10 @@ class CsvTimesTest {
           date,time,x\\2023-05-06,08:10,1 | --types=time=text | 05-06T00:00
           y,m,d,h,x\\2023,5,6,8,1 | --time=y,m,d,h --time-format=yyyy M d H | 05-06T08:00
           at,x\\6/5/23 24:00,1 | --time-format=d/M/yy HH:mm | 05-07T00:00
+          time,x\\06/05/2023 23:45:00 - 07/05/2023 00:00:00,1\\16/05/2023 00:00:00 - 16/05/2023 00:15:00,1 | --zone=Europe/Paris | 05-06T21:45 05-15T22:00
+          time,x\\2023-05-06 08:00,1 | --zone=UTC-5:00 | 05-06T13:00
+          time,x\\2023-05-06 08:00,1 | --zone=utc+5:30 | 05-06T02:30
+          time,x\\2023-05-06 08:00+5:30,1 | | 05-06T02:30
           ,x\\2023-05-06 08:00:00+02:00,1 | | 05-06T06:00
           Time (CET),x\\2023-05-06 08:00,1 | --zone=+01:00 | 05-06T07:00
           time,tz,x\\2023-05-06 08:00,+01:00,1 | --time=time,tz | 05-06T07:00
@@ -72,6 +76,8 @@ class CsvTimesTest {
       textBlock =
           """
           time,x\\2023050623,1\\2023053200,2 | | line 3: '2023053200' in column 'time' is not a time
+          time,x\\2023-05-06,1 | --zone=Berlin | 'Berlin' is no zone
+          time,x\\1704110400,1\\1704110410,2 | | give --time-format s or yyMMddHHmm
           time,x\\9905062310,1 | | --time-format
           time,x\\2023-05-06 00:00-05:00,1 | | give --dash range or offset
           time,x\\2023-05-06 00:00-01:00,1\\2023-05-06 01:00-03:00,1 | | give --dash range or offset
@@ -146,7 +152,21 @@ class CsvTimesTest {
         "Time (India Standard Time)",
         "# Time zone: +01:00\ntime",
         "# Timezone: cet\ntime",
-        "All times in AWST\ntime"
+        "All times in AWST\ntime",
+        "Time (UTC+60 min)",
+        "Time (UTC - 300 min)",
+        "Time (-300min)",
+        "time_utc_plus_60min",
+        "time_utc_1_10min",
+        "time_cet_10min",
+        "Time (UTC+1) 10 min",
+        "Time (standard)",
+        "Time UTC+1 Day-ahead",
+        "Time UTC-5 Day-ahead",
+        "Wind at UTC-5 m/s\ntime",
+        "Time (GMT Standard Time)",
+        "Time (UTC summer time)",
+        "time_utc_to_cet"
       })
   void aHeadingThatMayNameAZoneNeedsTheOption(String heading) throws IOException {
     String text = heading + ",x\n2023-05-06 08:00,1\n";
@@ -168,6 +188,19 @@ class CsvTimesTest {
         "Date et heure",
         "Timestamp start",
         "TS",
+        "time_utc_10min",
+        "time_utc-10min",
+        "time_utc_60min",
+        "time_utc_15m",
+        "time_utc_1s",
+        "time_utc_1hz",
+        "time_utc_1h_avg",
+        "Timestamp - 10 min",
+        "Timestamp - 1 hour average",
+        "Timestamp (UTC) standard",
+        "Timestamp UTC met mast west",
+        "Means in UTC 10 minutes each\ntime",
+        "Ozone at mast - 2\ntime",
         "# Time zone: UTC\ntime",
         "Berlin west farm - 1\ntime"
       })
@@ -183,5 +216,24 @@ class CsvTimesTest {
         .hasMessageContaining("give --time-format s or ddMMyyyyHH");
     assertThat(CsvText.lines(text, "--time-format=ddMMyyyyHH")).contains(" 1705104000000000000");
     assertThat(CsvText.lines(text + "1301202499,3\n")).contains(" 1301202400000000000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time,x\n1704110400,1\n1704111000,2\n",
+        "epoch,x\n1704110400,1\n1704110401,2\n",
+        "Unix time,x\n1704110400,1\n",
+        "time_s,x\n1704110400,1\n"
+      })
+  void aHeadingOrWholeMinutesTellUnixTime(String text) throws IOException {
+    assertThat(CsvText.lines(text)).startsWith("t x=1 1704110400000000000\n");
+  }
+
+  @Test
+  void theNamesMayStandUnderHundredsOfSettings() throws IOException {
+    String settings = "Saved:\t2023-05-07 09:00\n" + "Setting:\tvalue\n".repeat(900);
+    assertThat(CsvText.lines(settings + "\nTimestamp\tx\ty\n2023-05-06\t1\t2\n"))
+        .isEqualTo("t x=1,y=2 1683331200000000000\n");
   }
 }

@@ -14,3 +14,5 @@ With `--all`, one tenant can cause that. The job has one more component, a hint.
 `aBackupEndsThoughTablesNeverStopChanging` asked for success while, after a migration, each new table was dropped just after the next was made. Rows could travel along such a chain for ever, so that case now fails, and the test has the two halves apart.
 
 **Tests.** `BackupsUnderChangeTest.rowsThatMoveToATableThatWasCopiedAreInTheBackup` and `aBackupFailsIfRowsNeverStopMoving`.
+
+The passes [failed under ordinary changes](a-backup-failed-under-churn.md), and were replaced.

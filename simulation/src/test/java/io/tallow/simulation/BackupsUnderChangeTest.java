@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,14 +103,62 @@ final class BackupsUnderChangeTest {
     }
   }
 
+  /** The backup is never held, so it races with the statements. Each @ is a new name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO last SELECT * FROM first; TRUNCATE first PURGE;"
+            + " INSERT INTO first SELECT * FROM last; TRUNCATE last PURGE",
+        "INSERT INTO last SELECT * FROM first; ALTER TABLE first DROP COLUMN v;"
+            + " ALTER TABLE first ADD COLUMN v BIGINT; INSERT INTO first SELECT * FROM last;"
+            + " ALTER TABLE last DROP COLUMN v; ALTER TABLE last ADD COLUMN v BIGINT",
+        "CREATE TABLE @ "
+            + COLUMNS
+            + "; INSERT INTO @ SELECT * FROM last; DROP TABLE last PURGE;"
+            + " ALTER TABLE @ RENAME TO last"
+      })
+  void rowsThatNeverStopMovingAreInTheBackup(String moves) {
+    IntStream.range(0, SEEDS / 3).parallel().forEach(seed -> backUpBeside(moves, seed));
+  }
+
+  private void backUpBeside(String moves, int seed) {
+    Scene scene = new Scene(seed);
+    scene.sql("CREATE TABLE first " + COLUMNS);
+    scene.sql("CREATE TABLE wide " + COLUMNS + " WITH (regions = 200)");
+    scene.sql("CREATE TABLE last " + COLUMNS);
+    scene.sql("INSERT INTO first VALUES ('2021-01-01', 'moved', 7)");
+    scene.sql("INSERT INTO last SELECT * FROM first");
+    scene.begin("east");
+    scene.suspend(false);
+    for (int round = 0; scene.isRunning(); round++) {
+      assertThat(round).isLessThan(500);
+      scene.detour(List.of(moves.split("; ")), "next" + round, () -> {});
+    }
+    scene.assertRestoresWhole();
+    List<String> found = new ArrayList<>();
+    long copy = scene.stage.state().catalog().database("copy").id();
+    for (Table table : scene.stage.state().catalog().tablesOf(copy)) {
+      found.add(scene.sql("SELECT * FROM copy." + table.schema().name() + " WHERE k = 'moved'"));
+    }
+    assertThat(found).as("%s", scene.story).anyMatch(rows -> rows.endsWith("moved, 7]]"));
+  }
+
   @Test
-  void aBackupFailsIfRowsNeverStopMoving() {
+  void aBackupEndsBesideATableThatIsReplacedFasterThanItIsCopied() {
     Scene scene = new Scene(-7);
     scene.begin("east");
+    scene
+        .stage
+        .cluster
+        .machines(Role.STORAGE)
+        .forEach(node -> node.slowDisk(Duration.ofSeconds(20)));
+    scene.suspend(false);
     for (int round = 0; scene.isRunning(); round++) {
       assertThat(round).isLessThan(1000);
-      scene.detour(DETOURS.get(4), "t0", () -> {});
-      scene.step(2);
+      scene.sql("DROP TABLE t3 CASCADE PURGE");
+      scene.sql("CREATE TABLE t3 " + COLUMNS);
+      scene.sql("INSERT INTO t3 VALUES ('2020-01-01', 'k', 1)");
+      scene.stage.world.runFor(Duration.ofSeconds(5));
     }
     assertThat(String.valueOf(scene.stage.ledger().result(scene.backup).failure()))
         .contains("rows may have moved");
@@ -141,35 +191,23 @@ final class BackupsUnderChangeTest {
     scene.assertRestoresWhole();
   }
 
-  /**
-   * After a migration, tables that are made and dropped in turn could be handing its rows along, so
-   * then they are only made.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBackupEndsThoughTablesNeverStopChanging(boolean migrates) {
+  @Test
+  void aBackupEndsThoughTablesNeverStopChanging() {
     Scene scene = new Scene(-3);
     scene.begin("east");
     boolean tiredOfNewTables = false;
     for (int round = 0; scene.isRunning(); round++) {
       assertThat(round).isLessThan(500);
-      if (migrates && tiredOfNewTables) {
-        scene.sql("ALTER TABLE t0 ADD COLUMN spare" + round + " BIGINT");
-        if (round % 8 == 0) {
-          scene.sql("CREATE TABLE late" + round + " " + COLUMNS + " WITH (regions = 1)");
-        }
-      } else {
-        scene.sql("CREATE TABLE new" + (round + 1) + " " + COLUMNS + " WITH (regions = 1)");
-        scene.sql("DROP TABLE IF EXISTS new" + round + " PURGE");
-      }
+      scene.sql("CREATE TABLE new" + (round + 1) + " " + COLUMNS + " WITH (regions = 1)");
+      scene.sql("DROP TABLE IF EXISTS new" + round + " PURGE");
+      scene.sql("ALTER TABLE t0 ADD COLUMN spare BIGINT");
+      scene.sql("ALTER TABLE t0 DROP COLUMN spare");
       if (!tiredOfNewTables
           && scene.stage.running("backup").step() instanceof Backup.Copy copy
           && copy.job().catchUps() >= 64) {
         tiredOfNewTables = true;
-        if (migrates) {
-          scene.detour(DETOURS.get(3), "t1", () -> {});
-          scene.detour(DETOURS.get(1), "t2", () -> {});
-        }
+        scene.detour(DETOURS.get(3), "t1", () -> {});
+        scene.detour(DETOURS.get(1), "t2", () -> {});
       }
       scene.step(1);
     }

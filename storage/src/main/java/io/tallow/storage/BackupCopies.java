@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  */
 final class BackupCopies {
   /** Not the request, whose table version may differ from one try to the next. */
-  private record Export(Region region, String backupId) {}
+  private record Export(Region region, String backupId, long cut) {}
 
   /** What a region's latest backup has found or put in its folder, and need not read again. */
   private record Checked(String backupId, Set<ObjectName> objects) {}
@@ -50,7 +50,7 @@ final class BackupCopies {
     BackupFolder folder = new BackupFolder(services.loop(), request.folder());
     return join(
         exports,
-        new Export(region, request.backupId()),
+        new Export(region, request.backupId(), request.cut()),
         () ->
             folder
                 .checkClaim(request.backupId())

@@ -33,8 +33,16 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
       boolean empty,
       @Since(value = 3, hint = true) @Nullable Long storedBytes) {}
 
-  /** Flushes a region, and copies those of its objects that a backup's folder lacks. */
-  record Export(StorageRequest.Target region, String folder, String backupId)
+  /**
+   * Flushes a region, and copies those of its objects that a backup's folder lacks.
+   *
+   * @param cut names a moment that the flush must follow, so it joins no copy for another
+   */
+  record Export(
+      StorageRequest.Target region,
+      String folder,
+      String backupId,
+      @Since(value = 4, hint = true) long cut)
       implements RegionRequest<Exported> {}
 
   record Exported(@Nullable ObjectName manifest, List<ObjectName> objects) {}

@@ -54,7 +54,11 @@ sealed interface AlterDatabase extends Task {
   record Commit(Database altered) implements AlterDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.next(new Publish(altered.id()), commit(context, altered));
+      return context
+          .cuts()
+          .beforeChangingAll(
+              altered.id(),
+              () -> context.next(new Publish(altered.id()), commit(context, altered)));
     }
 
     @Override

@@ -67,6 +67,12 @@ sealed interface AlterTable extends Task {
   record Commit(long tableId, List<AlterAction> actions) implements AlterTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      return context.catalog().table(tableId).mark() == RegionSpec.Mark.ADDITIVE
+          ? commit(context)
+          : context.cuts().beforeChanging(List.of(tableId), () -> commit(context));
+    }
+
+    private Outcome<Task, Change> commit(Context context) {
       TableSchema old = context.catalog().table(tableId).schema();
       long now = context.expiryTime();
       TableSchema altered = successor(context, old, actions, now);

@@ -21,13 +21,17 @@ import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,12 +40,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a database, or all, to a folder, with every write acknowledged before it began. It locks
- * no table, so that schemas can go on changing. It copies all tables ({@link BackupPass}), and then
- * catches up with what has become of them ({@link BackupContents}). Stored data is keyed by column
- * id, and the schemas are read last, so they describe everything that was copied.
+ * no table, so that schemas can go on changing. It copies all tables, and then catches up with what
+ * has become of them ({@link BackupContents}). Stored data is keyed by column id, and the schemas
+ * are read last, so they describe everything that was copied.
+ *
+ * <p>Rows can move from a table that it has yet to copy into one that it has copied. They are
+ * missed only if their first table then loses them. If any has lost something, or the catalog never
+ * stands still, it ends with a {@link BackupCut}.
  */
 public sealed interface Backup extends Task {
   int REGIONS_AT_ONCE = 16;
+  int MOST_CATCH_UPS = 64;
 
   static Submission<Task> of(Operation.Backup request) {
     String database = request.database();
@@ -68,7 +77,7 @@ public sealed interface Backup extends Task {
    * @param idBound tables and regions with lower ids were there at its start
    * @param earlier the number of the backup before it in the folder, or 0
    * @param catchUps how often it has gone back for what it lacked
-   * @param pass null if a release before 0.4.0 has worked on it
+   * @param versions of the tables at its start; 0 if a release before 0.4.0 has worked on it
    */
   record Job(
       long databaseId,
@@ -80,24 +89,34 @@ public sealed interface Backup extends Task {
       int earlier,
       int keep,
       @Since(value = 3, hint = true) int catchUps,
-      @Since(value = 4, hint = true) @Nullable BackupPass pass) {
+      @Since(value = 4, hint = true) long versions) {
     boolean isWholeCluster() {
       return databaseId == 0;
     }
 
     Job after(int number) {
-      return with(number, catchUps, pass);
+      return with(number, catchUps, versions);
     }
 
     Job catchingUp() {
-      return with(earlier, catchUps + 1, pass);
+      return with(earlier, catchUps + 1, versions);
     }
 
-    Job withNewPass(Context context) {
-      return with(earlier, catchUps, BackupPass.next(context, this));
+    Job withVersions(Context context) {
+      return with(earlier, catchUps, versionsNow(context));
     }
 
-    private Job with(int earlier, int catchUps, @Nullable BackupPass pass) {
+    /** Whether every table of its start is still there, and has only grown. */
+    boolean hasLostNothing(Context context) {
+      return versions == versionsNow(context);
+    }
+
+    private long versionsNow(Context context) {
+      return BackupContents.versions(
+          tables(context).filter(table -> table.id() < idBound && !table.schema().isView()));
+    }
+
+    private Job with(int earlier, int catchUps, long versions) {
       return new Job(
           databaseId,
           folder,
@@ -108,7 +127,7 @@ public sealed interface Backup extends Task {
           earlier,
           keep,
           catchUps,
-          pass);
+          versions);
     }
 
     List<Database> databases(Context context) {
@@ -125,6 +144,37 @@ public sealed interface Backup extends Task {
     Stream<Table> tables(Context context) {
       return databases(context).stream()
           .flatMap(database -> context.catalog().tablesOf(database.id()).stream());
+    }
+
+    /** UNDROP brings back regions under their own ids, and ids rise. */
+    boolean hasRegionsFromTheStart(Context context, Table table) {
+      return DroppedTables.visibleRegions(context, table.id()).stream()
+          .anyMatch(region -> region.id() < idBound);
+    }
+
+    /** A split only divides ranges, so the parts so far stay good. */
+    Stream<Region> lackingRegions(Context context, long tableId, List<BackupIndex.Part> parts) {
+      return DroppedTables.visibleRegions(context, tableId).stream()
+          .filter(region -> parts.stream().noneMatch(p -> p.range().overlaps(region.range())));
+    }
+
+    RegionRequest.Export export(Context context, Region region, long cut) {
+      return new RegionRequest.Export(RegionSteps.target(context, region), folder, id, cut);
+    }
+
+    /** These tables as the backup holds them, and those of the views that read no others. */
+    SequencedMap<Database, List<TableSchema>> schemas(
+        List<Database> databases, Stream<Table> tables) {
+      Map<Long, List<TableSchema>> held =
+          tables
+              .map(Table::schema)
+              .map(table -> table.withExpiry(table.ttlNanos(), table.oldestLiveTime(expiryTime)))
+              .collect(Collectors.groupingBy(TableSchema::databaseId));
+      SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
+      for (Database database : databases) {
+        schemas.put(database, Views.selfContained(held.getOrDefault(database.id(), List.of())));
+      }
+      return schemas;
     }
   }
 
@@ -156,8 +206,8 @@ public sealed interface Backup extends Task {
                   0,
                   keep,
                   0,
-                  null)
-              .withNewPass(context);
+                  0)
+              .withVersions(context);
       String clusterId = context.config().clusterId();
       FolderCalls calls = context.folders();
       return calls.call(
@@ -223,7 +273,7 @@ public sealed interface Backup extends Task {
   }
 
   /**
-   * Copies a few more regions. A split only divides ranges, so the parts so far stay good.
+   * Copies a few more regions.
    *
    * @param stamp the table's, when its copy began; null if 0.2.0 began it
    */
@@ -253,11 +303,7 @@ public sealed interface Backup extends Task {
         return context.waitOn(tableId, "creation of table " + table.schema().name());
       }
       List<Region> next =
-          context.regions().ofTable(tableId).stream()
-              .filter(region -> !region.hidden())
-              .filter(region -> parts.stream().noneMatch(p -> p.range().overlaps(region.range())))
-              .limit(REGIONS_AT_ONCE)
-              .toList();
+          job.lackingRegions(context, tableId, parts).limit(REGIONS_AT_ONCE).toList();
       String progress =
           "table %d of %d (%s), %d regions copied"
               .formatted(
@@ -272,25 +318,11 @@ public sealed interface Backup extends Task {
             io -> new BackupIndex(io, job.folder()).writeParts(this, version),
             _ -> tableAfter(context, job, tableId));
       }
-      return context.whenConfirmed(next, () -> export(context, next, progress));
-    }
-
-    private Outcome<Task, Change> export(Context context, List<Region> regions, String progress) {
-      List<Function<Environment, CompletableFuture<BackupIndex.Part>>> exports = new ArrayList<>();
-      for (Region region : regions) {
-        var request =
-            new RegionRequest.Export(RegionSteps.target(context, region), job.folder(), job.id());
-        exports.add(
-            context
-                .folders()
-                .copy(region.lease(), request)
-                .andThen(reply ->
-                    reply.thenApply(
-                        copy -> new BackupIndex.Part(region.id(), region.range(), copy))));
-      }
-      return context.callAll(
+      return export(
+          context,
+          next,
+          region -> job.export(context, region, 0),
           progress,
-          exports,
           copied -> {
             List<BackupIndex.Part> all = Stream.concat(parts.stream(), copied.stream()).toList();
             return context.next(new Copy(job, tableId, truncations, all, stamp));
@@ -301,30 +333,63 @@ public sealed interface Backup extends Task {
   record WriteSchemas(Job job) implements Writing {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context
-          .folders()
-          .call(
-              job.folder(),
-              index -> index.progress(job),
-              progress -> {
-                if (job.pass() == null || !job.pass().holds(context, job)) {
-                  return tableAfter(context, job.catchingUp().withNewPass(context), 0);
-                }
-                var contents = new BackupContents(context, job, progress);
-                return contents
-                    .lacking()
-                    .map(table -> context.next(Copy.of(context, job.catchingUp(), table)))
-                    .orElseGet(() -> complete(context, contents));
-              });
+      BackupCut cut = context.cuts().of(job);
+      return cut != null
+          ? fill(context, cut)
+          : context
+              .folders()
+              .call(job.folder(), index -> index.progress(job), noted -> catchUp(context, noted));
     }
 
-    private Outcome<Task, Change> complete(Context context, BackupContents contents) {
+    private Outcome<Task, Change> catchUp(Context context, BackupIndex.Progress progress) {
+      var contents = new BackupContents(context, job, progress);
+      Optional<Table> lacking = contents.lacking();
+      boolean goesOn = job.catchUps() < MOST_CATCH_UPS;
+      if (goesOn && lacking.isPresent()) {
+        return context.next(Copy.of(context, job.catchingUp(), lacking.get()));
+      }
+      if (!goesOn || !job.hasLostNothing(context)) {
+        return fill(context, context.cuts().begin(job));
+      }
       SequencedMap<Database, List<TableSchema>> schemas = contents.schemas();
-      Set<String> held =
-          schemas.values().stream()
-              .flatMap(List::stream)
-              .map(table -> BackupContents.nameOf(context, table))
-              .collect(Collectors.toSet());
+      return complete(
+          context,
+          schemas,
+          (index, tableId) -> index.readParts(job, contents.latestCopy(tableId)),
+          () -> contents.hasRegained(schemas));
+    }
+
+    private Outcome<Task, Change> fill(Context context, BackupCut cut) {
+      List<Region> next = cut.lackingRegions().limit(REGIONS_AT_ONCE).toList();
+      if (next.isEmpty()) {
+        return complete(
+            context,
+            cut.schemas(),
+            (_, tableId) -> completedFuture(cut.partsOf(tableId)),
+            () -> context.cuts().replaces(cut));
+      }
+      return export(
+          context,
+          next,
+          cut::export,
+          cut.progress(),
+          copied -> {
+            for (int i = 0; i < next.size(); i++) {
+              cut.add(next.get(i), copied.get(i));
+            }
+            return context.next(this);
+          });
+    }
+
+    private Outcome<Task, Change> complete(
+        Context context,
+        SequencedMap<Database, List<TableSchema>> schemas,
+        BiFunction<BackupIndex, Long, CompletableFuture<List<BackupIndex.Part>>> parts,
+        BooleanSupplier isOvertaken) {
+      Task again = new WriteSchemas(job.catchingUp());
+      if (isOvertaken.getAsBoolean()) {
+        return context.next(again);
+      }
       Set<Long> ids = schemas.keySet().stream().map(Database::id).collect(Collectors.toSet());
       List<Token> tokens =
           context.catalog().tokens().stream()
@@ -335,12 +400,12 @@ public sealed interface Backup extends Task {
       FolderCalls calls = context.folders();
       return calls.call(
           job.folder(),
-          index -> index.writeTables(job, clusterId, schemas, contents::latestCopy, tokens),
+          index -> index.writeTables(job, clusterId, schemas, id -> parts.apply(index, id), tokens),
           // That can take minutes, in which a table that was dropped by mistake is brought back.
           header ->
-              contents.hasRegained(held)
+              isOvertaken.getAsBoolean()
                   ? calls.call(
-                      job.folder(), index -> index.deleteTables(header), _ -> context.next(this))
+                      job.folder(), index -> index.deleteTables(header), _ -> context.next(again))
                   : calls.call(
                       job.folder(),
                       index -> index.complete(job, header),
@@ -373,8 +438,33 @@ public sealed interface Backup extends Task {
     }
   }
 
+  private static Outcome<Task, Change> export(
+      Context context,
+      List<Region> regions,
+      Function<Region, RegionRequest.Export> requests,
+      String progress,
+      Function<List<BackupIndex.Part>, Outcome<Task, Change>> then) {
+    return context.whenConfirmed(
+        regions,
+        () -> {
+          List<Function<Environment, CompletableFuture<BackupIndex.Part>>> calls =
+              new ArrayList<>();
+          for (Region region : regions) {
+            RegionRequest.Export request = requests.apply(region);
+            calls.add(
+                context
+                    .folders()
+                    .copy(region.lease(), request)
+                    .andThen(reply ->
+                        reply.thenApply(copy -> BackupIndex.Part.of(region, request, copy))));
+          }
+          return context.callAll(progress, calls, then);
+        });
+  }
+
   private static Outcome<Task, Change> tidy(
       Context context, Job job, Function<BackupIndex, CompletableFuture<Done>> work) {
+    context.cuts().end(job);
     FolderCalls calls = context.folders();
     return calls.call(
         job.folder(),
@@ -393,12 +483,12 @@ public sealed interface Backup extends Task {
         _ -> context.done());
   }
 
-  /** The next table of the pass, until it is catching up. */
+  /** The next of the tables that were there at the start, until it is catching up. */
   private static Outcome<Task, Change> tableAfter(Context context, Job job, long tableId) {
     return context.next(
         job.tables(context)
-            .filter(table ->
-                tableId < table.id() && job.pass() != null && job.pass().visits(job, table))
+            .filter(
+                table -> job.catchUps() == 0 && tableId < table.id() && table.id() < job.idBound())
             .min(Comparator.comparingLong(Table::id))
             .<Task>map(table -> Copy.of(context, job, table))
             .orElse(new WriteSchemas(job)));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.coordinator.state.Region;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -82,7 +83,15 @@ record BackupIndex(BackupFolder folder) {
   record Member(Database database, int tables) {}
 
   /** One region's copy. */
-  record Part(long regionId, KeyRange range, RegionRequest.Exported contents) {}
+  record Part(long regionId, KeyRange range, RegionRequest.Exported contents) {
+    static Part of(Region region, RegionRequest.Export request, RegionRequest.Exported contents) {
+      return new Part(request.region().regionId(), region.range(), contents);
+    }
+
+    boolean overlaps(List<Part> others) {
+      return others.stream().anyMatch(other -> other.range.overlaps(range));
+    }
+  }
 
   record Parts(List<Part> parts) {}
 
@@ -170,12 +179,16 @@ record BackupIndex(BackupFolder folder) {
         });
   }
 
+  CompletableFuture<List<Part>> readParts(Backup.Job job, Copied copied) {
+    return read(copied.file(job), Parts.class).thenApply(Parts::parts);
+  }
+
   /** Numbers the tables, and joins each one's schema to its parts. Gives the header to write. */
   CompletableFuture<Header> writeTables(
       Backup.Job job,
       String clusterId,
       SequencedMap<Database, List<TableSchema>> databases,
-      LongFunction<Copied> copies,
+      LongFunction<CompletableFuture<List<Part>>> parts,
       List<Token> tokens) {
     String edition = job.id() + "-" + Long.toHexString(folder.loop().random().nextLong());
     List<Member> members = new ArrayList<>();
@@ -190,11 +203,10 @@ record BackupIndex(BackupFolder folder) {
             written
                 .thenCompose(_ ->
                     schema.isView()
-                        ? CompletableFuture.completedFuture(new Parts(List.of()))
-                        : read(copies.apply(schema.id()).file(job), Parts.class))
+                        ? CompletableFuture.completedFuture(List.<Part>of())
+                        : parts.apply(schema.id()))
                 .thenCompose(copied ->
-                    folder.write(
-                        file, Codec.encode(new TableCopy(schema, copied.parts(), member))));
+                    folder.write(file, Codec.encode(new TableCopy(schema, copied, member))));
       }
     }
     Header header =

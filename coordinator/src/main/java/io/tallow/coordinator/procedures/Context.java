@@ -37,6 +37,7 @@ public final class Context {
   private final Environment environment;
   private final Heirs heirs;
   private final FolderCalls folders = new FolderCalls(this);
+  private final BackupCuts cuts = new BackupCuts(this);
   private final FailureDomains domains;
   private final Strays strays;
 
@@ -129,6 +130,10 @@ public final class Context {
 
   FolderCalls folders() {
     return folders;
+  }
+
+  BackupCuts cuts() {
+    return cuts;
   }
 
   public Heirs heirs() {

@@ -36,7 +36,10 @@ sealed interface DropDatabase extends Task {
   record Commit(long databaseId) implements DropDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(new Change.DatabaseRemoved(databaseId));
+      return context
+          .cuts()
+          .beforeChangingAll(
+              databaseId, () -> context.done(new Change.DatabaseRemoved(databaseId)));
     }
 
     @Override

@@ -52,6 +52,10 @@ sealed interface DropTable extends Task {
   record Commit(long tableId, boolean purge) implements DropTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      return context.cuts().beforeChanging(List.of(tableId), () -> commit(context));
+    }
+
+    private Outcome<Task, Change> commit(Context context) {
       TableSchema table = context.catalog().table(tableId).schema();
       List<Change> changes =
           new DroppedTables(context, table.databaseId()).takeRegions(table, false, purge);

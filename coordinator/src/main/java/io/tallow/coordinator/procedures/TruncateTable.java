@@ -72,6 +72,10 @@ sealed interface TruncateTable extends Task {
   record Commit(Swap swap) implements TruncateTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      return context.cuts().beforeChanging(List.of(swap.tableId()), () -> commit(context));
+    }
+
+    private Outcome<Task, Change> commit(Context context) {
       TableSchema old = context.catalog().table(swap.tableId()).schema();
       List<Change> changes =
           new DroppedTables(context, old.databaseId()).takeRegions(old, true, swap.purge());

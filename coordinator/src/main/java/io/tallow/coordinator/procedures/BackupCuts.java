@@ -1,0 +1,120 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.Address;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The cuts of the running backups. They last for one term: the next leader makes its own. */
+final class BackupCuts {
+  private static final int MOST = 16;
+
+  /** A folder that is slow or away must not hold up a DROP that would free a full disk. */
+  private static final Duration LONGEST_DELAY = Duration.ofSeconds(10);
+
+  private final Context context;
+  private final Map<String, BackupCut> cuts = new LinkedHashMap<>();
+
+  BackupCuts(Context context) {
+    this.context = context;
+  }
+
+  /** The job's cut, if it has one that can be completed. */
+  @Nullable BackupCut of(Backup.Job job) {
+    BackupCut cut = cuts.get(job.id());
+    return cut != null && cut.isSound() ? cut : null;
+  }
+
+  BackupCut begin(Backup.Job job) {
+    BackupCut last = cuts.get(job.id());
+    int made = last == null ? 0 : last.number();
+    if (made == MOST) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          ("in each of %d passes, a table was dropped, truncated, altered or brought back before it"
+                  + " could be copied, so rows may have moved past the backup; pause those changes,"
+                  + " or use a faster folder")
+              .formatted(MOST));
+    }
+    var cut = new BackupCut(context, job, made + 1);
+    cuts.put(job.id(), cut);
+    return cut;
+  }
+
+  /** Gives the cut up if another would be better, and the job may still make one. */
+  boolean replaces(BackupCut cut) {
+    boolean replaces = cut.number() < MOST && cut.isOvertaken();
+    if (replaces) {
+      cut.giveUp();
+    }
+    return replaces;
+  }
+
+  void end(Backup.Job job) {
+    cuts.remove(job.id());
+  }
+
+  Outcome<Task, Change> beforeChangingAll(long databaseId, Supplier<Outcome<Task, Change>> commit) {
+    return beforeChanging(
+        context.catalog().tablesOf(databaseId).stream().map(Table::id).toList(), commit);
+  }
+
+  /**
+   * Yields the commit of a change that does more than add columns, once no cut lacks its tables. A
+   * cut that cannot get them soon is given up.
+   */
+  Outcome<Task, Change> beforeChanging(
+      List<Long> tableIds, Supplier<Outcome<Task, Change>> commit) {
+    for (BackupCut cut : cuts.values()) {
+      List<Region> regions = tableIds.stream().flatMap(cut::lackingRegionsOf).toList();
+      if (!regions.isEmpty()) {
+        return copy(cut, regions, () -> beforeChanging(tableIds, commit));
+      }
+    }
+    return commit.get();
+  }
+
+  private Outcome<Task, Change> copy(
+      BackupCut cut, List<Region> regions, Supplier<Outcome<Task, Change>> then) {
+    List<Function<Environment, CompletableFuture<Optional<BackupIndex.Part>>>> calls =
+        new ArrayList<>();
+    for (Region region : regions) {
+      Address owner = context.state().leases().get(region.lease()).node().address();
+      RegionRequest.Export request = cut.export(region);
+      calls.add(io ->
+          io.network()
+              .call(owner, request, LONGEST_DELAY)
+              .thenApply(copy -> BackupIndex.Part.of(region, request, copy))
+              .handle((part, _) -> Optional.ofNullable(part)));
+    }
+    return context.callAll(
+        "a backup's copy of " + regions.size() + " regions",
+        calls,
+        parts -> {
+          for (int i = 0; i < regions.size(); i++) {
+            Region region = regions.get(i);
+            parts.get(i).ifPresent(part -> cut.add(region, part));
+          }
+          boolean failed = parts.stream().anyMatch(Optional::isEmpty);
+          if (failed && regions.stream().map(Region::tableId).anyMatch(cut::lacks)) {
+            cut.giveUp();
+          }
+          return then.get();
+        });
+  }
+}

@@ -155,6 +155,16 @@ final class SimulatedCluster {
     bootIfDown(machine);
   }
 
+  /** Starts a node again with its own disk, at another address. */
+  void moveNode(Machine machine) {
+    Node node = nodes.remove(machine);
+    machine.kill();
+    Machine moved = world.machine("moved " + node.name());
+    moved.replaceVolume(machine.volume());
+    nodes.put(moved, node);
+    bootIfDown(moved);
+  }
+
   void restartAs(Machine machine, VersionRange build) {
     install(machine, build);
     machine.kill();

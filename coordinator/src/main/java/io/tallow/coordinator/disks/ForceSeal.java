@@ -50,7 +50,7 @@ public record ForceSeal(long leaseId) implements Task.First {
               "the log of lease {} was sealed by force; any acknowledged write from entry {} on is lost",
               leaseId,
               sealed.endEntry());
-          return context.done(new Change.LeaseSealed(leaseId, sealed));
+          return context.done(new Change.LeaseSealed(leaseId, context.state().readdressed(sealed)));
         });
   }
 

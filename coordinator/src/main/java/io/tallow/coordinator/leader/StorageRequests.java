@@ -37,7 +37,7 @@ final class StorageRequests {
     if (lease != null) {
       Segment last = lease.lastSegment();
       if (last == null || last.id() < next.id()) {
-        workspace.change(new Change.SegmentOpened(next));
+        workspace.change(new Change.SegmentOpened(state.readdressed(next)));
         workspace.executor().signal(Liveness.CAPACITY);
       }
     }

@@ -41,7 +41,7 @@ public sealed interface Failover extends Task {
       return context.call(
           "fence on " + open.replicas().stream().map(NodeIdentity::name).toList(),
           io -> new LogSealer(io.loop(), io.network()).seal(open, retainedFrom, spares),
-          segment -> sealed(context, segment));
+          segment -> sealed(context, context.state().readdressed(segment)));
     }
 
     /** An operator may have sealed the log by force in the meantime. */

@@ -259,6 +259,21 @@ public final class ClusterState {
     return first;
   }
 
+  /** Gives each replica its present address. A disk node may have moved since it was named. */
+  public Segment readdressed(Segment segment) {
+    List<NodeIdentity> replicas = segment.replicas().stream().map(this::readdressed).toList();
+    return new Segment(
+        segment.id(), segment.lease(), segment.firstEntry(), segment.endEntry(), replicas);
+  }
+
+  /** A segment must keep the boot id that its replica had when it was chosen (S12). */
+  private NodeIdentity readdressed(NodeIdentity replica) {
+    Node now = findNode(replica.name());
+    return now == null || now.identity().address().equals(replica.address())
+        ? replica
+        : now.identity().withBootId(replica.bootId());
+  }
+
   public Placement placement(Region region) {
     Contents contents = region.contents();
     List<NodeIdentity> disks = contents.disks().stream().map(d -> node(d).identity()).toList();

@@ -148,14 +148,9 @@ final class Transition {
     if (identity.role() == Role.DISK && !identity.address().equals(old.identity().address())) {
       regions.placedOn(identity.name()).forEach(this::reorder);
       for (Lease lease : leases.onDisk(identity.name())) {
-        setReplicas(lease, s -> s.replicas().stream().map(r -> readdress(r, identity)).toList());
+        setReplicas(lease, segment -> state.readdressed(segment).replicas());
       }
     }
-  }
-
-  /** A segment must keep the boot id that its replica had when it was chosen (S12). */
-  private static NodeIdentity readdress(NodeIdentity replica, NodeIdentity moved) {
-    return replica.name().equals(moved.name()) ? moved.withBootId(replica.bootId()) : replica;
   }
 
   private void grant(Change.LeaseGranted grant) {

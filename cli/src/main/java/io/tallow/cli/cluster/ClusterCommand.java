@@ -30,9 +30,13 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "NAME", description = "A node, such as storage-2.") String name,
       @Mixin ClusterFolder folder)
       throws IOException {
-    folder.read().node(name).process().ifPresent(ProcessHandle::destroyForcibly);
-    ClusterFolder.stop(List.of(folder.read().node(name)));
-    startAgain(folder, name, _ -> folder.read());
+    startAgain(
+        folder,
+        name,
+        node -> {
+          node.process().ifPresent(ProcessHandle::destroyForcibly);
+          ClusterFolder.stop(node);
+        });
   }
 
   @Command(
@@ -53,18 +57,11 @@ public final class ClusterCommand {
         health.requireCopiesBeside(name);
       }
     }
-    // As one change, so that `tallow host` cannot start it again in between.
-    startAgain(
-        folder,
-        name,
-        _ -> {
-          setAside(folder, folder.read().node(name));
-          return folder.read();
-        });
+    startAgain(folder, name, old -> setAside(folder, old));
   }
 
   private static void setAside(ClusterFolder folder, Member node) throws IOException {
-    ClusterFolder.stop(List.of(node));
+    ClusterFolder.stop(node);
     folder.requireStopped(node);
     if (Files.exists(folder.data(node))) {
       Path aside = moveAway(folder.data(node));
@@ -98,7 +95,10 @@ public final class ClusterCommand {
   @Command(description = "Stop every node, and keep the data.")
   void down(@Mixin ClusterFolder folder) throws IOException {
     List<Member> nodes = folder.read().nodes();
-    HostCommand.refuseIfSupervised(folder);
+    if (new Supervisor(folder).runs()) {
+      throw new IOException(
+          "`tallow host` would start these nodes again; stop it instead, and it stops them");
+    }
     ClusterFolder.stop(nodes);
     for (Member node : nodes) {
       folder.requireStopped(node);
@@ -106,10 +106,14 @@ public final class ClusterCommand {
     System.out.println("Stopped. The data stays in " + folder.path());
   }
 
-  /** A node cannot become ready while others are away, and that is no failure of its own start. */
-  private static void startAgain(ClusterFolder folder, String name, ClusterFolder.Change before)
+  private static void startAgain(ClusterFolder folder, String name, Restart.Stop stop)
       throws IOException {
-    Layout layout = folder.startOnFreePorts(before, node -> node.name().equals(name));
+    new Restart(folder, name).run(stop, (layout, node) -> awaitStart(folder, layout, node.name()));
+  }
+
+  /** A node cannot become ready while others are away, and that is no failure of its own start. */
+  private static void awaitStart(ClusterFolder folder, Layout layout, String name)
+      throws IOException {
     List<Member> started = List.of(layout.node(name));
     try (var health = new Health(folder, layout)) {
       if (!health.await(started, node -> health.isReady(node).isPresent(), START_LIMIT).isEmpty()) {

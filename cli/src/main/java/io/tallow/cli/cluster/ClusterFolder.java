@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
@@ -66,6 +67,11 @@ final class ClusterFolder {
    * Changes the layout, and starts the chosen nodes unless they run. Other commands wait meanwhile.
    */
   Layout start(Change change, Predicate<Member> chosen) throws IOException {
+    return start(change, chosen, _ -> Release.own());
+  }
+
+  Layout start(Change change, Predicate<Member> chosen, Function<Member, Release> release)
+      throws IOException {
     Files.createDirectories(path().resolve("logs"));
     try (var lock = FileChannel.open(path().resolve("cluster.lock"), CREATE, WRITE)) {
       lock.lock();
@@ -75,7 +81,8 @@ final class ClusterFolder {
         for (int i = 0; i < nodes.size(); i++) {
           Member node = nodes.get(i);
           if (chosen.test(node) && !node.running()) {
-            nodes.set(i, NodeLauncher.launch(layout, node, data(node), log(node)));
+            nodes.set(
+                i, NodeLauncher.launch(layout, node, release.apply(node), data(node), log(node)));
           }
         }
       } finally {
@@ -107,7 +114,7 @@ final class ClusterFolder {
         chosen);
   }
 
-  private static void awaitFreePorts(Layout layout, Predicate<Member> chosen) throws IOException {
+  static void awaitFreePorts(Layout layout, Predicate<Member> chosen) throws IOException {
     long deadline = System.nanoTime() + EXIT_PATIENCE.toNanos();
     for (Member node : layout.nodes().stream().filter(chosen).toList()) {
       while (!hasFreePorts(layout, node)) {
@@ -161,6 +168,10 @@ final class ClusterFolder {
             .filter(node -> node.kind() == NodeKind.GATEWAY || node.kind() == NodeKind.COORDINATOR)
             .toList());
     stopTogether(nodes);
+  }
+
+  static void stop(Member node) throws IOException {
+    stop(List.of(node));
   }
 
   private static void stopTogether(List<Member> nodes) throws IOException {

@@ -1,8 +1,5 @@
 package io.tallow.cli.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.tallow.cli.common.ConfigFile;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NetworkOptions;
@@ -11,7 +8,6 @@ import io.tallow.cli.server.SharedOptions;
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,7 +42,6 @@ import picocli.CommandLine.Option;
     })
 public final class HostCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(HostCommand.class);
-  private static final String LOCK = "host.lock";
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
   /** A node that keeps failing is started no more often than this. */
@@ -93,11 +88,8 @@ public final class HostCommand implements Callable<Integer> {
     shared.check(network.listen());
     shared.nodeCredentials();
     Files.createDirectories(folder.path());
-    try (var lock = FileChannel.open(folder.path().resolve(LOCK), CREATE, WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new IOException("another `tallow host` supervises " + folder.path());
-      }
-      Layout layout = folder.start(this::plan, _ -> true);
+    try (var _ = new Supervisor(folder).become()) {
+      Layout layout = folder.start(this::plan, _ -> true, HostCommand::newerOrOwn);
       Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
       LOG.info(
           "supervising {}; their logs are in {}",
@@ -110,13 +102,15 @@ public final class HostCommand implements Callable<Integer> {
     }
   }
 
-  static void refuseIfSupervised(ClusterFolder folder) throws IOException {
-    try (var lock = FileChannel.open(folder.path().resolve(LOCK), CREATE, WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new IOException(
-            "`tallow host` would start these nodes again; stop it instead, and it stops them");
-      }
-    }
+  /**
+   * The cluster may have turned on what only a later release speaks, and the service may still name
+   * this one. An earlier release is one that the operator has left by changing the service.
+   */
+  private static Release newerOrOwn(Member node) {
+    Optional<Release> newer =
+        Release.of(node.command()).filter(last -> last.isNewerThan(Release.own()));
+    newer.ifPresent(last -> LOG.info("{} stays on the newer {}", node.name(), last.jar()));
+    return newer.orElseGet(Release::own);
   }
 
   Layout plan(Optional<Layout> current) throws IOException {
@@ -160,7 +154,7 @@ public final class HostCommand implements Callable<Integer> {
     if (stopping || known.nodes().stream().allMatch(Member::running)) {
       return known;
     }
-    // `tallow cluster restart` may have started it already, so the file has the last word.
+    // A command of an earlier release may have started it already, so the file has the last word.
     Layout layout = folder.read();
     for (Member node : layout.nodes()) {
       long now = System.nanoTime();
@@ -169,7 +163,10 @@ public final class HostCommand implements Callable<Integer> {
         restartedAt.put(node.name(), now);
         try {
           LOG.warn("{}; starting it again", folder.stopped(node).getMessage());
-          folder.start(other -> other.name().equals(node.name()));
+          folder.start(
+              _ -> folder.read(),
+              other -> other.name().equals(node.name()),
+              other -> Release.of(other.command()).orElseGet(Release::own));
         } catch (IOException failure) {
           LOG.error("cannot start {}: {}", node.name(), failure.toString());
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port the first of its ports
  * @param pid its latest process, or 0 before its first start
- * @param command how that process was started
+ * @param command how that process was started. A supervisor takes the next one's release from it.
  */
 record Member(
     String name,
@@ -32,6 +32,10 @@ record Member(
 
   Member runningAs(long process, String folder) {
     return new Member(name, role, host, rack, process, folder, port, command);
+  }
+
+  Member toStartFrom(Release release) {
+    return new Member(name, role, host, rack, pid, dir, port, release.command(List.of()));
   }
 
   Member inRack(@Nullable String label) {

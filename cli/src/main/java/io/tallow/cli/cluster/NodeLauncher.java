@@ -38,8 +38,9 @@ final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  static Member launch(Layout layout, Member node, Path folder, Path log) throws IOException {
-    List<String> command = new ArrayList<>(Java.command(jvmFlags(layout, node.kind())));
+  static Member launch(Layout layout, Member node, Release release, Path folder, Path log)
+      throws IOException {
+    List<String> command = new ArrayList<>(release.command(jvmFlags(layout, node.kind(), release)));
     command.addAll(arguments(layout, node, folder));
 
     if (log.toFile().length() > MAX_LOG_BYTES) {
@@ -89,6 +90,7 @@ final class NodeLauncher {
     return ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
   }
 
+  /** The next release must take these, since this one's supervisor will start its nodes. */
   static List<String> arguments(Layout layout, Member node, Path folder) {
     List<String> arguments = new ArrayList<>();
     arguments.addAll(
@@ -112,7 +114,7 @@ final class NodeLauncher {
     return arguments;
   }
 
-  private static List<String> jvmFlags(Layout layout, NodeKind kind) {
+  private static List<String> jvmFlags(Layout layout, NodeKind kind, Release release) {
     List<String> chosen =
         Stream.of("TALLOW_JAVA_OPTIONS", "TALLOW_" + kind.name() + "_JAVA_OPTIONS")
             .flatMap(
@@ -125,7 +127,7 @@ final class NodeLauncher {
     if (chosen.stream().anyMatch(NodeLauncher::picksCollector)) {
       flags.removeIf(NodeLauncher::picksCollector);
     }
-    flags.addAll(OptimizeCommand.flags());
+    flags.addAll(OptimizeCommand.flags(release));
     flags.addAll(chosen);
     return flags;
   }

@@ -28,8 +28,8 @@ public final class OptimizeCommand implements Callable<Integer> {
   @Nullable Path rehearsal;
 
   /** Returns the flags that use the cache, or none without a current one. */
-  static List<String> flags() {
-    return isCurrent() ? List.of("-XX:AOTCache=" + cache()) : List.of();
+  static List<String> flags(Release release) {
+    return isCurrent(release) ? List.of("-XX:AOTCache=" + cache(release)) : List.of();
   }
 
   @Override
@@ -45,7 +45,7 @@ public final class OptimizeCommand implements Callable<Integer> {
 
   /** Builds the cache if it is missing and can be written. Nodes start without it too. */
   static void buildIfPossible() {
-    if (!isCurrent() && Files.isWritable(cache().resolveSibling("."))) {
+    if (!isCurrent(Release.own()) && Files.isWritable(cache().resolveSibling("."))) {
       System.err.println("Preparing a faster start, once for this version...");
       try {
         build();
@@ -63,7 +63,8 @@ public final class OptimizeCommand implements Callable<Integer> {
       // A heap under 32 GB gives the cache the compressed pointers that nodes use.
       List<String> command =
           new ArrayList<>(
-              Java.command(List.of("-Xmx1g", "-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft)));
+              Release.own()
+                  .command(List.of("-Xmx1g", "-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft)));
       command.addAll(List.of("optimize", "--rehearse=" + folder));
       Programs.run(command);
       draft.toFile().setReadable(true, false);
@@ -74,15 +75,15 @@ public final class OptimizeCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean isCurrent() {
-    return cache().toFile().lastModified() > jar().toFile().lastModified();
+  private static boolean isCurrent(Release release) {
+    return cache(release).toFile().lastModified() > release.jar().toFile().lastModified();
   }
 
   private static Path cache() {
-    return jar().resolveSibling("tallow.aot");
+    return cache(Release.own());
   }
 
-  private static Path jar() {
-    return Path.of(System.getProperty("java.class.path"));
+  private static Path cache(Release release) {
+    return release.jar().resolveSibling("tallow.aot");
   }
 }

@@ -58,9 +58,10 @@ final class RollCommand implements Callable<Integer> {
             "the cluster runs at version %d, and this build speaks %s"
                 .formatted(version, VersionRange.OF_THIS_BUILD));
       }
+      new Supervisor(folder).requireFollowsReleases();
       if (Files.exists(note())) {
         String name = Files.readString(note()).strip();
-        putBack(health, name, true);
+        putBack(health, name, _ -> {}, true);
         System.out.println("undrained " + name + ", which an earlier roll had left drained");
       }
       for (Member node : layout.nodes()) {
@@ -89,15 +90,14 @@ final class RollCommand implements Callable<Integer> {
       DurableFiles.replace(note(), name + "\n");
       run(health.client(), new Operation.Drain(name));
     }
-    ClusterFolder.stop(List.of(folder.read().node(name)));
-    putBack(health, name, drain);
+    putBack(health, name, ClusterFolder::stop, drain);
     System.out.printf(
         Locale.ROOT, "restarted %s in %.1f s%n", name, (System.nanoTime() - start) / 1e9);
   }
 
-  private void putBack(Health health, String name, boolean drained) throws IOException {
-    Layout layout = folder.start(node -> node.name().equals(name));
-    health.awaitServing(List.of(layout.node(name)));
+  private void putBack(Health health, String name, Restart.Stop stop, boolean drained)
+      throws IOException {
+    new Restart(folder, name).run(stop, (_, node) -> health.awaitServing(List.of(node)));
     if (drained) {
       run(health.client(), new Operation.Undrain(name));
       Files.deleteIfExists(note());

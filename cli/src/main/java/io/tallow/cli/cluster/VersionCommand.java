@@ -23,6 +23,9 @@ final class VersionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (turnOn) {
+      new Supervisor(folder).requireFollowsReleases();
+    }
     try (var health = new Health(folder, folder.read())) {
       VersionReport report = health.raiseVersion(turnOn ? VersionRange.OF_THIS_BUILD.newest() : 0);
       report.nodes().stream()

@@ -1,0 +1,251 @@
+package io.tallow.acceptance.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.client.ClusterFile;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A supervised host whose nodes are restarted from a shell, and from another installation. */
+@Timeout(600)
+class UpgradedHostTest {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final String STORAGE = "db1-storage-1";
+  private static final String SERVICE_FLAG = "-Dgiven.to=service";
+
+  @TempDir static Path installations;
+  private static String archive;
+  private static Path current;
+  private static Path next;
+
+  @TempDir Path folder;
+  private int port;
+  private final List<Process> supervisors = new ArrayList<>();
+
+  @BeforeAll
+  static void installTwo() throws IOException {
+    Path packager = Path.of(System.getProperty("tallow.launcher")).resolveSibling("package");
+    archive =
+        Programs.run(List.of(packager.toString(), installations.toString()))
+            .lines()
+            .toList()
+            .getLast();
+    current = install("current");
+    next = install("next one");
+    try (var jar = FileSystems.newFileSystem(next.resolve("tallow.jar"))) {
+      Path manifest = jar.getPath("META-INF/MANIFEST.MF");
+      Files.writeString(
+          manifest,
+          Files.readString(manifest).replaceFirst("(Implementation-Version:) \\S+", "$1 99.0.0"));
+    }
+  }
+
+  @BeforeEach
+  void choosePorts() throws IOException {
+    port = Ports.freeRange(7);
+  }
+
+  @AfterEach
+  void stopSupervisors() throws InterruptedException {
+    for (Process supervisor : supervisors) {
+      supervisor.destroy();
+      supervisor.waitFor();
+    }
+  }
+
+  @Test
+  void aNodeStaysOnTheReleaseThatItWasRolledTo() throws Exception {
+    supervise(current);
+    cluster(next, "roll", "--settle=1ms");
+    assertAllRun(next);
+    assertThat(commandAfterAKill()).contains(jar(next));
+
+    // As after a reboot, with a service that still names the release before.
+    stopSupervisors();
+    supervise(current);
+    assertAllRun(next);
+
+    cluster(current, "roll", "--settle=1ms");
+    assertAllRun(current);
+    assertThat(commandAfterAKill()).contains(jar(current));
+
+    stopSupervisors();
+    supervise(next);
+    assertAllRun(next);
+  }
+
+  @Test
+  void restartedNodesKeepTheEnvironmentOfTheService() throws IOException {
+    supervise(current);
+    cluster(current, "roll", "--settle=1ms");
+    cluster(current, "restart", STORAGE);
+    cluster(current, "replace", "db1-gateway-1");
+
+    for (ClusterFile.Node node : ClusterFile.read(folder).nodes()) {
+      assertThat(commandLine(node)).contains(SERVICE_FLAG);
+      assertThat(Path.of("/proc/" + node.pid() + "/environ"))
+          .content()
+          .contains("AWS_REGION=of-the-service");
+    }
+  }
+
+  @Test
+  void aNodeThatCannotRunANewReleaseReturnsToItsOld() throws IOException {
+    Path broken = install("broken");
+    // Commands run, but nodes do not: only they are given a collector.
+    Path options = broken.resolve("bin/jvm.options");
+    Files.writeString(options, Files.readString(options) + "\n-XX:+UseParallelGC\n");
+    supervise(current);
+
+    assertThatThrownBy(() -> cluster(broken, "roll")).hasMessageContaining("stopped");
+
+    awaitServing();
+    assertAllRun(current);
+  }
+
+  /** The stand-in takes its release, and holds its lock, as 0.2.0 and 0.3.0 do. */
+  @Test
+  void aSupervisorOfAnEarlierReleaseIsMadeToFollow() throws IOException {
+    Path source =
+        Files.writeString(
+            folder.resolve("NodeLauncher.java"),
+            """
+            package io.tallow.cli.cluster;
+
+            import java.nio.file.Path;
+            import java.util.List;
+
+            record Member(List<String> command) {}
+
+            final class NodeLauncher {
+              static void launch(Object layout, Member node) {
+                IO.println(System.getProperty("java.class.path"));
+              }
+
+              static void main(String[] words) throws Exception {
+                try (var lock = new java.io.FileOutputStream(Path.of(words[1], "host.lock").toFile())) {
+                  lock.getChannel().lock();
+                  for (String line; (line = IO.readln()) != null; ) {
+                    launch(null, new Member(List.of(line.split(","))));
+                  }
+                }
+              }
+            }
+            """);
+    Path jdk = Path.of(System.getProperty("java.home"), "bin");
+    String classes = folder.resolve("classes").toString();
+    String old = jar(folder);
+    Programs.run(List.of(jdk + "/javac", "-d", classes, source.toString()));
+    Programs.run(
+        List.of(
+            jdk + "/jar", "cfe", old, "io.tallow.cli.cluster.NodeLauncher", "-C", classes, "."));
+    Process supervisor =
+        new ProcessBuilder(
+                jdk + "/java", "-Dtallow.launcher=old", "-jar", old, "host", folder.toString())
+            .redirectError(folder.resolve("host.log").toFile())
+            .start();
+    supervisors.add(supervisor);
+    assertThat(jarChosen(supervisor, next)).isEqualTo(old);
+
+    assertThatThrownBy(() -> cluster(next, "version", "--turn-on"))
+        .hasMessageContaining("there is no cluster");
+
+    assertThat(jarChosen(supervisor, next)).isEqualTo(jar(next));
+    assertThat(jarChosen(supervisor, current)).isEqualTo(jar(current));
+    assertThat(jarChosen(supervisor, folder.resolve("deleted"))).isEqualTo(old);
+  }
+
+  private static String jarChosen(Process supervisor, Path recorded) throws IOException {
+    supervisor
+        .outputWriter()
+        .append("java,@%s/bin/jvm.options,-jar,%s\n".formatted(recorded, jar(recorded)))
+        .flush();
+    return supervisor.inputReader().readLine();
+  }
+
+  private static Path install(String name) throws IOException {
+    Path home = Files.createDirectory(installations.resolve(name)).toRealPath();
+    Programs.run(List.of("tar", "-xzf", archive, "-C", home.toString(), "--strip-components=1"));
+    return home;
+  }
+
+  private void supervise(Path release) throws IOException {
+    var service =
+        new ProcessBuilder(
+            release + "/bin/tallow",
+            "host",
+            "--dir=" + folder,
+            "--host=db1",
+            "--address=127.0.0.1",
+            "--port=" + port,
+            "--coordinators=127.0.0.1:" + (port + 5),
+            "--copies=1",
+            "--storage=1",
+            "--memory=3g");
+    service.environment().put("TALLOW_JAVA_OPTIONS", SERVICE_FLAG);
+    service.environment().put("AWS_REGION", "of-the-service");
+    supervisors.add(
+        service
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("host.log").toFile())
+            .start());
+    awaitServing();
+    // It is written once all nodes have been started.
+    Pause.until(
+        "the record",
+        LIMIT,
+        () ->
+            ClusterFile.read(folder).nodes().stream()
+                .noneMatch(node -> commandLine(node).isEmpty()));
+  }
+
+  private void awaitServing() throws IOException {
+    var client = new TallowClient(URI.create("http://127.0.0.1:" + port));
+    Pause.until("the host", LIMIT, () -> client.get("/health").succeeded());
+  }
+
+  private void cluster(Path release, String... arguments) throws IOException {
+    var command = new ArrayList<>(List.of(release + "/bin/tallow", "cluster"));
+    command.addAll(List.of(arguments));
+    command.add("--dir=" + folder);
+    Programs.run(command);
+  }
+
+  private String commandAfterAKill() throws IOException {
+    long killed = ClusterFile.read(folder).node(STORAGE).pid();
+    ProcessHandle.of(killed).orElseThrow().destroyForcibly();
+    Pause.until("the restart", LIMIT, () -> ClusterFile.read(folder).node(STORAGE).pid() != killed);
+    return commandLine(ClusterFile.read(folder).node(STORAGE));
+  }
+
+  private void assertAllRun(Path release) throws IOException {
+    assertThat(ClusterFile.read(folder).nodes())
+        .hasSize(4)
+        .allSatisfy(node -> assertThat(commandLine(node)).contains(jar(release)));
+  }
+
+  private static String commandLine(ClusterFile.Node node) {
+    return ProcessHandle.of(node.pid()).flatMap(process -> process.info().commandLine()).orElse("");
+  }
+
+  private static String jar(Path release) {
+    return release.resolve("tallow.jar").toString();
+  }
+}

@@ -7,6 +7,7 @@ import io.tallow.disk.LogWriter;
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
@@ -32,9 +33,6 @@ final class Writes {
 
   /** A larger write counts as this much, so that several can be worked on at once. */
   private static final long MOST_BYTES = WINDOW_BYTES / 16;
-
-  /** A write is held as it came, and again in its log entry. */
-  private static final int COPIES = 2;
 
   private final LogWriter log;
   private final Regions regions;
@@ -78,17 +76,22 @@ final class Writes {
     }
     List<Batch> batches = request.batches();
     long bytes = 0;
+    long weight = 0;
     List<StorageRequest.Target> targets = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
       bytes += batch.rows().length;
+      weight += RowBatchReader.weightOf(batch.rows());
       targets.add(batch.target());
     }
     Job job = new Job(loop, request.caller().tenant(), request.caller().id(), memory);
     job.received(bytes);
+    // It is held as it came and in its log entry, and then swells in memtables that it may
+    // overfill.
+    long needed = bytes + weight;
     // One that could never fit runs alone, and takes the rest from the caches.
-    long excess = Math.max(0, COPIES * bytes - memory.largest());
+    long excess = Math.max(0, needed - memory.largest());
     try {
-      job.memory().charge(COPIES * bytes - excess);
+      job.memory().charge(needed - excess);
     } catch (TallowException _) {
       return completedFuture(refusal(request, Outcome.BUSY));
     }

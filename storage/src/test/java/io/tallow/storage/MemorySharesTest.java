@@ -3,9 +3,13 @@ package io.tallow.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.engine.Engine;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +41,26 @@ class MemorySharesTest {
     assertThat(config.mostRegions() * RegionMemory.BYTES_PER_REGION)
         .isLessThan(HeapShare.ofCaches(heap));
     assertThat(HeapShare.BACKUPS.of(heap)).isGreaterThanOrEqualTo(2L * Engine.MOST_OBJECT_BYTES);
+  }
+
+  @Test
+  void narrowRowsAreChargedWhatTheyMayTakeOnceApplied() {
+    bench.serve(1);
+    bench.disksAnswer = new CompletableFuture<>();
+    RowBuilder row = new RowBuilder();
+    row.integerField(1, 0);
+    RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
+    for (int time = 0; time < 30_000; time++) {
+      rows.append(row, time);
+    }
+    var batch =
+        new StorageRequest.Batch(new StorageRequest.Target(Bench.REGION, 1, 2, 1), rows.toBytes());
+    for (int write = 0; write < 16; write++) {
+      bench.send(new StorageRequest.Write(List.of(batch)));
+    }
+    bench.world.runFor(Duration.ofMillis(100));
+
+    assertThat(bench.entries).as("writes that wait for the log").isBetween(1L, 4L);
   }
 
   @Test

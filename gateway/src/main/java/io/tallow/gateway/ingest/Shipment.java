@@ -30,12 +30,22 @@ import java.util.TreeMap;
 final class Shipment {
   private final WritePlan plan;
   private final CatalogMirror mirror;
+  private final Rounds rounds;
   private final Set<Long> taken = new HashSet<>();
   private final Set<Long> withdrawn = new HashSet<>();
 
   Shipment(WritePlan plan, CatalogMirror mirror) {
     this.plan = plan;
     this.mirror = mirror;
+    this.rounds = new Rounds(plan.batches(), mirror);
+  }
+
+  Rounds rounds() {
+    return rounds;
+  }
+
+  void noteStored(Delivered delivered) {
+    delivered.stored().forEach(target -> taken.add(target.tableId()));
   }
 
   WritePlan plan() {
@@ -47,14 +57,14 @@ final class Shipment {
     return withdrawn;
   }
 
-  /** Gives the batches to send next. The mirror must have been confirmed since the refusals. */
+  /** Gives what is left of a round. The mirror must have been confirmed since the refusals. */
   List<RegionBatch> remainderOf(Delivered delivered) {
-    delivered.stored().forEach(target -> taken.add(target.tableId()));
     Map<Long, TableSchema> planned = plan.schemasById();
     List<RegionBatch> remainder = new ArrayList<>();
     for (RegionBatch batch : delivered.refused()) {
       remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId()))));
     }
+    rounds.dropTables(withdrawn);
     return remainder;
   }
 

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** One table's part of a write: its batches, or else the columns that it still lacks. */
 public final class TablePlan {
   private static final String TIME_COLUMN = "time";
+
+  private record Piece(int region, RowBatchWriter writer) {}
 
   private final WritePlan plan;
   private final String name;
@@ -43,6 +46,7 @@ public final class TablePlan {
   private final long expiredBefore;
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
+  private final List<Piece> pieces = new ArrayList<>(0);
   private final Map<String, ColumnDefinition> wanted = new LinkedHashMap<>();
   private final BitSet foundIds = new BitSet();
   private @Nullable TagCensus census;
@@ -196,6 +200,17 @@ public final class TablePlan {
     int before = writer.size();
     writer.append(row, time);
     plan.encoded(writer.size() - before);
+    if (writer.weight() >= Rounds.MOST_WEIGHT) {
+      endPiece(region);
+    }
+  }
+
+  private void endPiece(int region) {
+    RowBatchWriter writer = writers[region];
+    if (writer != null) {
+      pieces.add(new Piece(region, writer));
+      writers[region] = null;
+    }
   }
 
   /** Makes the error for a row that this version of the schema rules out. */
@@ -232,27 +247,30 @@ public final class TablePlan {
 
   void discardRows() {
     Arrays.fill(writers, null);
+    pieces.clear();
     reachesExpiredTimes = false;
     if (activeSeries != null) {
       activeSeries.withdraw(newSeries, plan.nowNanos());
     }
   }
 
-  /** Closes the batches. */
+  /** Closes the batches. Those of one region are in the order of their rows. */
   void drainTo(List<RegionBatch> batches) {
     ColumnUse use = ColumnUse.ofIds(foundIds);
     for (int region = 0; region < writers.length; region++) {
-      RowBatchWriter writer = writers[region];
-      if (writer != null && table != null) {
-        TableSchema schema = table.schema();
-        long regionId = table.routes().get(region).regionId();
-        batches.add(
-            new RegionBatch(regionId, schema.id(), schema.version(), writer.toBytes(), use));
-        samples += writer.sampleCount();
-        writers[region] = null;
-        hasRows = true;
-      }
+      endPiece(region);
     }
+    for (Piece piece : pieces) {
+      TableSchema schema = requireNonNull(table).schema();
+      long regionId = table.routes().get(piece.region()).regionId();
+      RowBatchWriter writer = piece.writer();
+      batches.add(
+          new RegionBatch(
+              regionId, schema.id(), schema.version(), writer.toBytes(), writer.weight(), use));
+      samples += writer.sampleCount();
+      hasRows = true;
+    }
+    pieces.clear();
   }
 
   long samples() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Delivered;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
@@ -17,10 +18,11 @@ import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -98,7 +100,7 @@ public final class Writer {
     final long expiryNanos = router.expiryNanos();
     final CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     final Map<String, String> unalterable = new HashMap<>();
-    final List<Target> stored = new ArrayList<>();
+    final Set<Target> stored = new LinkedHashSet<>();
     @Nullable Shipment shipped;
     boolean confirmed;
     long chargedAtRate;
@@ -208,7 +210,8 @@ public final class Writer {
 
     void deliver(WritePlan plan) {
       charge(plan);
-      ship(new Shipment(plan, router.mirror()), plan.batches());
+      Shipment shipment = new Shipment(plan, router.mirror());
+      ship(shipment, shipment.rounds().next());
     }
 
     void ship(Shipment shipment, List<RegionBatch> batches) {
@@ -217,14 +220,18 @@ public final class Writer {
           router.write(job, batches, deadline),
           delivered -> {
             stored.addAll(delivered.stored());
+            shipment.noteStored(delivered);
             if (delivered.stale()) {
               waitingFor = "a schema change";
               then(
                   loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
                   _ -> ship(shipment, shipment.remainderOf(delivered)));
+            } else if (shipment.rounds().hasNext()) {
+              ship(shipment, shipment.rounds().next());
             } else if (shipment.withdrawn().isEmpty()) {
               WritePlan plan = shipment.plan();
-              result.complete(new WriteOutcome(stored, plan.samples(), plan.refusals()));
+              result.complete(
+                  new WriteOutcome(List.copyOf(stored), plan.samples(), plan.refusals()));
             } else {
               shipped = shipment;
               confirmed = true;
@@ -260,10 +267,19 @@ public final class Writer {
               charge(plan);
               waitingFor = null;
               then(
-                  router.write(job, plan.batches(), deadline),
+                  storeUntilRefused(new Rounds(plan.batches(), router.mirror())),
                   _ -> result.completeExceptionally(partlyStored(failure)));
             }
           });
+    }
+
+    CompletableFuture<Delivered> storeUntilRefused(Rounds rounds) {
+      return router
+          .write(job, rounds.next(), deadline)
+          .thenCompose(delivered ->
+              !delivered.stale() && rounds.hasNext()
+                  ? storeUntilRefused(rounds)
+                  : CompletableFuture.completedFuture(delivered));
     }
 
     <T extends @Nullable Object> void then(CompletableFuture<T> step, Consumer<T> next) {

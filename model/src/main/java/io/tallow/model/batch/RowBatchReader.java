@@ -31,6 +31,15 @@ public final class RowBatchReader {
     firstTagId = (int) batch.getSigned();
   }
 
+  /** Returns a finished batch's {@link RowBatchWriter#weight}. */
+  public static long weightOf(byte[] bytes) {
+    long weight = bytes.length;
+    for (RowBatchReader rows = new RowBatchReader(bytes); rows.next(); ) {
+      weight += RowBatchWriter.MOST_OVERHEAD_PER_ROW;
+    }
+    return weight;
+  }
+
   /** Decodes a shape's bytes into its field codes, in the order of the cells. */
   public static int[] fieldsOfShape(byte[] bytes, int offset) {
     ByteSource source = new ByteSource(bytes, offset);

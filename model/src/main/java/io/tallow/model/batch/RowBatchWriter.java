@@ -22,6 +22,9 @@ public final class RowBatchWriter {
   /** In place of a tag set's length: those of the row before. No tag set is one byte long. */
   static final int SAME_TAGS = 1;
 
+  /** What a memtable adds to a row that begins a series: many times a narrow row's own size. */
+  static final int MOST_OVERHEAD_PER_ROW = 128;
+
   private final ByteSink batch;
   private final ByteInterner shapes = new ByteInterner(0);
   private final ByteSink shape = new ByteSink(64);
@@ -110,6 +113,11 @@ public final class RowBatchWriter {
   /** Returns the bytes of the batch so far. */
   public int size() {
     return batch.size();
+  }
+
+  /** Returns about the most memory that the rows so far can take in a region. */
+  public long weight() {
+    return batch.size() + (long) MOST_OVERHEAD_PER_ROW * rowCount;
   }
 
   public int rowCount() {

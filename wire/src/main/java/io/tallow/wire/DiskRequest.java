@@ -15,6 +15,11 @@ public sealed interface DiskRequest<R> extends Request<R> {
         || this instanceof WitnessPact);
   }
 
+  @Override
+  default boolean cancellable() {
+    return this instanceof ReadRecords || this instanceof ReadEntries || this instanceof GetObject;
+  }
+
   /**
    * Adds a writer's entries to its log, and answers once they are synced (S10).
    *

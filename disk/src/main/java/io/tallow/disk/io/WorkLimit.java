@@ -4,8 +4,8 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -14,7 +14,7 @@ public final class WorkLimit {
   private final Loop loop;
   private final int mostRunning;
   private final int mostWaiting;
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
   private int running;
 
   public WorkLimit(Loop loop, int mostRunning, int mostWaiting) {
@@ -23,26 +23,31 @@ public final class WorkLimit {
     this.mostWaiting = mostWaiting;
   }
 
+  /** Cancelling the future drops a task that has not begun. */
   public <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> task) {
     CompletableFuture<Done> turn = new CompletableFuture<>();
+    CompletableFuture<T> ended = turn.thenCompose(_ -> task.get());
+    // A copy, since a cancelled stage would not pass the turn on.
+    CompletableFuture<T> result = ended.whenComplete((_, _) -> passTurn()).copy();
     if (running < mostRunning) {
       running++;
       turn.complete(Done.DONE);
     } else if (waiting.size() < mostWaiting) {
-      waiting.add(() -> turn.complete(Done.DONE));
+      Runnable begin = () -> turn.complete(Done.DONE);
+      waiting.add(begin);
+      result.whenComplete((_, _) -> waiting.remove(begin));
     } else {
       return CompletableFuture.failedFuture(
           new TallowException(ErrorCode.OVERLOADED, "the disk node has too much work queued"));
     }
-    return turn.thenCompose(_ -> task.get()).whenComplete((_, _) -> passTurn());
+    return result;
   }
 
   private void passTurn() {
-    Runnable next = waiting.poll();
-    if (next == null) {
+    if (waiting.isEmpty()) {
       running--;
     } else {
-      loop.execute(next);
+      loop.execute(waiting.removeFirst());
     }
   }
 }

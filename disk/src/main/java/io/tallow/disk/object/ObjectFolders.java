@@ -96,14 +96,13 @@ public final class ObjectFolders {
     if (folder == null || !folder.holds(name)) {
       return CompletableFuture.failedFuture(ObjectFiles.absence(regionId, name));
     }
-    return reads
-        .run(() ->
-            loop.offload(() -> files.read(regionId, name, request.offset(), request.length())))
-        .exceptionally(failure -> {
-          throw TallowException.unwrap(failure) instanceof IOException cause
-              ? noteDamage(regionId, folder, name, cause)
-              : TallowException.of(failure);
-        });
+    return reads.run(() ->
+        loop.offload(() -> files.read(regionId, name, request.offset(), request.length()))
+            .exceptionally(failure -> {
+              throw TallowException.unwrap(failure) instanceof IOException cause
+                  ? noteDamage(regionId, folder, name, cause)
+                  : TallowException.of(failure);
+            }));
   }
 
   /** Reads a whole object and gives its size. That clears it if an earlier error was passing. */

@@ -3,6 +3,7 @@ package io.tallow.wire.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tallow.model.ErrorCode;
@@ -19,6 +20,7 @@ final class Inbound extends Link {
   private final Transport transport;
   private final NettyNetwork network;
   private final LongObjectMap<CompletableFuture<?>> cancellable = new LongObjectHashMap<>();
+  private final UnsentReplies.Share unsent;
   private State state = State.NEW;
 
   private enum State {
@@ -30,6 +32,7 @@ final class Inbound extends Link {
   Inbound(Transport transport, NettyNetwork network) {
     this.transport = transport;
     this.network = network;
+    this.unsent = network.unsentReplies().new Share();
   }
 
   @Override
@@ -84,21 +87,15 @@ final class Inbound extends Link {
       return;
     }
     Class<?> type = request.getClass();
+    boolean mayBeDropped = request.cancellable();
     CompletableFuture<?> answer = network.handle(request);
     if (request.cancellable() && !answer.isDone()) {
       cancellable.put(callId, answer);
       answer.whenComplete((_, _) -> cancellable.remove(callId));
     }
     answer.whenComplete((value, failure) -> {
-      if (request.cancellable()
-          && context.channel().bytesBeforeWritable() > 2L * Sockets.MAX_QUEUED_BYTES) {
-        fail(
-            context,
-            callId,
-            new TallowException(
-                ErrorCode.OVERLOADED, "earlier answers have yet to reach the gateway"));
-      } else if (!answer.isCancelled()) {
-        reply(context, callId, type, value, failure);
+      if (!answer.isCancelled()) {
+        reply(context, callId, type, mayBeDropped, value, failure);
       }
     });
   }
@@ -107,6 +104,7 @@ final class Inbound extends Link {
       ChannelHandlerContext context,
       long callId,
       Class<?> requestType,
+      boolean mayBeDropped,
       @Nullable Object value,
       @Nullable Throwable failure) {
     if (value == null) {
@@ -125,9 +123,29 @@ final class Inbound extends Link {
       return;
     }
     try {
-      send(Frames.reply(context.alloc(), callId, requestType, value));
+      ByteBuf frame = Frames.reply(context.alloc(), callId, requestType, value);
+      if (mayBeDropped && frame.readableBytes() > UnsentReplies.FREE_BYTES) {
+        sendIfRoom(context, callId, frame);
+      } else {
+        send(frame);
+      }
     } catch (RuntimeException unencodable) {
       fail(context, callId, unencodable);
+    }
+  }
+
+  private void sendIfRoom(ChannelHandlerContext context, long callId, ByteBuf frame) {
+    if (unsent.hasRoom()) {
+      ChannelPromise sent = context.newPromise();
+      unsent.holdUntil(sent, frame.readableBytes());
+      send(frame, sent);
+    } else {
+      frame.release();
+      fail(
+          context,
+          callId,
+          new TallowException(
+              ErrorCode.OVERLOADED, "a node's earlier answers have yet to be read"));
     }
   }
 

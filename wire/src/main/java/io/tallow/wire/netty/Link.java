@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +41,19 @@ abstract class Link extends ChannelInboundHandlerAdapter {
   }
 
   final void send(ByteBuf frame) {
+    send(frame, requireNonNull(context).voidPromise());
+  }
+
+  /** Completes the promise once the frame's memory is free. */
+  final void send(ByteBuf frame, ChannelPromise sent) {
     ChannelHandlerContext to = requireNonNull(context);
     if (!to.channel().isActive()) {
       frame.release();
+      sent.trySuccess();
       return;
     }
     Costs.MESSAGES.increment();
-    to.write(frame, to.voidPromise());
+    to.write(frame, sent);
     if (!flushDue) {
       flushDue = true;
       to.executor().execute(flush);

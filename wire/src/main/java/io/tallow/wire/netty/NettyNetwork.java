@@ -32,6 +32,7 @@ public final class NettyNetwork implements Network {
   private final Transport transport;
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
+  private final UnsentReplies unsentReplies;
   private final Address address;
 
   /** The one that was used longest ago comes first. */
@@ -41,11 +42,16 @@ public final class NettyNetwork implements Network {
 
   private record Lane(Address to, boolean bulk) {}
 
-  NettyNetwork(Transport transport, NettyLoop loop, Address address) {
+  NettyNetwork(Transport transport, NettyLoop loop, Address address, long mostUnsentBytes) {
+    this.unsentReplies = new UnsentReplies(mostUnsentBytes);
     this.transport = transport;
     this.loop = loop;
     this.sharedReplies = new SharedReplies(loop);
     this.address = address;
+  }
+
+  UnsentReplies unsentReplies() {
+    return unsentReplies;
   }
 
   SharedReplies sharedReplies() {

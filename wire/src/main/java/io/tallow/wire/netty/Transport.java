@@ -39,7 +39,7 @@ public final class Transport {
 
   /** Returns a network for one loop. Several may share an address if only one of them serves. */
   public NettyNetwork network(NettyLoop loop, Address address) {
-    return new NettyNetwork(this, loop, address);
+    return new NettyNetwork(this, loop, address, UnsentReplies.MOST_BYTES);
   }
 
   /** Serves a page over HTTP on every port that this process opens to other nodes. */

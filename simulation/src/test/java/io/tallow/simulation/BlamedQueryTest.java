@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One storage node dies under a query, and then another. */
 final class BlamedQueryTest {
@@ -28,20 +27,18 @@ final class BlamedQueryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a late list cannot tell a lone death from a host's",
-      withExceptions = AssertionError.class)
   void itIsRefusedAlsoIfTheLeaderIsSlowToListTheNodes() {
-    stage.world.links().allowRelays(false);
-    Machine gateway = stage.world.machine("gateway-1");
-    for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
-      stage
-          .world
-          .links()
-          .impair(gateway.address(), coordinator.address(), Duration.ofMillis(1100), 0);
-    }
+    slowTheListDown();
 
     assertThatThrownBy(() -> killTwice(List::of)).hasMessageContaining("and is refused");
+  }
+
+  @Test
+  void itIsAnsweredIfTheListIsSlowAndTheRestOfEachHostIsBackFirst() {
+    slowTheListDown();
+    killTwice(this::restartTheRestOfItsHost);
+
+    assertThat(stage.await(ask()).status()).isEqualTo(200);
   }
 
   @Test
@@ -59,14 +56,27 @@ final class BlamedQueryTest {
         stage.world,
         List.of(gateway),
         all.stream().filter(stage.cluster.machines(Role.COORDINATOR)::contains).toList());
-    killTwice(storage -> {
-      stage.cluster.sameHost(storage).stream()
-          .filter(other -> other != storage)
-          .forEach(other -> stage.killForAWhile(other, Duration.ofMillis(150)));
-      return List.of(storage);
-    });
+    killTwice(this::restartTheRestOfItsHost);
 
     assertThat(stage.await(ask()).status()).isEqualTo(200);
+  }
+
+  private void slowTheListDown() {
+    stage.world.links().allowRelays(false);
+    Machine gateway = stage.world.machine("gateway-1");
+    for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+      stage
+          .world
+          .links()
+          .impair(gateway.address(), coordinator.address(), Duration.ofMillis(1100), 0);
+    }
+  }
+
+  private List<Machine> restartTheRestOfItsHost(Machine storage) {
+    stage.cluster.sameHost(storage).stream()
+        .filter(other -> other != storage)
+        .forEach(other -> stage.killForAWhile(other, Duration.ofMillis(150)));
+    return List.of(storage);
   }
 
   private void killTwice(Function<Machine, List<Machine>> victims) {

@@ -1,5 +1,6 @@
 package io.tallow.gateway.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Router;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ final class Backstop {
   private static final Logger LOG = LoggerFactory.getLogger(Backstop.class);
   private static final Duration PING_LIMIT = Duration.ofSeconds(1);
   private static final Duration PING_PAUSE = Duration.ofMillis(10);
+  private static final Duration SLOW_LISTING = Duration.ofSeconds(10);
   private static final int PINGS = 4;
   private static final long SUSPECT_NANOS = Duration.ofMinutes(10).toNanos();
   private static final int MOST_REMEMBERED = 10_000;
@@ -61,6 +64,11 @@ final class Backstop {
 
   /** By a node's boot id: when the first scan was sent since one last ended there without loss. */
   private final Map<Long, Long> unansweredSince = new HashMap<>();
+
+  /** The nodes as listed after an earlier loss, in case the leader is slow when it matters. */
+  private @Nullable List<Reports.Node> listedEarlier;
+
+  private long nextListingAt = Long.MIN_VALUE;
 
   Backstop(Router router, Consumer<RefuseQuery> convict) {
     this.router = router;
@@ -95,6 +103,10 @@ final class Backstop {
         sentAt - unansweredSince.getOrDefault(node.bootId(), sentAt) > TOGETHER_NANOS;
     var death = new Death(node.name(), router.loop().nanoTime(), cameLate, isDead(node, PINGS));
     suspects.putLast(hash, death);
+    if (death.at() >= nextListingAt) {
+      nextListingAt = death.at() + SLOW_LISTING.toNanos();
+      listNodes(SLOW_LISTING).thenAccept(nodes -> listedEarlier = nodes);
+    }
     if (suspects.size() > MOST_REMEMBERED) {
       suspects.pollFirstEntry();
     }
@@ -137,25 +149,41 @@ final class Backstop {
         });
   }
 
-  /** The answer may come so late that the whole host is back, and the node then is too. */
+  /**
+   * Without a timely list, the host must answer both at once, before it could have restarted, and
+   * later, when it would have followed the node.
+   */
   private CompletableFuture<Boolean> diedAlone(NodeIdentity node) {
-    return hostLives(node).thenCompose(lives -> lives ? isDead(node, 1) : completedFuture(false));
+    List<Reports.Node> earlier = listedEarlier;
+    CompletableFuture<Boolean> atOnce =
+        earlier == null ? completedFuture(false) : diedAlone(node, earlier);
+    return listNodes(PING_LIMIT)
+        .thenCompose(nodes -> diedAlone(node, nodes))
+        .exceptionallyCompose(_ ->
+            atOnce.thenCompose(alone ->
+                alone ? hostLives(node, requireNonNull(earlier)) : completedFuture(false)));
+  }
+
+  /** The answer may come so late that the whole host is back, and the node then is too. */
+  private CompletableFuture<Boolean> diedAlone(NodeIdentity node, List<Reports.Node> nodes) {
+    return hostLives(node, nodes)
+        .thenCompose(lives -> lives ? isDead(node, 1) : completedFuture(false));
+  }
+
+  private CompletableFuture<List<Reports.Node>> listNodes(Duration limit) {
+    return router.ask(new AdminRequest.ListNodes(), limit).thenApply(all -> all.nodes());
   }
 
   /**
    * Whether a node of another role answers on the same host, or there is none. No query can kill
-   * those. Without a leader it gives false, and no region moves on to a next victim either.
+   * those.
    */
-  private CompletableFuture<Boolean> hostLives(NodeIdentity node) {
-    return router
-        .ask(new AdminRequest.ListNodes(), PING_LIMIT)
-        .thenCompose(all ->
-            all.nodes().stream()
-                .filter(other -> other.host().equals(node.host()) && other.role() != Role.STORAGE)
-                .map(other -> answersAndHasNotDied(other))
-                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
-                .orElse(completedFuture(true)))
-        .exceptionally(_ -> false);
+  private CompletableFuture<Boolean> hostLives(NodeIdentity node, List<Reports.Node> nodes) {
+    return nodes.stream()
+        .filter(other -> other.host().equals(node.host()) && other.role() != Role.STORAGE)
+        .map(other -> answersAndHasNotDied(other))
+        .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
+        .orElse(completedFuture(true));
   }
 
   /** One that is in doubt may have died too, and have started again sooner. */

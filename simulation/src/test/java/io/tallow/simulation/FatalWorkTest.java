@@ -42,25 +42,29 @@ class FatalWorkTest {
     List<Machine> killed =
         killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() != null);
     stage.world.runFor(Duration.ofSeconds(60));
-    assertThat(killed).as("the first owner, one heir and two trials").hasSize(4);
+    assertThat(killed).as("the first owner, one heir and a trial").hasSize(3);
 
     stage.stopLoad();
     stage.world.runFor(Duration.ofMinutes(4));
-    assertThat(killed).hasSize(5);
+    assertThat(killed).hasSize(4);
     stage.settle();
   }
 
   @Test
   @ExpectedToFail(
-      value = "a longer hold would stop writes after unrelated crashes",
+      value = "the losses are counted only in the leader's memory",
       withExceptions = AssertionError.class)
-  void aFlushThatKillsItsOwnerKillsAtMostThreeNodes() {
+  void aNewLeaderKeepsHoldingAFatalFlush() {
     long poisoned = stage.region().id();
     List<Machine> killed =
         killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() != null);
-    stage.world.runFor(Duration.ofSeconds(60));
+    stage.world.runFor(Duration.ofSeconds(40));
+    int before = killed.size();
+    stage.stopLoad();
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(2));
+    stage.world.runFor(Duration.ofSeconds(20));
 
-    assertThat(killed).hasSizeLessThanOrEqualTo(3);
+    assertThat(killed).hasSize(before);
   }
 
   /** Each owner dies in its flush, but only if that begins soon after it has taken over. */

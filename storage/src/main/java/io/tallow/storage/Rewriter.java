@@ -46,10 +46,9 @@ final class Rewriter {
     return inTurn(this::flushNow);
   }
 
-  /** Rows that another owner left may be what killed it, so the leader is asked first. */
+  /** The leader is asked first, so that it can count the owners that are lost in a flush. */
   CompletableFuture<Boolean> flushUnlessHeld() {
-    return inTurn(
-        () -> region.tail().isInherited() ? ifPermitted(true, this::flushNow) : flushNow());
+    return inTurn(() -> region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow());
   }
 
   private CompletableFuture<Boolean> flushNow() {

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** Gives each idempotency key to one try at a statement, whichever gateways the tries reach. */
 final class StatementTries {
   private static final int MOST_KEYS_OF_A_DATABASE = 10_000;
-  private static final int MOST_KEYS = 50_000;
+  private static final int MOST_KEYS = 60_000;
 
   private final Workspace workspace;
   private final StatementKeys keys;
@@ -78,10 +78,12 @@ final class StatementTries {
         request.idempotencyKey().length(),
         CatalogLimits.NAME_LENGTH);
 
-    if (keys.countOf(request.database()) >= MOST_KEYS_OF_A_DATABASE || keys.count() >= MOST_KEYS) {
+    // None may hold more than is left free, so that a newcomer finds room.
+    int most = Math.min(MOST_KEYS_OF_A_DATABASE, MOST_KEYS - keys.count());
+    if (keys.countOf(request.database()) >= most) {
       throw new TallowException(
           ErrorCode.OVERLOADED,
-          "a database may have %d recent INSERTs with an Idempotency-Key, and the cluster %d; try again later"
+          "a database may have %d recent INSERTs with an Idempotency-Key, and no more than are free of the cluster's %d; try again later"
               .formatted(MOST_KEYS_OF_A_DATABASE, MOST_KEYS));
     }
   }

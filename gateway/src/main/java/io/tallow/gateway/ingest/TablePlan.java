@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class TablePlan {
   private static final String TIME_COLUMN = "time";
 
+  /** A row cannot be sent in parts. Only a query can make one so large. */
+  private static final int MOST_ROW_BYTES = 8 << 20;
+
   private record Piece(int region, RowBatchWriter writer) {}
 
   private final WritePlan plan;
@@ -186,6 +189,9 @@ public final class TablePlan {
   /** Adds a row, all of whose columns were found, to the batch of its region. */
   public void append(RowBuilder row, long time) {
     TableView view = requireNonNull(table);
+    if (row.size() > MOST_ROW_BYTES) {
+      throw new BadLine("the row is larger than " + (MOST_ROW_BYTES >> 20) + " MiB");
+    }
     if (activeSeries != null
         && !activeSeries.admit(
             view.schema().id(), row.key(firstTagId), plan.nowNanos(), newSeries)) {

@@ -40,6 +40,11 @@ public final class RowBuilder {
     clearFields();
   }
 
+  /** Returns about the bytes that the row takes in a batch. */
+  public int size() {
+    return tags.size() + fieldCount * Cells.BYTES + tail.size();
+  }
+
   /** Starts another row of the same series. */
   public void clearFields() {
     tail.clear();

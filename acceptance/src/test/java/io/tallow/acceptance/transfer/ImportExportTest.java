@@ -78,6 +78,26 @@ class ImportExportTest {
   }
 
   @Test
+  void aNanKeepsItsBits() throws IOException {
+    client.execute("d", "CREATE TABLE nans (time TIMESTAMP PRIMARY KEY, x FLOAT8)");
+    client.execute(
+        "d",
+        "INSERT INTO nans VALUES ('2023-01-01', 'NaN'), ('2023-01-02', '-NaN(0x8000000000123)'),"
+            + " ('2023-01-03', 'NaN(0x7a2)')");
+    Path first = folder.resolve("nans.csv");
+    Path second = folder.resolve("nans_again.csv");
+    tallow("export", first, "--table=nans");
+    tallow("import", first, "--table=nans_again");
+    tallow("export", second, "--table=nans_again");
+    assertThat(second).content().contains(",NaN()\n", ",-NaN(0x8000000000123)\n", ",NaN(0x7a2)\n");
+    assertThat(all("d", "nans_again").rows()).allMatch(row -> "NaN".equals(row.get(1)));
+    assertThatThrownBy(() ->
+            tallow(
+                "export", folder.resolve("nans.lp"), "--table=nans", "--where=time > '2023-01-01'"))
+        .hasMessageContaining("export as CSV");
+  }
+
+  @Test
   void commandsOutlastAGatewaysRestart() throws IOException {
     Path lines = file("restart.lp", "restart,site=a n=1i 1700000000000000000\n");
     Path exported = folder.resolve("restart.csv");

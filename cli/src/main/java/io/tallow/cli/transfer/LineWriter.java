@@ -64,7 +64,7 @@ final class LineWriter {
         continue;
       }
       Field field = shape.fields().get(index);
-      if (field.type() == ValueType.DOUBLE && (value.endsWith("N") || value.endsWith("y"))) {
+      if (field.type() == ValueType.DOUBLE && (value.contains("NaN") || value.endsWith("y"))) {
         return false;
       }
       if (!isWithin(value, LineParser.MAX_STRING_BYTES)) {

@@ -1,5 +1,6 @@
 package io.tallow.cli.transfer;
 
+import io.tallow.model.expression.NanText;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ enum NumberStyle {
   @Nullable String read(String text) {
     if (isPlain(text)) {
       return text.replace(decimalMark, '.');
+    }
+    if (text.endsWith(")") && NanText.read(text).isPresent()) {
+      return text;
     }
     return switch (text) {
       case NOT_A_NUMBER -> "NaN";

@@ -24,7 +24,8 @@ record OneTable(
   /** The columns are read between two queries of one version, so they are that version's. */
   static OneTable open(TallowClient gateway, String database, String name, String condition)
       throws IOException {
-    TallowClient client = gateway.withHeader("Tallow-Trace", "tables");
+    TallowClient client =
+        gateway.withHeader("Tallow-Trace", "tables").withHeader("Tallow-NaN", "bits");
     String filter = "(" + condition + ")";
     Reply first = client.replyTo(database, query("1", name, filter + " LIMIT 0"));
     TableShape shape =

@@ -138,10 +138,21 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
       }
       case "excel" -> new TimeSpelling(format, text -> spreadsheetDays(text, zone));
       default -> {
-        DateTimeFormatter pattern = DateTimeFormatter.ofPattern(format, Locale.ENGLISH);
+        DateTimeFormatter pattern = pattern(format);
         yield new TimeSpelling(format, text -> patterned(text, pattern, zone));
       }
     };
+  }
+
+  private static DateTimeFormatter pattern(String format) {
+    try {
+      return DateTimeFormatter.ofPattern(format, Locale.ENGLISH);
+    } catch (IllegalArgumentException bad) {
+      throw new IllegalArgumentException(
+          "--time-format: %s is no pattern such as 'dd.MM.yy HH:mm' (%s)"
+              .formatted(TransferException.quote(format), bad.getMessage()),
+          bad);
+    }
   }
 
   private static @Nullable Moment written(String text, Order order, ZoneId zone) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.Bytes;
+import io.tallow.model.expression.NanText;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
@@ -60,6 +61,7 @@ final class JsonColumn {
   private final boolean isSpelled;
   private final ValueType type;
   private final Vector vector;
+  private final boolean showsNanBits;
   private final boolean @Nullable [] nulls;
   private long day = Long.MIN_VALUE;
   private long dateHead;
@@ -69,7 +71,8 @@ final class JsonColumn {
   private int repeats;
   private byte[] spelled = NULL;
 
-  JsonColumn(ValueType type, Vector vector) {
+  JsonColumn(ValueType type, Vector vector, boolean showsNanBits) {
+    this.showsNanBits = showsNanBits;
     this.isSpelled = !DIRECT.contains(type);
     this.type = type;
     this.vector = vector;
@@ -192,7 +195,7 @@ final class JsonColumn {
   }
 
   /** Writes the shortest digits that read back to the same double, always with a point. */
-  private static int writeDouble(double value, byte[] out, int at) {
+  private int writeDouble(double value, byte[] out, int at) {
     double magnitude = Math.abs(value);
     double thousandths = Math.rint(magnitude * THOUSAND);
     if (magnitude < SHORT_DECIMAL_LIMIT && thousandths / THOUSAND == magnitude) {
@@ -206,7 +209,7 @@ final class JsonColumn {
     }
     return Double.isFinite(value)
         ? NumberOutput.outputDouble(value, out, at)
-        : writeText(ValueText.format(value), out, at);
+        : writeText(showsNanBits ? NanText.exactly(value) : ValueText.format(value), out, at);
   }
 
   /** Values of mixed lengths defeat branch prediction, so up to six digits take no branch. */

@@ -16,6 +16,7 @@ final class JsonResult {
   private static final int SAMPLED_ROWS = 16;
 
   private final List<ResultColumn> columns;
+  private final boolean showsNanBits;
   private ByteSink out = new ByteSink(2048);
   private Page page = new Page(List.of(), 0, false);
   private JsonColumn[] values = new JsonColumn[0];
@@ -24,7 +25,8 @@ final class JsonResult {
   private int row;
   private boolean hasRows;
 
-  JsonResult(String command, List<ResultColumn> columns) {
+  JsonResult(String command, List<ResultColumn> columns, boolean showsNanBits) {
+    this.showsNanBits = showsNanBits;
     this.columns = columns;
     StringBuilder head = new StringBuilder("{\"command\":\"" + command + "\",\"columns\":[");
     for (int i = 0; i < columns.size(); i++) {
@@ -43,7 +45,7 @@ final class JsonResult {
     spelled.clear();
     widestRow = ",[]".length();
     for (int i = 0; i < values.length; i++) {
-      values[i] = new JsonColumn(columns.get(i).type(), next.columns().get(i));
+      values[i] = new JsonColumn(columns.get(i).type(), next.columns().get(i), showsNanBits);
       widestRow = Math.addExact(widestRow, values[i].widest());
       if (values[i].isSpelled()) {
         spelled.add(values[i]);

@@ -55,9 +55,10 @@ public final class SqlEndpoint {
     call.atEnd(backend::close);
     call.chargeReplyUntil(backend.interruption());
     Session session = Session.ofOneRequest(backend, call.database());
+    boolean showsNanBits = "bits".equals(call.header("Tallow-NaN"));
     return backend
         .step(() -> engine.execute(session, statement, key))
-        .thenCompose(result -> new Reply(backend, result).begin(result.first()))
+        .thenCompose(result -> new Reply(backend, result, showsNanBits).begin(result.first()))
         .thenApply(reply ->
             "tables".equals(call.header("Tallow-Trace"))
                 ? reply.with("Tallow-Tables", versionsRead(session))
@@ -104,10 +105,10 @@ public final class SqlEndpoint {
     private final Pages pages;
     private final JsonResult json;
 
-    Reply(Backend backend, Result result) {
+    Reply(Backend backend, Result result, boolean showsNanBits) {
       this.backend = backend;
       pages = result.rest();
-      json = new JsonResult(result.command(), result.columns());
+      json = new JsonResult(result.command(), result.columns(), showsNanBits);
     }
 
     CompletableFuture<Response> begin(Page page) {

@@ -21,7 +21,7 @@ public final class NanText {
         : "%sNaN(0x%x)".formatted(bits < 0 ? "-" : "", bits & FRACTION);
   }
 
-  static OptionalDouble read(String text) {
+  public static OptionalDouble read(String text) {
     Matcher parts = SPELLING.matcher(text);
     if (!parts.matches()) {
       return OptionalDouble.empty();

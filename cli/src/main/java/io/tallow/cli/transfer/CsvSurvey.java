@@ -278,7 +278,8 @@ final class CsvSurvey {
     }
     for (int position : halvesOfDay) {
       if (!HalfOfDay.isMark(line.cell(position))) {
-        return "column %s has neither AM nor PM".formatted(quote(header.names().get(position)));
+        return "%s in column %s is neither AM nor PM"
+            .formatted(quote(line.cell(position)), quote(header.names().get(position)));
       }
     }
     String time = header.time().text(line);

@@ -12,28 +12,39 @@ import java.util.stream.Stream;
 /** Keeps UTC from being assumed for a file that names another zone. */
 final class StatedZone {
   private static final Pattern SPEAKS_OF_ZONE =
-      Pattern.compile("(?i)(?<!\\bo)zone|offset|\\btz\\b");
+      Pattern.compile(
+          "(?i)(?<!\\bo)zone|offset|\\b(?:tz|times|time.?stamps?|time (?:is|in)|zeit(?:en|angaben|stempel))\\b");
   private static final Pattern ZONE_COLUMN =
       Pattern.compile(
-          "(?i)(?:(?:time|zeit).?zone|tz)(?:.?(?:id|name|offset))?|(?:utc|gmt).?offset");
+          "(?i)(?:time|zeit).?zone|(?<!\\p{L})tz(?:id|name|offset)?(?!\\p{L})|(?:utc|gmt).?offset");
+
+  /** Such a column counts only where its cell is plainly a zone. */
+  private static final Pattern POSSIBLE_ZONE_COLUMN =
+      Pattern.compile("(?i)^$|(?<!\\bo)zone|offset");
+
   private static final Pattern UTC = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
 
   private final CsvHeader header;
   private final boolean assumesUtc;
   private final List<Integer> zoneColumns;
+  private final List<Integer> possibleZoneColumns;
   private final Optional<String> inHeading;
   private final LocalTimes localTimes;
 
   StatedZone(CsvHeader header, CsvOptions options) {
     this.header = header;
     assumesUtc = options.zone == null && !header.time().isNone();
-    zoneColumns =
-        IntStream.range(0, header.names().size())
-            .filter(position -> ZONE_COLUMN.matcher(header.names().get(position)).matches())
-            .boxed()
-            .toList();
+    zoneColumns = columnsLike(ZONE_COLUMN);
+    possibleZoneColumns = columnsLike(POSSIBLE_ZONE_COLUMN);
     inHeading = assumesUtc ? inHeading(header) : Optional.empty();
     localTimes = new LocalTimes(options);
+  }
+
+  private List<Integer> columnsLike(Pattern name) {
+    return IntStream.range(0, header.names().size())
+        .filter(position -> name.matcher(header.names().get(position)).find())
+        .boxed()
+        .toList();
   }
 
   /** Any row may be the first without an offset, or the first of summer time. */
@@ -42,12 +53,11 @@ final class StatedZone {
       return;
     }
     for (int position : zoneColumns) {
-      if (!UTC.matcher(row.cell(position)).matches() && dependsOnZone(row)) {
-        throw new TransferException(
-            ("line %d: column %s names a zone, %s, and the time has no offset; give --zone, or add"
-                    + " the column to --time if it holds offsets such as +01:00")
-                .formatted(
-                    row.number(), quote(header.names().get(position)), quote(row.cell(position))));
+      requireUtc(row, position);
+    }
+    for (int position : possibleZoneColumns) {
+      if (ZoneNames.isZone(row.cell(position))) {
+        requireUtc(row, position);
       }
     }
     if (inHeading.isPresent() && dependsOnZone(row)) {
@@ -65,7 +75,7 @@ final class StatedZone {
             .flatMap(text -> ZoneNames.inCaption(text).stream());
     Stream<String> inTitles =
         header.top().lines().stream()
-            .filter(line -> line.number() < header.line().number())
+            .filter(line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
             .map(line -> String.join(" ", line.cells()))
             .flatMap(text ->
                 ZoneNames.inProse(text)
@@ -75,6 +85,24 @@ final class StatedZone {
                             : Optional.empty())
                     .stream());
     return Stream.concat(inCaptions, inTitles).findFirst();
+  }
+
+  private static boolean isNoteAboveRows(CsvHeader header, Line line) {
+    return line.number() > header.line().number()
+        && line.cell(0).startsWith("#")
+        && header.top().below(header.line()).stream()
+            .takeWhile(each -> each.number() <= line.number())
+            .allMatch(header::isDecoration);
+  }
+
+  private void requireUtc(Line row, int position) throws TransferException {
+    if (!UTC.matcher(row.cell(position)).matches() && dependsOnZone(row)) {
+      throw new TransferException(
+          ("line %d: column %s names a zone, %s, and the time has no offset; give --zone, or add"
+                  + " the column to --time if it holds offsets such as +01:00")
+              .formatted(
+                  row.number(), quote(header.names().get(position)), quote(row.cell(position))));
+    }
   }
 
   private boolean dependsOnZone(Line row) {

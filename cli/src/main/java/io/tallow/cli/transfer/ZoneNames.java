@@ -6,6 +6,7 @@ import java.text.DateFormatSymbols;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -19,7 +20,7 @@ final class ZoneNames {
   private static final Pattern PLAIN =
       Pattern.compile(
           ("(?i)(?:UTC|GMT)[\\h_]?(?:[-+\\u2212\\u2013]|plus|minus|[pm])?[\\h_]?" + HOURS)
-              + "|local[ _]?time|time[ _(\\[]*local|ortszeit");
+              + "|local[ _]?time|time[ _(\\[]*local|(?:orts|lokal)zeit");
   private static final Pattern OFFSET = Pattern.compile("(?<!\\d)[-+\\u2212\\u2013]\\h?" + HOURS);
   private static final String UNSIGNED =
       "(?<![-+\\u2212\\u2013]|\\+\\h|(?:UTC|GMT)(?:\\h?[-\\u2212\\u2013]\\h|_?[pm])|(?:plus|minus).?)";
@@ -39,6 +40,13 @@ final class ZoneNames {
       Set.of("standard", "summer", "winter", "east", "west", "center", "met", "wake", "act");
 
   private static final Pattern REGION = Pattern.compile("\\p{Alpha}+/[\\w/]+");
+  private static final Pattern BEFORE_TIME =
+      Pattern.compile("(?i)(?<!\\p{L})(?:\\p{L}+[ _]){1,4}time(?!\\p{L}|.?series|.?stamp)");
+  private static final Pattern ABBREVIATION_IN_BRACKETS =
+      Pattern.compile("(?<=[(\\[])(?!GMT|UCT|START|LAST|FIRST|TEXT|INT)\\p{Upper}{2,4}T(?=[)\\]])");
+  private static final Pattern IN_BRACKETS = Pattern.compile("[(\\[][^()\\[\\]]*[)\\]]");
+  private static final Pattern WHOLE_OFFSET =
+      Pattern.compile("[-+\\u2212](?:0?\\d|1[0-4]):[034][05]");
   private static final Pattern SUMMER_TIME = Pattern.compile("(?i)summer.?time");
   private static final Pattern CAPITALS =
       Pattern.compile("(?<!\\p{Alnum})\\p{Upper}{3,5}(?!\\p{Alnum})");
@@ -49,7 +57,13 @@ final class ZoneNames {
 
   /** Loaded only for a file whose headings say more than "time". */
   private static final class Known {
-    static final Set<String> NAMES = new HashSet<>(Set.of("MEZ", "MESZ", "MET", "MEST"));
+    /** Those that the JDK lacks: German ones, "prevailing" times of US grids, and others in use. */
+    static final Set<String> NAMES =
+        new HashSet<>(
+            List.of(
+                "MEZ MESZ MET MEST EPT CPT MPT PPT BRT BRST CLT CLST UYT SGT MYT PHT ICT NPT TRT GST IRST"
+                    .split(" ", -1)));
+
     static final Set<String> PHRASES =
         new HashSet<>(
             Set.of(
@@ -59,6 +73,7 @@ final class ZoneNames {
                 "lokalzeit",
                 "lt",
                 "lst",
+                "uk",
                 "dst",
                 "standard",
                 "daylight",
@@ -99,19 +114,38 @@ final class ZoneNames {
     return matches(PLAIN, withoutIntervals(text))
         .findFirst()
         .or(() -> matches(REGION, text).filter(ZoneNames::isRegion).findFirst())
-        .or(() -> matches(CAPITALS, text).filter(name -> Known.NAMES.contains(name)).findFirst());
+        .or(() -> matches(CAPITALS, text).filter(name -> Known.NAMES.contains(name)).findFirst())
+        .or(() -> matches(BEFORE_TIME, text).filter(ZoneNames::endsInPhrase).findFirst());
+  }
+
+  /** For a cell of a column that may hold anything, where WEST may be a zone of a market. */
+  static boolean isZone(String cell) {
+    return WHOLE_OFFSET.matcher(cell).matches()
+        || PLAIN.matcher(cell).matches()
+        || (REGION.matcher(cell).matches() && isRegion(cell))
+        || (CAPITALS.matcher(cell).matches()
+            && Known.NAMES.contains(cell)
+            && !EVERYDAY_WORDS.contains(cell.toLowerCase(Locale.ROOT)));
+  }
+
+  private static boolean endsInPhrase(String text) {
+    String words = " " + words(text);
+    return hasPhrase(text)
+        && Known.PHRASES.stream().anyMatch(name -> name.length() > 2 && words.endsWith(" " + name));
   }
 
   /** For text that describes times. */
   static Optional<String> inCaption(String text) {
     return inProse(text)
         .or(() -> matches(OFFSET, withoutIntervals(text)).findFirst())
+        .or(() -> matches(ABBREVIATION_IN_BRACKETS, text).findFirst())
         .or(() -> Optional.of(text.strip()).filter(ZoneNames::hasPhrase));
   }
 
   /** Two letters count only at the end, since "Date et heure" names no zone. */
   private static boolean hasPhrase(String text) {
     String words = " " + words(text) + " ";
+    String unbracketed = " " + words(IN_BRACKETS.matcher(text).replaceAll(" "));
     boolean saysUtc = words.contains(" utc ") && !SUMMER_TIME.matcher(text).find();
     return !words.isBlank()
         && Known.PHRASES.stream()
@@ -119,7 +153,7 @@ final class ZoneNames {
             .anyMatch(name ->
                 name.length() > 2
                     ? words.contains(" " + name + " ")
-                    : words.endsWith(" " + name + " "));
+                    : words.endsWith(" " + name + " ") || unbracketed.endsWith(" " + name));
   }
 
   private static String withoutIntervals(String text) {

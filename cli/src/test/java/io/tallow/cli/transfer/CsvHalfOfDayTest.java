@@ -56,8 +56,8 @@ class CsvHalfOfDayTest {
           time,shift,x\\2023-07-01 1:30,PM,1\\2023-07-01 2:30,,2 | | --types 'shift=text'
           time,AM/PM,x\\2023-07-01 1:30,PM,1\\2023-07-01 14:30,PM,2 | | line 2: 'PM' in column 'AM/PM'
           time,AM/PM,x\\2023-07-01 1:30,P,1 | | line 2: 'P' in column 'AM/PM'
-          time,AM/PM,x\\2023-07-01 1:30,PM,1\\2023-07-01 2:30,,2 | | line 3: column 'AM/PM' has neither
-          time,p,x\\2023-07-01 1:30,PM,1\\2023-07-01 2:30,,2 | --time=time,p | line 3: column 'p' has neither
+          time,AM/PM,x\\2023-07-01 1:30,PM,1\\2023-07-01 2:30,,2 | | line 3: '' in column 'AM/PM' is neither
+          time,p,x\\2023-07-01 1:30,PM,1\\2023-07-01 2:30,,2 | --time=time,p | line 3: '' in column 'p' is neither
           time,end,end_ampm\\2023-07-01 11:30,1:30,PM | | line 2: 'PM' in column 'end_ampm'
           d,h,ampm,x\\2023-07-01,1,PM,1 | --time=d,h --time-format=yyyy-MM-dd H | 'PM' in column 'ampm'
           time,ampm,x\\2023-07-01 1:00 - 2:00,PM,1 | | 'PM' in column 'ampm'

@@ -54,6 +54,8 @@ class CsvTimesTest {
           time,x\\2023-05-06 08:00,1 | --zone=UTC-5:00 | 05-06T13:00
           time,x\\2023-05-06 08:00,1 | --zone=utc+5:30 | 05-06T02:30
           time,x\\2023-05-06 08:00+5:30,1 | | 05-06T02:30
+          time,zone,offset\\2023-05-06 08:00,WEST,-1.25 | | 05-06T08:00
+          time,zone,offset\\2023-05-06 08:00,North/2,+1 | | 05-06T08:00
           ,x\\2023-05-06 08:00:00+02:00,1 | | 05-06T06:00
           Time (CET),x\\2023-05-06 08:00,1 | --zone=+01:00 | 05-06T07:00
           time,tz,x\\2023-05-06 08:00,+01:00,1 | --time=time,tz | 05-06T07:00
@@ -78,6 +80,12 @@ class CsvTimesTest {
           time,x\\2023050623,1\\2023053200,2 | | line 3: '2023053200' in column 'time' is not a time
           time,x\\2023-05-06,1 | --zone=Berlin | 'Berlin' is no zone
           time,x\\1704110400,1\\1704110410,2 | | give --time-format s or yyMMddHHmm
+          time,site_timezone,x\\2023-05-06 08:00,Europe/Berlin,1 | | column 'site_timezone' names a zone
+          time,Time Zone (IANA),x\\2023-05-06 08:00,Europe/Berlin,1 | | names a zone
+          time,zone,x\\2023-05-06 08:00,Europe/Berlin,1 | | column 'zone' names a zone
+          time,offset,x\\2023-05-06 08:00,+01:00,1 | | column 'offset' names a zone
+          time,,x\\2023-05-06 08:00,CET,1 | | names a zone, 'CET'
+          `time,x\\# times in CET\\2023-05-06 08:00,1` | | heading says 'CET'
           time,x\\9905062310,1 | | --time-format
           time,x\\2023-05-06 00:00-05:00,1 | | give --dash range or offset
           time,x\\2023-05-06 00:00-01:00,1\\2023-05-06 01:00-03:00,1 | | give --dash range or offset
@@ -161,6 +169,17 @@ class CsvTimesTest {
         "time_cet_10min",
         "Time (UTC+1) 10 min",
         "Time (standard)",
+        "All times are Central European Time\ntime",
+        "Farm report, Pacific Standard Time\ntime",
+        "Times are Berlin time\ntime",
+        "All times are local\ntime",
+        "Alle Zeiten in Lokalzeit\ntime",
+        "Report (times +01:00)\ntime",
+        "Time (BRT)",
+        "Time (NOVT)",
+        "datetime_beginning_ept",
+        "Time (UK)",
+        "Time PT (hh:mm)",
         "Time UTC+1 Day-ahead",
         "Time UTC-5 Day-ahead",
         "Wind at UTC-5 m/s\ntime",
@@ -188,6 +207,11 @@ class CsvTimesTest {
         "Date et heure",
         "Timestamp start",
         "TS",
+        "Time (START)",
+        "Time series of Berlin west\ntime",
+        "All times are UTC\ntime",
+        "Times in Greenwich Mean Time\ntime",
+        "Export time: 2023-05-07 09:00\ntime",
         "time_utc_10min",
         "time_utc-10min",
         "time_utc_60min",

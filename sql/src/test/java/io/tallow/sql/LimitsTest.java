@@ -98,6 +98,20 @@ class LimitsTest {
     assertThat(client.run(sql)).hasSizeGreaterThan(2000).isEqualTo(roomy.run(sql));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"turbine", "farm, turbine DESC"})
+  void aTagMayHaveMoreValuesThanFitInMemory(String keys) {
+    client.backend.rows.clear();
+    for (int row = 0; row < 4000; row++) {
+      client.backend.add(row, "marge", "t" + row, 1.0);
+    }
+    Client roomy = new Client();
+    roomy.backend.rows.addAll(client.backend.rows);
+    String sql = "SELECT farm, turbine, time FROM fleet ORDER BY " + keys;
+
+    assertThat(client.run(sql)).hasSize(4000).isEqualTo(roomy.run(sql));
+  }
+
   @Test
   void aSortInPartsStaysInOrderWhileRowsArrive() {
     client.backend.rows.clear();

@@ -2,6 +2,8 @@ package io.tallow.sql.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
@@ -32,7 +34,7 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
 
   /**
    * Gives none unless the first key is the time or a tag, and only one if all rows have the same
-   * values of the leading keys that are.
+   * values of the leading keys that are, or a tag has too many.
    */
   CompletableFuture<List<Plan.Sort>> cut() {
     return sort.partitionKeys() > 0
@@ -60,11 +62,25 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
     }
     Source source = narrowed == null ? whole : new Source(narrowed, whole.column);
     Plan.SortKey key = sort.keys().get(position);
-    return (source.isTime() ? byTime(source, key.descending()) : byTag(source, key))
-        .thenCompose(found ->
-            found.size() == 1
-                ? cutBy(position + 1, new Plan.Scan(whole.scan.table(), found.getFirst()))
-                : completedFuture(found));
+    return completedFuture(source)
+        .thenCompose(rows -> rows.isTime() ? byTime(rows, key.descending()) : byTag(rows, key))
+        .handle((found, failure) -> {
+          if (failure != null) {
+            return isTooLarge(failure)
+                ? untilNewestRow(source.scan)
+                : CompletableFuture.<List<ScanPlan>>failedFuture(failure);
+          }
+          return found.size() == 1
+              ? cutBy(position + 1, new Plan.Scan(whole.scan.table(), found.getFirst()))
+              : completedFuture(found);
+        })
+        .thenCompose(parts -> parts);
+  }
+
+  /** A tag may have more values than can be listed. Passes need no list. */
+  private static boolean isTooLarge(Throwable failure) {
+    return TallowException.unwrap(failure) instanceof TallowException refusal
+        && refusal.code() == ErrorCode.LIMIT_EXCEEDED;
   }
 
   /** Leaves out the rows of times to come, which would disturb {@link SortPasses}. */

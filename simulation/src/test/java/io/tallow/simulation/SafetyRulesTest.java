@@ -99,7 +99,9 @@ final class SafetyRulesTest {
             new ObjectName(region.epoch(), 999),
             999L);
 
-    assertThat(stage.await(stage.ask(commit)).accepted()).isFalse();
+    var reply = stage.await(stage.ask(commit));
+    assertThat(reply.accepted()).isFalse();
+    assertThat(reply.neverAccepted()).isEqualTo(epochs == 0 && manifests == 0);
     assertThat(stage.now(region).contents()).isEqualTo(contents);
   }
 }

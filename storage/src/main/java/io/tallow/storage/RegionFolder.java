@@ -74,9 +74,7 @@ final class RegionFolder implements RegionObjects {
         .forEach(sequence -> inDoubt.add(new ObjectName(epoch, sequence)));
   }
 
-  /**
-   * The rewrite ended before its commit was asked for, so no manifest can ever list its objects.
-   */
+  /** No commit of the rewrite was or can be accepted, so no manifest will list its objects. */
   void failed() {
     garbageBound = new ObjectName(epoch, nextSequence);
     retained = null;

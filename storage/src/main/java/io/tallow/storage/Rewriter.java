@@ -1,6 +1,7 @@
 package io.tallow.storage;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
@@ -185,7 +186,12 @@ final class Rewriter {
           if (reply.accepted()) {
             region.folder().committed(request.manifest());
           }
-          outcome.complete(reply.accepted());
+          if (reply.neverAccepted()) {
+            outcome.completeExceptionally(
+                new TallowException(ErrorCode.UNAVAILABLE, "the region has got other disks"));
+          } else {
+            outcome.complete(reply.accepted());
+          }
         });
   }
 }

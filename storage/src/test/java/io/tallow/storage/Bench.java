@@ -59,6 +59,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   CompletableFuture<Done> disksAnswer = CompletableFuture.completedFuture(Done.DONE);
   int roomForObjects = Integer.MAX_VALUE;
   Predicate<CommitManifest> acceptsCommit = _ -> true;
+  boolean neverAccepted;
   CompletableFuture<Done> coordinatorAnswers = CompletableFuture.completedFuture(Done.DONE);
   long currentVersion = 1;
   long commandedVersion = 1;
@@ -111,7 +112,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     return switch (request) {
       case CoordinatorRequest.AcquireLease _ -> new CoordinatorRequest.Lease(++lease, 1);
       case CommitManifest commit ->
-          new CoordinatorRequest.Committed(acceptsCommit.test(commit), PLACEMENT);
+          new CoordinatorRequest.Committed(acceptsCommit.test(commit), PLACEMENT, neverAccepted);
       case CoordinatorRequest.BeginRewrite _ -> new CoordinatorRequest.Permit(true);
       case CoordinatorRequest.CheckVersions _ ->
           new CoordinatorRequest.Versions(List.of(), List.of(schema(currentVersion)));

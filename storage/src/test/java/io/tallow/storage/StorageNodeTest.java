@@ -237,6 +237,21 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aRewriteThatCanNeverBeCommittedGivesItsObjectsBack() {
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    List<ObjectName> committed = List.copyOf(bench.objects.keySet());
+    world.await(bench.write(1, 1));
+    bench.acceptsCommit = _ -> false;
+    bench.neverAccepted = true;
+
+    assertThat(bench.flush()).isEqualTo(Outcome.BUSY);
+
+    assertThat(bench.objects.keySet()).containsExactlyElementsOf(committed);
+  }
+
+  @Test
   void aFencedNodeAnswersNothingAndRejoins() {
     bench.serve(10);
     bench.disksAnswer = new CompletableFuture<>();

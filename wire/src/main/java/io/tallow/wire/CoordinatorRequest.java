@@ -106,8 +106,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       @Nullable Long flushedBefore)
       implements CoordinatorRequest<Committed> {}
 
-  /** A refusal is final. {@code placement} is the current one, or null if the region is gone. */
-  record Committed(boolean accepted, @Nullable Placement placement) {}
+  /**
+   * A refusal is final, but an earlier try of the same commit may have been accepted.
+   *
+   * @param placement the current one, or null if the region is gone
+   * @param neverAccepted no try of this commit was accepted, and none can be
+   */
+  record Committed(
+      boolean accepted,
+      @Nullable Placement placement,
+      @Since(value = 4, hint = true) boolean neverAccepted) {}
 
   /**
    * Says that no region that the lease holds, or has released without yet being told to close it,

@@ -51,23 +51,26 @@ final class StorageRequests {
       CoordinatorRequest.CommitManifest request) {
     Region region = state.regions().find(request.regionId());
     if (region == null) {
-      return workspace.answer(() -> new CoordinatorRequest.Committed(false, null));
+      return workspace.answer(() -> new CoordinatorRequest.Committed(false, null, false));
     }
     Contents contents = region.contents();
     boolean repeated = request.manifest().equals(contents.manifest());
-    boolean valid =
+    boolean follows =
         region.lease() == request.lease()
             && region.epoch() == request.epoch()
             && state.leases().findLive(request.lease()) != null
-            && contents.placementVersion() == request.placementVersion()
             && Objects.equals(contents.manifest(), request.previous());
+    boolean valid = follows && contents.placementVersion() == request.placementVersion();
+    // Neither a manifest nor a placement ever comes back.
+    boolean neverAccepted = follows && contents.placementVersion() > request.placementVersion();
     if (valid && !repeated) {
       fatal.committed(new FatalRewrites.Work(region.id(), request.flushedBefore() != null));
       workspace.change(
           new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()));
     }
     Placement placement = state.placement(region);
-    return workspace.answer(() -> new CoordinatorRequest.Committed(valid || repeated, placement));
+    return workspace.answer(
+        () -> new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted));
   }
 
   /** It is advice, so the answer need not wait for this leader to be confirmed. */

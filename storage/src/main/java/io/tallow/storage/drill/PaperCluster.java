@@ -93,7 +93,7 @@ final class PaperCluster implements Network {
       case CoordinatorRequest.BeginRewrite _ -> new CoordinatorRequest.Permit(true);
       case CoordinatorRequest.CommitManifest commit -> {
         manifests.put(commit.regionId(), commit.manifest());
-        yield new CoordinatorRequest.Committed(true, DISKS);
+        yield new CoordinatorRequest.Committed(true, DISKS, false);
       }
       case CoordinatorRequest.CheckVersions check ->
           new CoordinatorRequest.Versions(

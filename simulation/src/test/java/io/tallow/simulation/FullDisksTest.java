@@ -141,6 +141,30 @@ final class FullDisksTest {
     stage.until("the expired rows are deleted", () -> storedFiles() < before);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void queriesGoOnWhenTwoOfALogsDisksFail(boolean writeWaits, boolean theyReturn) {
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(FULL));
+    stage.world.runFor(Duration.ofSeconds(3));
+    if (writeWaits) {
+      client.write(DATABASE, lines("wide", Duration.ZERO));
+    }
+    long lease = stage.state().regions().get(regions.getFirst()).lease();
+    for (var replica : stage.state().leases().get(lease).lastSegment().replicas().subList(0, 2)) {
+      Machine disk = stage.world.machine(replica.name());
+      disk.kill();
+      if (theyReturn) {
+        stage.cluster.bootIfDown(disk);
+      }
+      stage.world.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
+    long segment = stage.state().leases().get(lease).lastSegment().id();
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.state().leases().get(lease).lastSegment().id()).isEqualTo(segment);
+  }
+
   private void fill() {
     stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(FULL));
     stage.world.runFor(Duration.ofSeconds(3));

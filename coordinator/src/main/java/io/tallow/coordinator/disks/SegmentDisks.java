@@ -18,10 +18,10 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +61,8 @@ public final class SegmentDisks {
     if (disks.size() < config.fewestCopies()) {
       disks = among(usable).choose(cell, disks);
     }
-    if (disks.size() < config.fewestCopies() && keep.isEmpty() && request.avoid().isEmpty()) {
-      // Full disks take no writes, but a log must be open on some before queries can be served.
-      disks = among(Set.copyOf(liveness.disksFullOrNot())::contains).choose(cell, disks);
+    if (disks.size() < config.fewestCopies()) {
+      disks = among(fullDisksFor(writer, request.avoid())::contains).choose(cell, disks);
     }
     if (disks.size() < config.fewestCopies()) {
       throw new TallowException(
@@ -73,6 +72,24 @@ public final class SegmentDisks {
     }
     disks.subList(keep.size(), disks.size()).forEach(disk -> noteOffer(disk.name()));
     return new Disks(disks, config.copies());
+  }
+
+  /**
+   * Full disks take no writes, but a log must be open on some before queries can be served (S13).
+   * One that is gets none, or it would roll from one to the next.
+   */
+  private List<Node> fullDisksFor(@Nullable Lease writer, List<String> avoid) {
+    Segment open = writer == null ? null : writer.lastSegment();
+    List<NodeIdentity> replicas = open == null ? List.of() : open.replicas();
+    if (replicas.stream().filter(liveness::answersAs).count() >= context.config().fewestCopies()) {
+      return List.of();
+    }
+    // A writer names a replica once for refusing its entries, and again if it cannot reach it.
+    List<String> unreachable = new ArrayList<>(avoid);
+    replicas.forEach(replica -> unreachable.remove(replica.name()));
+    return liveness.disksFullOrNot().stream()
+        .filter(disk -> !unreachable.contains(disk.name()))
+        .toList();
   }
 
   /**

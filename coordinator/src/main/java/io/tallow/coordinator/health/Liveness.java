@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.disk.client.LogSealer;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
@@ -144,15 +145,19 @@ public final class Liveness {
   /** Whether enough of its log's replicas answer for a failover to finish (S12). */
   public boolean canSeal(Lease lease) {
     Segment open = lease.lastSegment();
-    return open == null
-        || LogSealer.canVouch(
-            open,
-            replica -> {
-              NodeWatch disk = health.find(replica.name());
-              return disk == null || disk.gone || health.isSilent(health.now - disk.silentFrom)
-                  ? null
-                  : disk.identity.bootId();
-            });
+    return open == null || LogSealer.canVouch(open, this::answeringBootId);
+  }
+
+  /** Whether the node answers, and has not restarted since it had this identity. */
+  public boolean answersAs(NodeIdentity node) {
+    return Long.valueOf(node.bootId()).equals(answeringBootId(node));
+  }
+
+  private @Nullable Long answeringBootId(NodeIdentity node) {
+    NodeWatch watch = health.find(node.name());
+    return watch == null || watch.gone || health.isSilent(health.now - watch.silentFrom)
+        ? null
+        : watch.identity.bootId();
   }
 
   public Probe.@Nullable Reply lastReply(String node) {

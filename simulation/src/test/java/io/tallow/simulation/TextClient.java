@@ -118,6 +118,10 @@ final class TextClient {
 
   /** Runs a statement as one step, in which time limits count, and gives no rows. */
   CompletableFuture<Answer> timed(String database, String statement) {
+    return timed(database, statement, null);
+  }
+
+  CompletableFuture<Answer> timed(String database, String statement, String key) {
     return send(router ->
         frontOf(router)
             .backends()
@@ -125,7 +129,7 @@ final class TextClient {
             .thenCompose(backend -> {
               backend.begin(database, statement, Duration.ZERO);
               return backend
-                  .step(() -> engine.execute(new Session(backend, database), statement, null))
+                  .step(() -> engine.execute(new Session(backend, database), statement, key))
                   .thenApply(_ -> withoutRows(200, ""))
                   .whenComplete((_, _) -> backend.close());
             }));

@@ -52,6 +52,10 @@ final class RunningStatement {
   private final Map<Long, Database> databases = new HashMap<>();
 
   private boolean passedLimitOfDatabase;
+
+  /** Its waits for the door and the coordinators, before which it may be a repeat. */
+  private int waits;
+
   private final Job job;
   private final MemoryBudget memory;
   private final Origin origin;
@@ -188,7 +192,7 @@ final class RunningStatement {
     CompletableFuture<T> done = new CompletableFuture<>();
     CompletableFuture<Done> begun = new CompletableFuture<>();
     var returned = new AtomicBoolean();
-    resume(begun)
+    counted(resume(begun))
         .thenCompose(_ -> {
           origin.principal().requireValid();
           hold(0);
@@ -276,7 +280,18 @@ final class RunningStatement {
         loop.schedule(
             deadline().remaining(),
             () -> {
-              passedLimitOfDatabase |= own && limitNanos < ownLimitNanos && !job.isStopped();
+              boolean ofDatabase = own && limitNanos < ownLimitNanos && !job.isStopped();
+              if (ofDatabase && waits > 0) {
+                // A final error would deny a change that an earlier try has made.
+                job.stop(
+                    new TallowException(
+                        ErrorCode.UNAVAILABLE,
+                        "the statement was still waiting for its turn or for a coordinator after its database's limit of "
+                            + millis
+                            + " ms"));
+                return;
+              }
+              passedLimitOfDatabase |= ofDatabase;
               job.stop(
                   new TallowException(
                       ErrorCode.CANCELLED,
@@ -312,7 +327,13 @@ final class RunningStatement {
 
   /** Waits for another node, but not past the statement's patience or its end. */
   <T> CompletableFuture<T> await(CompletableFuture<T> answer) {
-    return resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time")));
+    return counted(
+        resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time"))));
+  }
+
+  private <T> CompletableFuture<T> counted(CompletableFuture<T> wait) {
+    waits++;
+    return wait.whenComplete((_, _) -> waits--);
   }
 
   <T> CompletableFuture<T> compute(Supplier<T> work) {

@@ -5,11 +5,13 @@ import static java.util.Comparator.comparingInt;
 import io.netty.channel.Channel;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class Places {
   private final int limit;
   private final SequencedSet<Place> strangers = new LinkedHashSet<>();
   private final Map<String, SequencedSet<Place>> byOwner = new HashMap<>();
+  private final LastingMemory lastingMemory = new LastingMemory();
   private int owned;
 
   public Places(int limit) {
@@ -54,6 +57,7 @@ public final class Places {
   public final class Place {
     private final Channel channel;
     private @Nullable String owner;
+    private LastingMemory.@Nullable Holder holder;
     private boolean left;
 
     private Place(Channel channel) {
@@ -79,6 +83,17 @@ public final class Places {
     public void noteUse() {
       if (owner != null) {
         takeFor(owner);
+      }
+    }
+
+    /** The connection may be closed if it keeps much of this for long, after {@code explain}. */
+    public void watch(Reservation memory, Consumer<TallowException> explain) {
+      holder = lastingMemory.watch(channel, memory, explain);
+    }
+
+    public void noteMessageHandled() {
+      if (holder != null) {
+        holder.noteMessageHandled();
       }
     }
 

@@ -94,8 +94,37 @@ final class TextScanner {
 
   /** Whether the quote after this one would be left over, unless this one starts a string. */
   private boolean opensString(int quote) {
-    int next = bytes[quote - 1] == '=' ? nextQuote(quote + 1) : -1;
-    return next >= 0 && bytes[next - 1] != '=' && endsWell(next);
+    int next = followsFieldName(quote) ? nextQuote(quote + 1) : -1;
+    return next >= 0 && !followsFieldName(next) && endsWell(next) && !isInComment(next, quote);
+  }
+
+  /** A name stands between a space or a comma and one equals sign, which base64's end does not. */
+  private boolean followsFieldName(int quote) {
+    if (bytes[quote - 1] != '=') {
+      return false;
+    }
+    for (int position = quote - 2; position > 0; position--) {
+      byte before = bytes[position];
+      if (before == '\n' || before == '\r') {
+        return false;
+      }
+      if ((before == ' ' || before == ',' || before == '=') && bytes[position - 1] != '\\') {
+        return before != '=' && position < quote - 2;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the position's line begins after {@code earliest}, and with a comment's mark. */
+  private boolean isInComment(int position, int earliest) {
+    int start = position;
+    while (start > earliest && bytes[start - 1] != '\n' && bytes[start - 1] != '\r') {
+      start--;
+    }
+    while (bytes[start] == ' ') {
+      start++;
+    }
+    return bytes[start] == '#';
   }
 
   /** Gives {@code end} if there is none before it. */

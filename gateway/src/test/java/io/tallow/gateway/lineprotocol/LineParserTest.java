@@ -142,6 +142,25 @@ class LineParserTest {
     assertThat(parsed.refusals()).singleElement().asString().contains("runs on in a string");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"AQ==", "AQE=", "let x="})
+  void aQuoteInACommentSaysNothingOfTheStringAbove(String end) {
+    Parsed parsed = Parsed.of("m s=\"MIIB\n" + end + "\" 1\n# pipe of 5\"\nm s=\"ok\" 2\n");
+
+    assertThat(parsed.refusals()).isEmpty();
+    assertThat(parsed.points()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AQ==", "AQE=", "two words=="})
+  void aCutStringSparesOneThatEndsInAnEqualsSign(String end) {
+    String good = "m,k=y s=\"\nMIIB\n" + end + "\" 1\n";
+    Parsed parsed = Parsed.of("m,k=x s=\"cut off\n" + good);
+
+    assertThat(parsed.points()).isEqualTo(Parsed.of(good).points());
+    assertThat(parsed.refusals()).singleElement().asString().startsWith("1: ");
+  }
+
   @Test
   void aByteOrderMarkIsNoPartOfATablesName() {
     Parsed parsed = Parsed.of("\uFEFFm v=1 1\n\uFEFF# joined\n\uFEFFm v=2 2\n\uFEFF");

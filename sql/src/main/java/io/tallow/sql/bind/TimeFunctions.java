@@ -164,7 +164,13 @@ final class TimeFunctions {
     int count = arguments.expect(2, 4).count();
     Interval width = width();
     boolean zoned = count == 4 || (count == 3 && isZone(2));
-    ZoneId zone = zoned ? zone(2) : ZoneOffset.UTC;
+    // A parameter that may yet turn out to be an origin takes its type from another use.
+    boolean undecided =
+        count == 3
+            && context.describing()
+            && binder.isUntyped(arguments.call().argument(2))
+            && binder.textOf(arguments.call().argument(2)) == null;
+    ZoneId zone = zoned && !undecided ? zone(2) : ZoneOffset.UTC;
     Expression value = zoned ? time(1) : time(1, LOCAL_TIMESTAMP, DATE);
     Expression time = value.type() == DATE ? Calls.convert(value, LOCAL_TIMESTAMP) : value;
     long origin = Calendar.DEFAULT_ORIGIN;
@@ -185,7 +191,7 @@ final class TimeFunctions {
       return Calendar.DEFAULT_ORIGIN % width.totalNanos()
           + interval(index).totalNanos() % width.totalNanos();
     }
-    Constant given = arguments.constant(index, Constant.of(type, 0));
+    Constant given = arguments.constant(index, Constant.of(type, Calendar.DEFAULT_ORIGIN));
     return Evaluator.fold(Calendar.toLocal(given, zone)).asLong();
   }
 

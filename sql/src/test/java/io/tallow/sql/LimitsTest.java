@@ -180,6 +180,17 @@ class LimitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a pass cannot tell an expired row from a changed one",
+      withExceptions = TallowException.class)
+  void aSortInPassesOutlastsAnExpiry() {
+    Result result = client.start("SELECT power FROM fleet ORDER BY farm, power");
+    client.backend.rows.removeFirst();
+
+    assertThat(Client.rows(result)).hasSize(2000);
+  }
+
+  @Test
   void longListsAreNotDeep() {
     String values =
         IntStream.range(0, 5000).mapToObj(Integer::toString).collect(Collectors.joining(","));

@@ -100,7 +100,7 @@ final class SortPasses implements Pages {
       throw new TallowException(
           ErrorCode.UNAVAILABLE,
           "rows changed while they were sorted in several passes; run the query again, or"
-              + " narrow it to times that are no longer written");
+              + " narrow it to times that are no longer written and not about to expire");
     }
     ready.add(Sorter.sort(stretch.removeAll(), sort.keys(), sort.keep()));
     Page rows = give(end == null || hasEnough());

@@ -122,6 +122,22 @@ class TenantMemoryTest extends GatewayOnPorts {
   }
 
   @Test
+  void headsThatNeverEndLeaveRoomForOneWithAToken() throws Exception {
+    startWithTokens();
+    for (int lines : new int[] {500, 100, 40, 32, 30}) {
+      crowd(130, "GET /ping HTTP/1.1\r\n" + "a: b\r\n".repeat(lines));
+    }
+
+    String reply =
+        raw(
+            "POST /write?db=north&p=north HTTP/1.1\r\nCookie: "
+                + "x".repeat(8000)
+                + "\r\nConnection: close\r\nContent-Length: 5\r\n\r\nm v=1");
+
+    assertThat(reply).startsWith("HTTP/1.1 204");
+  }
+
+  @Test
   void aLongPipelineIsAnsweredWhole() throws Exception {
     startWithTokens();
     String write = "POST /write?db=north&p=north HTTP/1.1\r\n";

@@ -13,7 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import io.tallow.gateway.connection.Holding;
+import io.tallow.gateway.connection.Heads;
 import io.tallow.gateway.connection.Intake;
 import io.tallow.gateway.connection.Places;
 import io.tallow.gateway.http.HttpServer.Admitted;
@@ -32,7 +32,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
   private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
-  private static final int FREE_HEAD_BYTES = 4 << 10;
 
   private enum State {
     IDLE,
@@ -49,7 +48,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private final Places.Place place;
   private final Intake intake;
   private final RequestFraming framing = new RequestFraming();
-  private final Holding head;
+  private final Heads.Head head;
 
   /** The end of a request without a body is decoded together with its head. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>(2);
@@ -63,14 +62,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private boolean influxV2;
   private boolean takingBacklog;
 
-  HttpConnection(HttpServer server, Channel channel, Places.Place place, MemoryBudget buffers) {
+  HttpConnection(
+      HttpServer server,
+      Channel channel,
+      Places.Place place,
+      Heads.Head head,
+      MemoryBudget buffers) {
     this.place = place;
     this.server = server;
     this.channel = channel;
     watchdog = new Watchdog(channel);
     sender = new ResponseSender(channel, watchdog, buffers);
     intake = new Intake(channel, buffers, 0, this);
-    head = new Holding(buffers, channel, FREE_HEAD_BYTES);
+    this.head = head;
     watchdog.closeAfter(IDLE_LIMIT);
     // Sooner than channelInactive, which Netty puts behind the tasks that are already queued.
     channel.closeFuture().addListener(_ -> endCall());

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.tallow.gateway.connection.Heads;
 import io.tallow.gateway.connection.Holding;
 import io.tallow.gateway.connection.Places;
 import io.tallow.gateway.query.Resources;
@@ -60,6 +61,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Door door;
   private final MemoryBudget bodies;
   private final MemoryBudget buffers;
+  private final Heads heads;
   private final SpareArrays spare;
   private final @Nullable SslContext tls;
   private final Places places = new Places(MAX_CONNECTIONS);
@@ -86,13 +88,15 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     this.authenticator = authenticator;
     this.bodies = resources.bodies();
     this.buffers = buffers;
+    this.heads = new Heads(buffers);
     this.spare = new SpareArrays(Math.min(bodies.largest() / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
 
   @Override
   protected void initChannel(Channel channel) {
-    var connection = new HttpConnection(this, channel, places.enter(channel), buffers);
+    var connection =
+        new HttpConnection(this, channel, places.enter(channel), heads.of(channel), buffers);
     connections.add(connection);
     channel
         .closeFuture()

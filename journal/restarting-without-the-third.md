@@ -10,7 +10,7 @@ out of use led straight there.
 
 | Option | |
 |---|---|
-| Disk nodes witness the latest term and who was left out | Not built. Disk nodes can be rolled back too, so it needs a quorum of them, a new stored record, and a way to find them without a leader. |
+| Disk nodes witness the latest term and who was left out | [Tried later](two-coordinators-of-three.md). Disk nodes can be rolled back too, so it needs a quorum of them, a new stored record, and a way to find them without a leader. |
 | Shrink the Raft group to two, and grow it again | Not built. A restarted member cannot trust its stored configuration either, so the same question returns. |
 | **A pact between the two that remain, kept only in memory** | Chosen. It stores nothing, and travels in the polls that the guard already makes. |
 

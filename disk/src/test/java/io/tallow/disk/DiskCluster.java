@@ -58,7 +58,7 @@ final class DiskCluster {
     coordinatorMachine.boot().network().serve(coordinator);
     writerMachine = world.machine("writer");
     client = world.machine("client").boot();
-    recovery = new LogSealer(client.loop(), client.network());
+    recovery = new LogSealer(client.loop(), client.network(), this::latestLife);
     objects = new ReplicatedObjects(client.loop(), client.network());
     reader = logOn(client);
     IntStream.range(0, disks).forEach(this::boot);
@@ -77,8 +77,15 @@ final class DiskCluster {
     return identities.get(number);
   }
 
+  private NodeIdentity latestLife(String name) {
+    return identity(Integer.parseInt(name.substring("disk-".length())));
+  }
+
   CompletableFuture<Done> boot(int number) {
-    Machine machine = disk(number);
+    return bootAt(number, disk(number));
+  }
+
+  CompletableFuture<Done> bootAt(int number, Machine machine) {
     Environment environment = machine.boot();
     NodeIdentity identity =
         new NodeIdentity(

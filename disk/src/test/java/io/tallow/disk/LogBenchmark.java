@@ -191,7 +191,7 @@ final class LogBenchmark {
         on(
             loop,
             () ->
-                new LogSealer(loop, network)
+                new LogSealer(loop, network, _ -> null)
                     .seal(log.segments.getLast(), log.trimmedBefore, List.of()));
     long sealedAt = System.nanoTime();
     long first = Math.max(sealed.firstEntry(), log.trimmedBefore);

@@ -56,6 +56,24 @@ class LogSealTest {
   }
 
   @Test
+  void otherNodesAtTheReplicasAddressesDoNotAnswerForThem() {
+    writeWithoutDiskTwo();
+    List<SimulatedVolume> own =
+        List.of(cluster.disk(0).volume().copy(), cluster.disk(1).volume().copy());
+    cluster.coordinatorMachine.pause();
+    for (int disk = 0; disk < 2; disk++) {
+      cluster.disk(disk).replaceVolume(new SimulatedVolume());
+      cluster.world.await(cluster.bootAt(disk + 3, cluster.disk(disk)));
+    }
+    assertThatThrownBy(cluster::sealAndReplay)
+        .hasMessageContaining("no answer from [disk-0, disk-1]");
+
+    cluster.restartWith(0, own.get(0));
+    cluster.restartWith(1, own.get(1));
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+  }
+
+  @Test
   void sealsAfterEveryReplicaHasLostPower() {
     writeWithoutDiskTwo();
     for (int disk = 0; disk < 3; disk++) {

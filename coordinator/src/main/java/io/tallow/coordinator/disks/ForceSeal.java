@@ -43,7 +43,9 @@ public record ForceSeal(long leaseId) implements Task.First {
         "an answer from one disk node, and from each that was heard in the last "
             + DiskStandings.LOST_AFTER.toSeconds()
             + " s",
-        io -> new LogSealer(io.loop(), io.network()).sealByForce(open, retainedFrom, givenUp),
+        io ->
+            new LogSealer(io.loop(), io.network(), context.state()::findIdentity)
+                .sealByForce(open, retainedFrom, givenUp),
         sealed -> {
           requireUnsealed(context);
           LOG.warn(

@@ -148,7 +148,7 @@ final class Membership implements Prober.Listener {
       revoke(node.lease(), GONE);
     } else if (fencing.add(lease.id())) {
       Term term = workspace.term();
-      new LogSealer(term.environment().loop(), term.environment().network())
+      new LogSealer(term.environment().loop(), term.environment().network(), state::findIdentity)
           .seal(open, state.retainedFrom(lease), List.of())
           .whenComplete((sealed, _) -> term.soon(() -> fenced(open, sealed)));
     }

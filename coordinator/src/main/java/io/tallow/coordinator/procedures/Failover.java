@@ -40,7 +40,9 @@ public sealed interface Failover extends Task {
       List<NodeIdentity> spares = context.spareFor(open);
       return context.call(
           "fence on " + open.replicas().stream().map(NodeIdentity::name).toList(),
-          io -> new LogSealer(io.loop(), io.network()).seal(open, retainedFrom, spares),
+          io ->
+              new LogSealer(io.loop(), io.network(), context.state()::findIdentity)
+                  .seal(open, retainedFrom, spares),
           segment -> sealed(context, context.state().readdressed(segment)));
     }
 

@@ -188,6 +188,11 @@ public final class ClusterState {
     return nodes.get(name);
   }
 
+  public @Nullable NodeIdentity findIdentity(String name) {
+    Node node = findNode(name);
+    return node == null ? null : node.identity();
+  }
+
   public Node node(String name) {
     return Objects.requireNonNull(nodes.get(name), "no such node");
   }
@@ -343,6 +348,11 @@ public final class ClusterState {
     builds.remove(name);
     sites.refile(nodes.remove(name), null);
     nodesByRole.values().forEach(ofRole -> ofRole.remove(name));
+  }
+
+  void skipTo(long unused) {
+    index = Math.max(index, unused);
+    useId(unused);
   }
 
   void useId(long id) {

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An acknowledged entry is on two replicas, so any set that leaves out only one has it, and no
  * two unfenced replicas remain to acknowledge another. A replica that restarted may have an old
  * disk and proves nothing alone; when all answer, at most one of them has lost anything.
+ *
+ * <p>Another disk node may have come back at a replica's address, and would call the log empty. So
+ * an answer counts only from a life that is known under the replica's name.
  */
 public final class LogSealer implements LogRecovery {
   private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(1);
@@ -39,8 +42,12 @@ public final class LogSealer implements LogRecovery {
 
   private final Loop loop;
   private final Network network;
+  private final Function<String, @Nullable NodeIdentity> latestLife;
 
-  public LogSealer(Loop loop, Network network) {
+  /** {@code latestLife} gives the life of a named node that registered last, if any did. */
+  public LogSealer(
+      Loop loop, Network network, Function<String, @Nullable NodeIdentity> latestLife) {
+    this.latestLife = latestLife;
     this.loop = loop;
     this.network = network;
   }
@@ -88,6 +95,7 @@ public final class LogSealer implements LogRecovery {
     final Segment open;
     final long firstEntry;
     final Map<NodeIdentity, Tail> tails = new LinkedHashMap<>();
+    final Map<NodeIdentity, CompletableFuture<?>> fences = new LinkedHashMap<>();
     final Set<NodeIdentity> holders = new LinkedHashSet<>();
 
     Seal(Segment open, long firstEntry) {
@@ -98,14 +106,24 @@ public final class LogSealer implements LogRecovery {
     /** Gives true as soon as the replies are enough, or false when no more will come. */
     CompletableFuture<Boolean> fence(BooleanSupplier enough) {
       FenceLog request = new FenceLog(open.lease(), firstEntry);
-      return firstToSatisfy(
-          open.replicas().stream()
-              .map(replica ->
-                  network
-                      .call(replica.address(), request, FENCE_TIMEOUT)
-                      .thenAccept(tail -> tails.put(replica, tail)))
-              .toList(),
-          enough);
+      for (NodeIdentity replica : open.replicas()) {
+        fences.put(
+            replica,
+            network
+                .call(replica.address(), request, FENCE_TIMEOUT)
+                .thenAccept(tail -> note(replica, tail)));
+      }
+      return firstToSatisfy(List.copyOf(fences.values()), enough);
+    }
+
+    void note(NodeIdentity replica, Tail tail) {
+      NodeIdentity latest = latestLife.apply(replica.name());
+      if (tail.bootId() != replica.bootId()
+          && (latest == null || tail.bootId() != latest.bootId())) {
+        throw new TallowException(
+            ErrorCode.UNAVAILABLE, "another node may answer for " + replica.name());
+      }
+      tails.put(replica, tail);
     }
 
     boolean isVouchedFor() {
@@ -154,9 +172,11 @@ public final class LogSealer implements LogRecovery {
       CopyLog request =
           new CopyLog(open.lease(), firstEntry, end, Replicas.addresses(bestFirst()), true);
       List<CompletableFuture<?>> copies = new ArrayList<>();
-      open.replicas().stream()
-          .filter(replica -> !holders.contains(replica))
-          .forEach(replica -> copies.add(copyTo(replica, request)));
+      fences.forEach((replica, fence) -> {
+        if (!holders.contains(replica)) {
+          copies.add(fence.thenCompose(_ -> copyTo(replica, request)));
+        }
+      });
       Duration headStart = tails.size() > 1 ? HEAD_START : Duration.ZERO;
       spares.stream()
           .filter(spare -> !Replicas.coversHost(open.replicas(), spare.host()))

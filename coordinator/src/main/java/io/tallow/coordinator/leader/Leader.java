@@ -30,6 +30,7 @@ public final class Leader {
   private final Workspace workspace;
   private final FailoverHistory failovers;
   private final Membership membership;
+  private final LostHistory lostHistory;
   private final Succession succession;
   private final Reconciler reconciler;
   private final CatalogFeed feed;
@@ -42,6 +43,7 @@ public final class Leader {
   private final Cures cures;
   private final Balancer balancer;
   private final AdminRequests admin;
+  private boolean started;
 
   /**
    * Prepares to lead.
@@ -62,6 +64,7 @@ public final class Leader {
     workspace = new Workspace(term, config, consensus, termNumber, committed, copy, clocks);
     failovers = new FailoverHistory(workspace);
     membership = new Membership(workspace, failovers);
+    lostHistory = new LostHistory(workspace, membership);
     succession =
         new Succession(
             term, config.self().name(), workspace.state(), workspace.liveness(), consensus);
@@ -92,6 +95,17 @@ public final class Leader {
     workspace.liveness().termBeganAfter(unwatched);
     workspace.version().start();
     failovers.start();
+    if (Relocation.isNew(workspace)) {
+      Relocation.forgetAddresses(workspace, membership);
+      // Probes, orders and routes come from the committed state.
+      workspace.afterCommit(() -> term.soon(() -> startParts(null)));
+    } else {
+      startParts(predecessor);
+    }
+  }
+
+  private void startParts(@Nullable Predecessor predecessor) {
+    started = true;
     membership.start(predecessor);
     succession.start();
     reconciler.start();
@@ -136,7 +150,9 @@ public final class Leader {
       return false;
     }
     // Owners hear first, so that a gateway finds a region where its new route says.
-    reconciler.sendOrders();
+    if (started) {
+      reconciler.sendOrders();
+    }
     feed.applied(entry);
     failovers.entryApplied();
     workspace.executor().entryClosed();
@@ -144,7 +160,7 @@ public final class Leader {
   }
 
   public CompletableFuture<?> handle(CoordinatorRequest<?> request) {
-    if (term.isOver()) {
+    if (term.isOver() || !started) {
       return CompletableFuture.failedFuture(notLeader());
     }
     if (workspace.isOverloaded()) {
@@ -176,9 +192,11 @@ public final class Leader {
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
-      case CoordinatorRequest.FetchDuties r ->
-          workspace.answerAtLeisure(
-              () -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
+      case CoordinatorRequest.FetchDuties r -> {
+        lostHistory.skipIfShownBy(r);
+        yield workspace.answerAtLeisure(
+            () -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
+      }
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case AdminRequest<?> r -> admin.handle(r);
     };

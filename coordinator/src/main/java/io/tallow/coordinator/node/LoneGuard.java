@@ -1,5 +1,6 @@
 package io.tallow.coordinator.node;
 
+import io.tallow.coordinator.leader.LostHistory;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -13,10 +14,8 @@ import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Stops a lone coordinator that was started on an older copy of its folder. It has no peers to tell
@@ -90,6 +89,7 @@ final class LoneGuard {
         switch (request) {
           case FetchDuties _ -> standing == Standing.UNREAD;
           case CoordinatorRequest.AcquireLease _, CoordinatorRequest.CommitManifest _ -> awaitsDisk;
+          case CoordinatorRequest.ChangeSchema _ -> awaitsDisk && standing == Standing.ACCEPTED;
           default -> false;
         };
     if (held || standing == Standing.OUTDATED) {
@@ -106,14 +106,8 @@ final class LoneGuard {
     return leader.get().thenApply(duties -> ((DiskDuties) duties).stamped(stamp));
   }
 
-  /** Ids are used only once they are committed (S1), which shows changes since the last stamp. */
   private boolean knowsMore(FetchDuties disk) {
-    CatalogStamp stamp = disk.stamp();
-    long nextId = committed.get().nextId();
-    return (stamp != null && stamp.bootId() != bootId && stamp.index() > indexAtStart)
-        || Stream.of(disk.leases(), Objects.requireNonNullElse(disk.regionIds(), List.<Long>of()))
-            .flatMap(List::stream)
-            .anyMatch(id -> id >= nextId);
+    return LostHistory.isShownBy(disk, bootId, indexAtStart, committed.get().nextId());
   }
 
   /** An operator's acceptance holds for one start. */

@@ -30,6 +30,11 @@ public final class CatalogHistory {
 
   CatalogHistory(ClusterState state) {
     this.state = state;
+    beginHere();
+  }
+
+  /** Every gateway that is behind gets the whole catalog. */
+  void beginHere() {
     knownSince = state.index();
     latest = state.index();
   }

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.replica;
 
 import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
 import io.tallow.procedure.Ledger;
@@ -40,7 +41,12 @@ public final class Committed {
     }
     sequence++;
     Observer observer = new Observer(touched, history::changed);
-    entry.changes().forEach(change -> cluster.apply(change, observer));
+    for (Change change : entry.changes()) {
+      cluster.apply(change, observer);
+      if (change instanceof Change.HistorySkipped) {
+        history.beginHere();
+      }
+    }
     entry.events().forEach(ledger::apply);
     return true;
   }

@@ -38,6 +38,12 @@ public sealed interface Change {
     }
   }
 
+  /** Ids and indexes go on from here, since lower ones may stand for changes that were lost. */
+  @Since(HistorySkipped.SINCE)
+  record HistorySkipped(long to) implements Change {
+    public static final int SINCE = 4;
+  }
+
   @Since(3)
   record StatementTried(StatementKeys.Key key, StatementTry attempt) implements Change {}
 

@@ -34,6 +34,7 @@ final class Transition {
     switch (change) {
       case Change.NodeJoined c -> join(c.node());
       case Change.BuildReported c -> state.put(c.build());
+      case Change.HistorySkipped c -> state.skipTo(c.to());
       case Change.VersionRaised c -> state.raiseVersion(c.version(), c.founding());
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();

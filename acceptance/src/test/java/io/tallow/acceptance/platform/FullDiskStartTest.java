@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class FullDiskStartTest {
@@ -38,9 +37,6 @@ class FullDiskStartTest {
       """;
 
   @Test
-  @ExpectedToFail(
-      value = "Ratis writes to its folder as it starts",
-      withExceptions = AssertionError.class)
   void aCoordinatorStartsWithNoByteFree(@TempDir Path disk) throws Exception {
     assumeTrue(
         new ProcessBuilder("sh", "-c", "unshare -rm true").start().waitFor() == 0,

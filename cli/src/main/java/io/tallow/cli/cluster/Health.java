@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.admin.NodeClient;
+import io.tallow.cli.server.MovedLeader;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
 import io.tallow.model.version.VersionRange;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 
 /** Asks a folder's nodes, and their coordinators, whether they serve. */
@@ -40,7 +42,10 @@ final class Health implements AutoCloseable {
     this.folder = folder;
     this.layout = layout;
     this.credentials = layout.shared().nodeCredentials();
-    this.client = new NodeClient(layout.coordinators(), credentials, this::requireOwn);
+    Stream<Address> moved =
+        MovedLeader.notedOn(folder.path(), layout.coordinators()).stream().map(MovedLeader::leader);
+    List<Address> known = Stream.concat(moved, layout.coordinators().stream()).distinct().toList();
+    this.client = new NodeClient(known, credentials, this::requireOwn);
   }
 
   /** Another cluster may have this one's ports. A copy of this folder even has its id. */
@@ -53,6 +58,7 @@ final class Health implements AutoCloseable {
     }
     List<Member> coordinators = layout.withRole(NodeKind.COORDINATOR);
     if (coordinators.size() == layout.coordinators().size()
+        && MovedLeader.notedOn(folder.path(), layout.coordinators()).isEmpty()
         && coordinators.stream().allMatch(node -> node.pid() != 0 && !node.running())
         && folder.read().withRole(NodeKind.COORDINATOR).stream().noneMatch(Member::running)) {
       throw new IOException(

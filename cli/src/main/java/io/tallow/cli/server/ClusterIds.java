@@ -6,6 +6,7 @@ import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
@@ -52,8 +53,10 @@ public final class ClusterIds {
    * Waits until a node with an empty folder knows its cluster. The first coordinator founds a new
    * one, but only once both of the others say that they belong to none. So coordinators that have
    * all lost their disks cannot tell the old disk nodes to delete their data.
+   *
+   * @param host where the node's neighbours are, which may know of coordinators that have moved
    */
-  String learn(Address self) throws IOException {
+  String learn(Address self, Path host) throws IOException {
     int position = coordinators.indexOf(self);
     long remindAt = System.nanoTime() + REMINDER_PERIOD.toNanos();
     while (true) {
@@ -61,6 +64,11 @@ public final class ClusterIds {
       Optional<String> known = majority(answers, position < 0 ? coordinators.size() / 2 + 1 : 1);
       if (known.isPresent()) {
         return known.get();
+      }
+      for (MovedLeader note : MovedLeader.notedOn(host, coordinators)) {
+        if (position < 0 && answersOf(List.of(note.leader())).contains(note.clusterId())) {
+          return note.clusterId();
+        }
       }
       if (position == 0 && Collections.frequency(answers, "") == coordinators.size()) {
         return random();
@@ -83,8 +91,12 @@ public final class ClusterIds {
   }
 
   private List<String> answers() {
+    return answersOf(coordinators);
+  }
+
+  private List<String> answersOf(List<Address> addresses) {
     List<CompletableFuture<Optional<String>>> asked =
-        coordinators.stream()
+        addresses.stream()
             .map(address ->
                 CompletableFuture.completedFuture(address)
                     .thenComposeAsync(network::greet, loop)

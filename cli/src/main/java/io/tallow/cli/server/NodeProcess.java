@@ -36,6 +36,9 @@ final class NodeProcess {
     this.options = options;
     this.name = options.nodeName();
     this.folder = new NodeFolder(options.folder, options.role, name);
+    if (options.role == NodeKind.COORDINATOR || options.role == NodeKind.ALL) {
+      new SpareRoom(options.folder).manage();
+    }
     NativeLibraries.load(
         options.role,
         options.shared.credentials != null || options.shared.clientsUseTls(),
@@ -57,7 +60,11 @@ final class NodeProcess {
     String clusterId =
         stored.isPresent()
             ? stored.get()
-            : whole ? ClusterIds.random() : ids.learn(options.address());
+            : whole
+                ? ClusterIds.random()
+                : ids.learn(
+                    options.address(),
+                    options.folder.toAbsolutePath().resolve("../..").normalize());
     if (stored.isEmpty()) {
       folder.label(clusterId);
     }

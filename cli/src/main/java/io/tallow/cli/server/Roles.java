@@ -250,7 +250,11 @@ final class Roles {
   }
 
   private CoordinatorClient leader(Environment environment) {
-    return new CoordinatorClient(environment.loop(), environment.network(), coordinators);
+    var client = new CoordinatorClient(environment.loop(), environment.network(), coordinators);
+    if (!whole) {
+      MovedLeader.keepNoted(options.folder, coordinators, clusterId, client);
+    }
+    return client;
   }
 
   private void begin(Loop loop, Runnable start) {

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class CoordinatorClient {
   private final List<Address> coordinators;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
+  private volatile @Nullable Address lastHeard;
   private volatile int version = VersionRange.OF_THIS_BUILD.oldest();
 
   public CoordinatorClient(Loop loop, Network network, List<Address> coordinators) {
@@ -53,8 +55,14 @@ public final class CoordinatorClient {
     version = Math.max(version, committed);
   }
 
+  /** The leader whose probe came last. Any thread may ask. */
+  public Optional<Address> lastHeard() {
+    return Optional.ofNullable(lastHeard);
+  }
+
   /** Learns the leader from its probe, and turns calls that wait on another to it. */
   public void heardFrom(Address leader) {
+    lastHeard = leader;
     if (!coordinators.contains(leader)) {
       // A coordinator has moved, and this node's settings do not say so yet.
       coordinators.add(leader);

@@ -6,6 +6,7 @@ import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
+import io.tallow.model.version.VersionRange;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -75,6 +76,18 @@ class ArchiveTest {
             whileServing(
                 client, () -> client.execute("north", "SELECT power FROM turbines").real(0, 0)))
         .isEqualTo(817.6);
+  }
+
+  @Test
+  void oneProcessTakesTheLastStepOfAnUpgrade() throws Exception {
+    var client = new TallowClient(URI.create("http://127.0.0.1:" + Ports.freeRange(3)));
+
+    assertThat(
+            whileServing(
+                client,
+                () ->
+                    Tallow.run("cluster", "version", "--turn-on", "--dir", folder.resolve("all"))))
+        .contains("storage-1", "runs at version " + VersionRange.OF_THIS_BUILD.newest());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallow.cli.cluster;
 
+import io.tallow.cli.server.VersionMailbox;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.VersionReport;
 import java.io.IOException;
@@ -23,19 +24,27 @@ final class VersionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    VersionReport report = raise(turnOn ? VersionRange.OF_THIS_BUILD.newest() : 0);
+    report.nodes().stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> Objects.toString(node.versions(), "not known yet"),
+                Collectors.mapping(VersionReport.Node::name, Collectors.joining(", "))))
+        .forEach((versions, nodes) -> System.out.println(versions + ": " + nodes));
+    System.out.println("The cluster runs at version " + report.version() + ".");
+    return 0;
+  }
+
+  private VersionReport raise(int to) throws IOException {
+    var oneProcess = new VersionMailbox(folder.path());
+    if (oneProcess.exists()) {
+      return oneProcess.raise(to);
+    }
     if (turnOn) {
       new Supervisor(folder).requireFollowsReleases();
     }
     try (var health = new Health(folder, folder.read())) {
-      VersionReport report = health.raiseVersion(turnOn ? VersionRange.OF_THIS_BUILD.newest() : 0);
-      report.nodes().stream()
-          .collect(
-              Collectors.groupingBy(
-                  node -> Objects.toString(node.versions(), "not known yet"),
-                  Collectors.mapping(VersionReport.Node::name, Collectors.joining(", "))))
-          .forEach((versions, nodes) -> System.out.println(versions + ": " + nodes));
-      System.out.println("The cluster runs at version " + report.version() + ".");
+      return health.raiseVersion(to);
     }
-    return 0;
   }
 }

@@ -2,14 +2,17 @@ package io.tallow.cli.server;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
+import io.tallow.wire.node.CoordinatorClient;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -81,6 +84,11 @@ final class NodeProcess {
         nodes.add(startInProcess(roles, role));
       }
       monitoring.watch(nodes);
+      var leader = new CoordinatorClient(loop, network, coordinators);
+      new VersionMailbox(options.folder)
+          .serve(to ->
+              CompletableFuture.completedFuture(new AdminRequest.RaiseVersion(to))
+                  .thenComposeAsync(raise -> leader.call(raise, Duration.ofSeconds(20)), loop));
     } else {
       NodeIdentity self = identity(name, Role.valueOf(options.role.name()), options.address());
       monitoring.watch(List.of(roles.start(self, loop, network, options.folder)));

@@ -1,0 +1,9 @@
+# One process could not finish an upgrade
+
+**Found** by a model-run outside test of the operator's tools. On a `--role all` database of 0.2.0, `cluster version --turn-on` found no cluster, so whatever needs a later version stayed refused.
+
+**Cause.** The command needs `cluster.json` and a coordinator's port, and that process has neither.
+
+**Fix.** The command leaves its request in the process's folder, and reads the reply there. Turning the version on at the start would have taken away the way back.
+
+**Test.** `ArchiveTest.oneProcessTakesTheLastStepOfAnUpgrade`. The first script passes on a database of the real 0.2.0.

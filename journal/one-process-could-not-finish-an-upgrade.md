@@ -5,5 +5,6 @@
 **Cause.** The command needs `cluster.json` and a coordinator's port, and that process has neither.
 
 **Fix.** The command leaves its request in the process's folder, and reads the reply there. Turning the version on at the start would have taken away the way back.
+Nodes started one by one had no such command either, and now have `tallow coordinators version`.
 
 **Test.** `ArchiveTest.oneProcessTakesTheLastStepOfAnUpgrade`. The first script passes on a database of the real 0.2.0.

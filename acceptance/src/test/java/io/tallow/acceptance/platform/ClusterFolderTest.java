@@ -132,6 +132,29 @@ class ClusterFolderTest {
   }
 
   @Test
+  void aRollStartsWhatAnInterruptedOneLeftStopped() throws Exception {
+    LocalCluster cluster = up("own");
+    long before = cluster.file().node("coordinator-1").pid();
+    Process roll =
+        Tallow.start(
+            top.resolve("roll.log"),
+            "cluster",
+            "roll",
+            "--role=coordinator",
+            "--dir",
+            cluster.folder());
+    started.add(roll.toHandle());
+    while (roll.isAlive()
+        && ProcessHandle.of(before).flatMap(process -> process.info().command()).isPresent()) {
+      Pause.sleep(Duration.ofMillis(1));
+    }
+    roll.destroyForcibly().waitFor();
+
+    cluster.run("roll", "--role=coordinator", "--settle=1ms");
+    assertThat(ask(cluster, "state = 'up'")).isEqualTo(4);
+  }
+
+  @Test
   void aCoordinatorThatHasMovedIsFoundWhenItLeads() throws IOException {
     LocalCluster cluster = up("own", "--coordinators=3");
     cluster.kill("coordinator-3");

@@ -5,6 +5,7 @@ import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.RaftRequest;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.netty.Credentials;
@@ -78,6 +79,14 @@ public final class CoordinatorsCommand {
       System.err.println(
           "None answers. If they do run, check --credentials: a cluster that has them ignores"
               + " other callers. A new cluster answers only once all its coordinators run.");
+    }
+  }
+
+  @Command(description = "As `tallow cluster version`, for nodes that were started one by one.")
+  void version(@Mixin Target target, @Mixin VersionOption version) throws IOException {
+    try (NodeClient client = target.connect()) {
+      VersionOption.print(
+          client.askLeader(new AdminRequest.RaiseVersion(version.wanted()), PATIENCE));
     }
   }
 

@@ -52,6 +52,7 @@ final class RollCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Layout layout = folder.read();
     try (var health = new Health(folder, layout)) {
+      finishInterruptedRestart(health);
       int version = health.raiseVersion(0).version();
       if (!VersionRange.OF_THIS_BUILD.contains(version)) {
         throw new IOException(
@@ -90,7 +91,7 @@ final class RollCommand implements Callable<Integer> {
       DurableFiles.replace(note(), name + "\n");
       run(health.client(), new Operation.Drain(name));
     }
-    putBack(health, name, ClusterFolder::stop, drain);
+    putBack(health, name, this::stop, drain);
     System.out.printf(
         Locale.ROOT, "restarted %s in %.1f s%n", name, (System.nanoTime() - start) / 1e9);
   }
@@ -98,10 +99,36 @@ final class RollCommand implements Callable<Integer> {
   private void putBack(Health health, String name, Restart.Stop stop, boolean drained)
       throws IOException {
     new Restart(folder, name).run(stop, (_, node) -> health.awaitServing(List.of(node)));
+    Files.deleteIfExists(stopNote());
     if (drained) {
       run(health.client(), new Operation.Undrain(name));
       Files.deleteIfExists(note());
     }
+  }
+
+  private void stop(Member node) throws IOException {
+    DurableFiles.replace(stopNote(), node.name() + "\n" + node.pid() + "\n");
+    ClusterFolder.stop(node);
+  }
+
+  /** It comes before any question to the leader, which may be that node. */
+  private void finishInterruptedRestart(Health health) throws IOException {
+    if (!Files.exists(stopNote())) {
+      return;
+    }
+    List<String> noted = Files.readAllLines(stopNote());
+    Restart.Stop ifStillStopping =
+        node -> {
+          if (Long.toString(node.pid()).equals(noted.getLast())) {
+            ClusterFolder.stop(node);
+          }
+        };
+    putBack(health, noted.getFirst(), ifStillStopping, false);
+  }
+
+  /** Names the node that a roll has stopped, and its process then. */
+  private Path stopNote() {
+    return folder.path().resolve("stopped-by-roll");
   }
 
   /** Names the node that a roll has drained, to tell it from one that an operator has. */

@@ -18,7 +18,7 @@ public final class HostClocks {
     static final Range UNKNOWN = new Range(Probe.UNKNOWN_TIME, Probe.UNKNOWN_TIME);
   }
 
-  /** A host no longer counts once others have answered for this long without it. */
+  /** An older reading may be of a clock that has since been set right. */
   private static final Duration FRESHNESS = Duration.ofSeconds(5);
 
   private static final Duration SORTING_PERIOD = Duration.ofMillis(100);
@@ -33,9 +33,9 @@ public final class HostClocks {
 
   private final Loop loop;
   private final Map<String, Reading> others = new HashMap<>();
-  private long heardAt;
   private long[] sorted = {};
   private long sortedAt;
+  private boolean unsortedHost;
   private Reading steady;
   private boolean jumped;
   private long jumpedAt;
@@ -47,28 +47,32 @@ public final class HostClocks {
   }
 
   void heard(String otherHost, long wallNanos) {
-    if (wallNanos != Probe.UNKNOWN_TIME) {
-      heardAt = loop.nanoTime();
-      if (others.put(otherHost, read(wallNanos)) == null) {
-        sorted = new long[0];
-      }
+    if (wallNanos != Probe.UNKNOWN_TIME && others.put(otherHost, read(wallNanos)) == null) {
+      unsortedHost = true;
     }
   }
 
-  /** It is unknown until another host has answered. */
+  /** It is unknown until another host has answered. While none does, the last time runs on. */
   Range amongHosts() {
-    if (others.isEmpty()) {
+    long now = loop.nanoTime();
+    if (unsortedHost || now - sortedAt > SORTING_PERIOD.toNanos()) {
+      sort();
+    }
+    if (sorted.length == 0) {
       return Range.UNKNOWN;
     }
+    return between(now + sorted[(sorted.length - 1) / 2], now + sorted[sorted.length / 2]);
+  }
+
+  private void sort() {
     Reading own = read(loop.wallNanos());
-    if (sorted.length == 0 || own.at() - sortedAt > SORTING_PERIOD.toNanos()) {
-      others.values().removeIf(reading -> heardAt - reading.at() > FRESHNESS.toNanos());
+    others.values().removeIf(reading -> own.at() - reading.at() > FRESHNESS.toNanos());
+    if (!others.isEmpty()) {
       LongStream offsets = others.values().stream().mapToLong(Reading::offset);
       sorted = LongStream.concat(offsets, LongStream.of(own.offset())).sorted().toArray();
-      sortedAt = own.at();
     }
-    return between(
-        own.at() + sorted[(sorted.length - 1) / 2], own.at() + sorted[sorted.length / 2]);
+    sortedAt = own.at();
+    unsortedHost = false;
   }
 
   /** Spans this host's clock, and what that would say had it not jumped. */

@@ -46,6 +46,21 @@ class HostClocksTest {
     assertThat(clocks.amongHosts().latest()).isEqualTo(world.wallNanos());
   }
 
+  /** A coordinator hears no host between two terms, or while it is cut off. */
+  @Test
+  void aClockThatWasAheadLongAgoDoesNotSecondThisOne() {
+    clocks.heard("host-2", world.wallNanos() + YEAR.toNanos());
+    clocks.heard("host-3", world.wallNanos());
+    assertThat(clocks.amongHosts().earliest()).isEqualTo(world.wallNanos());
+    world.runFor(Duration.ofSeconds(6));
+
+    machine.shiftWallClock(YEAR);
+
+    assertThat(clocks.amongHosts()).isEqualTo(new Range(world.wallNanos(), world.wallNanos()));
+    clocks.heard("host-3", world.wallNanos());
+    assertThat(clocks.amongHosts().earliest()).isEqualTo(world.wallNanos());
+  }
+
   @Test
   void aLoneHostBelievesAJumpOnlyAfterADay() {
     // A follower does not look at its clock.

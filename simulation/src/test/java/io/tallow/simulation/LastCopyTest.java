@@ -10,6 +10,8 @@ import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator's command meets a disk node that is silent for a while. */
 class LastCopyTest {
@@ -71,6 +73,28 @@ class LastCopyTest {
     assertThat(stage.run(new Operation.Drain("disk-3")).failure())
         .asString()
         .contains("add one first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, false", "2, true", "1, true"})
+  void aDiskLeavesAfterFewerCopiesAreWanted(int copies, boolean dead) {
+    Stage stage = new Stage(1);
+    stage.cluster.copies = copies;
+    stage.cluster.machines().forEach(Machine::kill);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(15));
+    stage.settle();
+    String disk = stage.region().contents().disks().getFirst();
+    if (dead) {
+      stage.world.machine(disk).kill();
+      stage.world.runFor(Duration.ofSeconds(35));
+    }
+
+    Operation leave = dead ? new Operation.RemoveNode(disk) : new Operation.Drain(disk);
+    assertThat(stage.run(leave).failure()).isNull();
+
+    assertThat(stage.state().regions().countPlacedOn(disk)).isZero();
+    stage.settle();
   }
 
   @Test

@@ -93,19 +93,26 @@ final class RepairPlan {
 
   /** Counts by disk, so that a healthy cluster's regions need not be looked at. */
   private boolean anyRegionIsShort() {
-    long staying =
-        state.nodes(Role.DISK).stream()
-            .map(Node::name)
-            .filter(disks::stays)
-            .mapToLong(state.regions()::countPlacedOn)
-            .sum();
+    long staying = 0;
+    for (Node disk : state.nodes(Role.DISK)) {
+      int regions = state.regions().countPlacedOn(disk.name());
+      if (regions > 0 && !disks.stays(disk.name())) {
+        return true;
+      }
+      staying += regions;
+    }
     return staying != (long) copies * state.regions().all().size();
   }
 
+  /** After the number of copies was lowered, a region can have enough and still hold up a drain. */
   private boolean isShort(List<String> names) {
     int staying = 0;
     for (String name : names) {
-      staying += disks.stays(name) ? 1 : 0;
+      if (disks.stays(name)) {
+        staying++;
+      } else if (state.node(name).draining()) {
+        return true;
+      }
     }
     return staying < copies;
   }
@@ -150,8 +157,7 @@ final class RepairPlan {
       place(region, chosen, former);
     } else if (added.isEmpty()
         && former != null
-        && isBeingRemoved(former)
-        && kept.size() >= fewestCopies) {
+        && kept.size() >= (isBeingRemoved(former) ? fewestCopies : copies)) {
       place(region, kept, null);
     }
   }

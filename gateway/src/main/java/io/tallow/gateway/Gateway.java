@@ -142,7 +142,12 @@ public final class Gateway {
         sockets,
         config.postgres(),
         new PostgresServer(
-            engine, backends::open, backends.needsToken(), buffers, config.clientTls()));
+            engine,
+            backends::open,
+            backends.needsToken(),
+            statements.sessionKeys(),
+            buffers,
+            config.clientTls()));
   }
 
   /** Starts all that needs no port, which is all that the simulator runs. Call it on the loop. */

@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ public sealed interface GatewayRequest<R> extends Request<R> {
    */
   record CancelQuery(long id, long databaseId, @Nullable Long tokenId)
       implements GatewayRequest<Cancelled> {}
+
+  /** Passes on a PostgreSQL driver's cancel. The session's secret key is its only authority. */
+  @Since(4)
+  record CancelSession(long key) implements GatewayRequest<Done> {}
 
   record Cancelled(boolean found) {}
 

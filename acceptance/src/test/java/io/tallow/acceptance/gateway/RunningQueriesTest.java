@@ -1,5 +1,6 @@
 package io.tallow.acceptance.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.ClusterShape;
@@ -8,7 +9,11 @@ import io.tallow.client.Pause;
 import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Finds and stops a query through another gateway than the one that runs it. */
 class RunningQueriesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int TLS_REQUEST = 80877103;
 
   /** It would run for the better part of a minute. */
   private static final String SLOW =
@@ -82,6 +89,33 @@ class RunningQueriesTest {
     assertThat(query.get().code()).isEqualTo("57014");
   }
 
+  /** A driver cancels on a new connection, which a load balancer may send anywhere. */
+  @Test
+  void aDriversCancelMayReachAnotherGateway() throws Exception {
+    List<TallowClient> gateways = cluster.nodes().clients();
+    try (Socket plain = postgresPortOf(gateways.getFirst())) {
+      send(plain, "", ByteBuffer.allocate(4).putInt(TLS_REQUEST).array());
+      assertThat(plain.getInputStream().read()).isEqualTo('S');
+      Socket session =
+          cluster.tls().getSocketFactory().createSocket(plain, "localhost", plain.getPort(), true);
+      send(session, "", "\0\3\0\0user\0any\0database\0north\0\0".getBytes(UTF_8));
+      send(session, "p", (readerToken + "\0").getBytes(UTF_8));
+      byte[] key = readUntil(session, "K");
+      readUntil(session, "Z");
+      send(session, "Q", (SLOW + "\0").getBytes(UTF_8));
+      awaitSlowQuery();
+
+      try (Socket other = postgresPortOf(gateways.getLast())) {
+        send(other, "", ByteBuffer.allocate(12).putInt(CANCEL_REQUEST).put(key).array());
+        assertThat(other.getInputStream().read()).isNegative();
+      }
+
+      assertThat(readUntil(session, "EC"))
+          .asString(UTF_8)
+          .contains("57014", "canceling statement due to user request");
+    }
+  }
+
   @Test
   void noTenantSeesTheQueriesOfTheClustersOwnTokens() throws Exception {
     Future<Reply> query = startSlowQuery(cluster.root());
@@ -111,11 +145,38 @@ class RunningQueriesTest {
 
   private static Future<Reply> startSlowQuery(TallowClient client) throws IOException {
     Future<Reply> query = Parallel.start(() -> client.sql("north", SLOW));
+    awaitSlowQuery();
+    return query;
+  }
+
+  private static void awaitSlowQuery() throws IOException {
     Pause.until(
         "the query to run",
         PATIENCE,
         () -> cluster.root().execute(null, "SELECT id " + SLOW_ONES).size() == 1);
-    return query;
+  }
+
+  private static Socket postgresPortOf(TallowClient gateway) throws IOException {
+    return new Socket(gateway.url().getHost(), gateway.url().getPort() + 1);
+  }
+
+  private static void send(Socket socket, String type, byte[] body) throws IOException {
+    var out = new DataOutputStream(socket.getOutputStream());
+    out.writeBytes(type);
+    out.writeInt(Integer.BYTES + body.length);
+    out.write(body);
+  }
+
+  /** Gives the next message that has one of these types. */
+  private static byte[] readUntil(Socket socket, String types) throws IOException {
+    var in = new DataInputStream(socket.getInputStream());
+    while (true) {
+      int type = in.readByte();
+      byte[] body = in.readNBytes(in.readInt() - Integer.BYTES);
+      if (types.indexOf(type) >= 0) {
+        return body;
+      }
+    }
   }
 
   private static TallowClient throughOtherGateway(String token) throws IOException {

@@ -48,9 +48,14 @@ final class Login implements Stage {
   public CompletableFuture<? extends Stage> handle(Message startup) {
     int version = startup.integer();
     if (version == CANCEL_REQUEST) {
-      server.cancel(startup.longInteger());
-      channel.close();
-      return CompletableFuture.completedFuture(this);
+      // The driver waits for the close, so that the cancel cannot hit its next statement.
+      return server
+          .keys
+          .cancel(startup.longInteger())
+          .thenApply(_ -> {
+            channel.close();
+            return this;
+          });
     }
     if (version >>> 16 != MAJOR_VERSION) {
       throw Errors.unsupported("a protocol version other than 3");
@@ -98,7 +103,9 @@ final class Login implements Stage {
     connection.loggedIn(memory);
     Conversation conversation = new Conversation(server.engine, session, replies, memory);
     channel.closeFuture().addListener(_ -> conversation.disconnected());
-    replies.authenticated(server.allowCancel(channel, conversation::cancel));
+    long key = server.keys.add(conversation::cancel);
+    channel.closeFuture().addListener(_ -> server.keys.remove(key));
+    replies.authenticated(key);
     conversation.ready();
     return conversation;
   }

@@ -36,10 +36,13 @@ final class OtherGateways {
   }
 
   private static final Duration LIMIT = Duration.ofSeconds(1);
+  private static final Duration LISTING_PERIOD = Duration.ofSeconds(1);
 
   private final Router router;
   private final String self;
   private @Nullable List<Reports.Node> known;
+  private CompletableFuture<?> sharedListing = CompletableFuture.completedFuture(null);
+  private long nextListingAt = Long.MIN_VALUE;
 
   OtherGateways(Router router, String self) {
     this.router = router;
@@ -48,11 +51,24 @@ final class OtherGateways {
 
   /** While the coordinators are away, it asks the gateways that they last listed. */
   <R> CompletableFuture<Answers<R>> ask(GatewayRequest<R> request) {
+    return list().thenCompose(_ -> askKnown(request));
+  }
+
+  /** However often it is called, the leader is asked for the list only once in a while. */
+  <R> CompletableFuture<Answers<R>> askLatelyListed(GatewayRequest<R> request) {
+    long now = router.loop().nanoTime();
+    if (now >= nextListingAt) {
+      nextListingAt = now + LISTING_PERIOD.toNanos();
+      sharedListing = list();
+    }
+    return sharedListing.thenCompose(_ -> askKnown(request));
+  }
+
+  private CompletableFuture<?> list() {
     return router
         .ask(new AdminRequest.ListNodes(), LIMIT)
         .thenAccept(this::learn)
-        .exceptionally(_ -> null)
-        .thenCompose(_ -> askKnown(request));
+        .exceptionally(_ -> null);
   }
 
   private void learn(Reports.Nodes all) {

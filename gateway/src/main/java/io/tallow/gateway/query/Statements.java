@@ -9,6 +9,7 @@ import io.tallow.sql.api.Session;
 import io.tallow.wire.Done;
 import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.GatewayRequest.CancelQuery;
+import io.tallow.wire.GatewayRequest.CancelSession;
 import io.tallow.wire.GatewayRequest.Cancelled;
 import io.tallow.wire.GatewayRequest.ListQueries;
 import io.tallow.wire.GatewayRequest.ListTraffic;
@@ -40,6 +41,7 @@ public final class Statements {
   private final Backstop backstop;
   private final Map<Long, RunningStatement> running = new LinkedHashMap<>();
   private final IdleResults idleResults;
+  private final SessionKeys sessionKeys = new SessionKeys(this::passOnCancel);
   private final long firstId;
   private long count;
 
@@ -71,6 +73,16 @@ public final class Statements {
 
   IdleResults idleResults() {
     return idleResults;
+  }
+
+  public SessionKeys sessionKeys() {
+    return sessionKeys;
+  }
+
+  private CompletableFuture<?> passOnCancel(long key) {
+    return router.isVersionOn(4)
+        ? others.askLatelyListed(new CancelSession(key))
+        : completedFuture(Done.DONE);
   }
 
   public Metric refusals() {
@@ -139,6 +151,7 @@ public final class Statements {
           case ListQueries list -> list(list);
           case ListTraffic traffic -> latencies.recent().read(traffic);
           case CancelQuery cancel -> cancel(cancel);
+          case CancelSession cancel -> sessionKeys.cancelHere(cancel.key());
           case RefuseQuery refusal -> refuse(refusal);
         });
   }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallow.gateway.query.SessionKeys;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
@@ -39,6 +40,7 @@ class PostgresServerTest {
                   : CompletableFuture.failedFuture(
                       new TallowException(ErrorCode.UNAUTHENTICATED, "bad token")),
           true,
+          new SessionKeys(CompletableFuture::completedFuture),
           buffers,
           null);
   private EmbeddedChannel channel = new EmbeddedChannel(server);

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * one, so that work which kills a node does not go on to kill the rest. Only this leader knows.
  *
  * <p>A held flush stops writes in the end, and a loss may be chance. So a flush is held for longer
- * than a failover may take only after two trials, at times of the leader's choosing, were lost too.
+ * than a failover may take only after a trial, at a time of the leader's choosing, was lost too.
  */
 final class FatalRewrites {
   private static final Logger LOG = LoggerFactory.getLogger(FatalRewrites.class);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,22 @@ class TakenAddressTest {
         .doesNotHaveDuplicates();
     assertThat(stage.run(new Operation.RemoveNode(former)).failure()).isNull();
     stage.until("the new node is up", () -> stage.report("new").state().equals("up"));
+    stage.settle();
+  }
+
+  @Test
+  void aSecondProcessGetsANodesNameOnlyOnceThatNodeIsGone() {
+    Stage stage = new Stage(1);
+    Machine clone = stage.world.machine("clone");
+    long lease = stage.state().node("storage-3").lease();
+    stage.cluster.replaceNode(clone, "storage-3", Role.STORAGE, "host-9");
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.state().node("storage-3").lease()).isEqualTo(lease);
+
+    stage.cluster.destroy(stage.world.machine("storage-3"));
+    stage.until(
+        "it joins",
+        () -> stage.state().node("storage-3").identity().address().equals(clone.address()));
     stage.settle();
   }
 

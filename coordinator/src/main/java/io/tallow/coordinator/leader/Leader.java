@@ -168,6 +168,7 @@ public final class Leader {
           new TallowException(ErrorCode.OVERLOADED, "the coordinator has too many requests"));
     }
     try {
+      membership.refuseNameInUse(request);
       workspace.version().admit(request);
       return dispatch(request);
     } catch (TallowException refusal) {

@@ -19,6 +19,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class Membership implements Prober.Listener {
   private final Prober prober;
   private final Watchdog watchdog;
   private final Set<Long> fencing = new HashSet<>();
+  private final Set<Long> refusedLives = new HashSet<>();
 
   Membership(Workspace workspace, FailoverHistory failovers) {
     this.failovers = failovers;
@@ -62,6 +64,38 @@ final class Membership implements Prober.Listener {
       // Before the requests that have waited for a leader, which may take many reviews' time.
       predecessor.missed().thenRun(() -> workspace.term().schedule(FIRST_ANSWERS, watchdog::check));
     }
+  }
+
+  /**
+   * Two processes under one name, as after a machine is cloned, would depose each other for ever.
+   */
+  void refuseNameInUse(CoordinatorRequest<?> request) {
+    NodeIdentity newcomer =
+        switch (request) {
+          case CoordinatorRequest.Register r -> r.node();
+          case CoordinatorRequest.AcquireLease r -> r.node();
+          default -> null;
+        };
+    if (newcomer == null || newcomer.role() == Role.COORDINATOR) {
+      return;
+    }
+    NodeIdentity holder = state.findIdentity(newcomer.name());
+    if (holder != null && !holder.address().equals(newcomer.address()) && answers(holder)) {
+      String reason =
+          "%s runs at %s, so the process at %s needs another name and an empty folder"
+              .formatted(holder.name(), holder.address(), newcomer.address());
+      if (refusedLives.add(newcomer.bootId())) {
+        LOG.warn("{}", reason);
+      }
+      // This code is retried at once, so a node that has really moved hardly waits.
+      throw new TallowException(ErrorCode.NOT_LEADER, reason);
+    }
+  }
+
+  private boolean answers(NodeIdentity life) {
+    Liveness liveness = workspace.liveness();
+    Probe.Reply reply = liveness.lastReply(life.name());
+    return reply != null && reply.bootId() == life.bootId() && !liveness.isUnheard(life.name());
   }
 
   CompletableFuture<Done> register(NodeIdentity identity) {

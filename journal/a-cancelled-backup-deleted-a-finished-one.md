@@ -12,6 +12,6 @@ One lock for all folders was weighed: a suspended backup would stop every other.
 
 **Cost.** A failed first backup keeps its objects until the folder is deleted. At cluster version 2, which names no cluster in the folder, that folder must be emptied by hand.
 
-**Left.** A delete by `--keep` that the store gets late can still take an object that only a later backup needs, if `UNDROP` brought its table back between them. The next backup writes it again.
+**Left.** A late delete by `--keep` was [fixed afterwards](late-requests-to-a-backup-folder.md).
 
 **Tests.** `BackupsTest.aBackupThatAnotherOvertakesUnderASecondNameSpoilsNothing` and `aCleanUpThatIsRepeatedLateDeletesNothingOfTheNextBackup`.

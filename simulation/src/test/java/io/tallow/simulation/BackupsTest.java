@@ -32,6 +32,8 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups that add to earlier ones, and those of the whole cluster. */
 final class BackupsTest {
@@ -287,6 +289,74 @@ final class BackupsTest {
       }
       assertThat(scene.restore(0, null)).as("after %s", deleted).isEqualTo("[[100]]");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t", "TRUNCATE t"})
+  void pruningThatArrivesLateDeletesNothingOfATableThatCameBack(String removal) throws IOException {
+    Scene scene = new Scene(13, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    Set<Path> deleted = new HashSet<>();
+    for (int round = 0; round < 2; round++) {
+      deleted.addAll(filesIn(scene.folder));
+      scene.ask(removal);
+      assertThat(scene.run(scene.add("east", 1))).isEmpty();
+      deleted.removeAll(filesIn(scene.folder));
+      scene.ask("UNDROP TABLE t");
+      assertThat(scene.run(scene.add("east", 1))).isEmpty();
+
+      for (Path file : deleted) {
+        Files.deleteIfExists(file);
+      }
+      assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelledBackupsHeaderThatArrivesLateCountsForNothing(boolean first) throws IOException {
+    Scene scene = new Scene(14, folders);
+    Stage stage = scene.stage;
+    scene.write("east", "t", 0, 100);
+    if (!first) {
+      assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    }
+    List<Integer> before = first ? List.of() : List.of(1);
+    Path header = folders.resolve(first ? "data/header" : "data/headers/2");
+    long id = stage.await(stage.start(scene.add("east", 1))).id();
+    stage.until("the last step", () -> stage.isAt("backup", "write_schemas"));
+    stage.leader().slowDisk(Duration.ofMillis(500));
+    stage.until("the header", () -> Files.exists(header));
+    byte[] onItsWay = Files.readAllBytes(header);
+    Files.delete(header);
+    scene.cancel(id);
+    stage.leader().slowDisk(Duration.ZERO);
+
+    Files.write(header, onItsWay);
+    assertThat(scene.numbers()).isEqualTo(before);
+    scene.write("east", "t", 100, 150);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    // As on a server that ignores the condition of a write.
+    Files.write(header, onItsWay);
+    assertThat(scene.numbers()).hasSize(1);
+    assertThat(scene.restore(0, null)).isEqualTo("[[150]]");
+  }
+
+  @Test
+  void keepDeletesTheObjectsOfABackupThatFailed() throws IOException {
+    Scene scene = new Scene(15, folders);
+    scene.write("east", "gone", 0, 100);
+    scene.write("east", "t", 0, 100);
+    long id = scene.stage.await(scene.stage.start(scene.add("east", 2))).id();
+    scene.stage.until("an object", () -> !filesIn(scene.folder + "/data/regions").isEmpty());
+    scene.cancel(id);
+    Set<Path> left = scene.objects().keySet();
+    scene.ask("DROP TABLE gone PURGE");
+
+    assertThat(scene.run(scene.add("east", 2))).isEmpty();
+    assertThat(scene.objects().keySet()).doesNotContainAnyElementsOf(left);
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
   }
 
   private static List<Path> filesIn(String folder) {

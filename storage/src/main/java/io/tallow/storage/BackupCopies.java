@@ -23,10 +23,10 @@ import java.util.function.Supplier;
  */
 final class BackupCopies {
   /** Not the request, whose table version may differ from one try to the next. */
-  private record Export(Region region, String backupId, long cut) {}
+  private record Export(Region region, String backupId, long cut, long filedUnder) {}
 
   /** What a region's latest backup has found or put in its folder, and need not read again. */
-  private record Checked(String backupId, Set<ObjectName> objects) {}
+  private record Checked(String backupId, Set<String> files) {}
 
   private final Services services;
   private final CopyMemory memory;
@@ -50,12 +50,12 @@ final class BackupCopies {
     BackupFolder folder = new BackupFolder(services.loop(), request.folder());
     return join(
         exports,
-        new Export(region, request.backupId(), request.cut()),
+        new Export(region, request.backupId(), request.cut(), request.filedUnder()),
         () ->
             folder
                 .checkClaim(request.backupId())
                 .thenCompose(_ -> flush.get())
-                .thenCompose(_ -> copyObjects(region, folder, request.backupId())));
+                .thenCompose(_ -> copyObjects(region, folder, request)));
   }
 
   CompletableFuture<Done> importObject(RegionRequest.Import copy) {
@@ -90,7 +90,7 @@ final class BackupCopies {
   }
 
   private CompletableFuture<RegionRequest.Exported> copyObjects(
-      Region region, BackupFolder folder, String backupId) {
+      Region region, BackupFolder folder, RegionRequest.Export request) {
     RegionStore.Snapshot pinned = region.store().pinObjects();
     // Newest first: the manifest is the one object that the next flush deletes despite the pin.
     List<ObjectName> objects =
@@ -98,23 +98,23 @@ final class BackupCopies {
     var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
     CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
     for (ObjectName object : objects) {
-      copied = copied.thenCompose(_ -> copy(region, object, folder, backupId));
+      String file = BackupFolder.objectFile(request.filedUnder(), object);
+      copied = copied.thenCompose(_ -> copy(region, object, folder, file, request.backupId()));
     }
     return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
   }
 
   /** It stops when the region has left or the backup has ended, since nobody then waits for it. */
   private CompletableFuture<Done> copy(
-      Region region, ObjectName object, BackupFolder to, String backupId) {
+      Region region, ObjectName object, BackupFolder to, String file, String backupId) {
     long regionId = region.spec().regionId();
     if (region.state() == RegionState.CLOSED) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "region " + regionId + " has closed");
     }
-    Set<ObjectName> known = checkedFor(region, backupId);
-    if (known.contains(object)) {
+    Set<String> known = checkedFor(region, backupId);
+    if (known.contains(file)) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
-    String file = BackupFolder.objectFile(regionId, object);
     return memory
         .copy(
             () -> region.folder().read(object, 0, -1),
@@ -125,12 +125,12 @@ final class BackupCopies {
                             ? CompletableFuture.completedFuture(Done.DONE)
                             : to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))))
         .thenApply(done -> {
-          known.add(object);
+          known.add(file);
           return done;
         });
   }
 
-  private Set<ObjectName> checkedFor(Region region, String backupId) {
+  private Set<String> checkedFor(Region region, String backupId) {
     return checked
         .compute(
             region,
@@ -138,7 +138,7 @@ final class BackupCopies {
                 last != null && last.backupId().equals(backupId)
                     ? last
                     : new Checked(backupId, new HashSet<>()))
-        .objects();
+        .files();
   }
 
   private CompletableFuture<RegionRequest.Oldest> readManifests(RegionRequest.FindOldest request) {

@@ -37,13 +37,19 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
    * Flushes a region, and copies those of its objects that a backup's folder lacks.
    *
    * @param cut names a moment that the flush must follow, so it joins no copy for another
+   * @param alias the id to file the objects under, or 0 for the region's own
    */
   record Export(
       StorageRequest.Target region,
       String folder,
       String backupId,
-      @Since(value = 4, hint = true) long cut)
-      implements RegionRequest<Exported> {}
+      @Since(value = 4, hint = true) long cut,
+      @Since(4) long alias)
+      implements RegionRequest<Exported> {
+    public long filedUnder() {
+      return alias != 0 ? alias : region.regionId();
+    }
+  }
 
   record Exported(@Nullable ObjectName manifest, List<ObjectName> objects) {}
 

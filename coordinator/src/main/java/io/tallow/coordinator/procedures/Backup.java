@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -159,7 +160,23 @@ public sealed interface Backup extends Task {
     }
 
     RegionRequest.Export export(Context context, Region region, long cut) {
-      return new RegionRequest.Export(RegionSteps.target(context, region), folder, id, cut);
+      return new RegionRequest.Export(
+          RegionSteps.target(context, region), folder, id, cut, alias(context, region));
+    }
+
+    /**
+     * A region that UNDROP may have brought back is filed under a new id, since a request to delete
+     * its earlier files may still be on its way. Its table is then younger than it, or has had its
+     * regions replaced twice.
+     */
+    private static long alias(Context context, Region region) {
+      Table table = context.catalog().table(region.tableId());
+      if (context.state().version() < 4 || (table.id() < region.id() && table.truncations() < 2)) {
+        return 0;
+      }
+      long life =
+          new SplittableRandom((table.id() << Integer.SIZE) + table.truncations()).nextLong();
+      return (life ^ region.id()) & Long.MAX_VALUE;
     }
 
     /** These tables as the backup holds them, and those of the views that read no others. */
@@ -421,12 +438,14 @@ public sealed interface Backup extends Task {
           context,
           job,
           index ->
-              index
-                  .leave(job)
-                  .thenCompose(_ ->
-                      job.keep() == 0
-                          ? completedFuture(Done.DONE)
-                          : new BackupPruning(index).keep(job.keep())));
+              job.keep() == 0
+                  ? index.leave(job)
+                  : index
+                      .objectsAtStart(job)
+                      .thenCompose(found ->
+                          index
+                              .leave(job)
+                              .thenCompose(_ -> new BackupPruning(index, job, found).run())));
     }
   }
 

@@ -74,7 +74,7 @@ final class BackupContents {
         .filter(table -> !table.schema().isView())
         .filter(table ->
             copies.containsKey(table.id())
-                ? !latestCopy(table.id()).stamp().equals(stamp(context, job, table))
+                ? isOutdated(table)
                 : table.visible() || isFromTheStart(table))
         .findFirst();
   }
@@ -93,7 +93,7 @@ final class BackupContents {
         .orElseThrow();
   }
 
-  /** Whether something that was away when these schemas were taken has come back since. */
+  /** Whether something that was away when these schemas were taken may have come back since. */
   boolean hasRegained(Map<Database, List<TableSchema>> schemas) {
     Set<String> held = new HashSet<>();
     schemas.forEach(
@@ -101,7 +101,7 @@ final class BackupContents {
     return job.tables(context)
         .anyMatch(table ->
             copies.containsKey(table.id())
-                ? hasOlderRowsThanItsCopy(table)
+                ? isOutdated(table)
                 : !held.contains(nameOf(context, table.schema())) && isFromTheStart(table));
   }
 
@@ -110,10 +110,8 @@ final class BackupContents {
         || job.hasRegionsFromTheStart(context, table);
   }
 
-  private boolean hasOlderRowsThanItsCopy(Table table) {
-    long oldest = latestCopy(table.id()).oldestRegion();
-    return DroppedTables.visibleRegions(context, table.id()).stream()
-        .anyMatch(region -> region.id() < oldest);
+  private boolean isOutdated(Table table) {
+    return !latestCopy(table.id()).stamp().equals(stamp(context, job, table));
   }
 
   private static String nameOf(Context context, TableSchema table) {

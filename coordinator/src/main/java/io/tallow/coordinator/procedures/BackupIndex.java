@@ -1,7 +1,6 @@
 package io.tallow.coordinator.procedures;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.state.Region;
@@ -27,7 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -44,7 +43,10 @@ record BackupIndex(BackupFolder folder) {
   private static final String FIRST_HEADER = "header";
   private static final String LATER_HEADERS = "headers";
   private static final String RETIRED_NUMBERS = "retired";
+  private static final String TABLES = "tables";
   private static final String NAMES_AT_START = "names";
+  private static final String OBJECTS_AT_START = "objects";
+  private static final String HEADERS_SENT = "sent";
   private static final CompletableFuture<Done> DONE = CompletableFuture.completedFuture(Done.DONE);
 
   /**
@@ -72,7 +74,7 @@ record BackupIndex(BackupFolder folder) {
     }
 
     boolean isOf(Backup.Job job) {
-      return edition.startsWith(job.id() + "-");
+      return BackupIndex.isOf(job.id(), edition);
     }
 
     List<String> names() {
@@ -82,10 +84,10 @@ record BackupIndex(BackupFolder folder) {
 
   record Member(Database database, int tables) {}
 
-  /** One region's copy. */
+  /** One region's copy, with the id that it is filed under. */
   record Part(long regionId, KeyRange range, RegionRequest.Exported contents) {
     static Part of(Region region, RegionRequest.Export request, RegionRequest.Exported contents) {
-      return new Part(request.region().regionId(), region.range(), contents);
+      return new Part(request.filedUnder(), region.range(), contents);
     }
 
     boolean overlaps(List<Part> others) {
@@ -150,7 +152,23 @@ record BackupIndex(BackupFolder folder) {
                   return folder.claim(job.id(), clusterId);
                 });
     byte[] noted = Codec.encode(names.stream().sorted().toArray(String[]::new));
-    return entered.thenCompose(_ -> folder.write(notesOf(job) + "/" + NAMES_AT_START, noted));
+    return entered
+        .thenCompose(_ -> folder.write(notesOf(job) + "/" + NAMES_AT_START, noted))
+        .thenCompose(_ -> job.keep() == 0 ? DONE : noteObjects(job));
+  }
+
+  /** The first note stands, so that it is older than every copy that the job makes. */
+  private CompletableFuture<Done> noteObjects(Backup.Job job) {
+    return folder
+        .objectFiles()
+        .thenCompose(files ->
+            folder.writeIfAbsent(
+                notesOf(job) + "/" + OBJECTS_AT_START, Codec.encode(files.toArray(String[]::new))));
+  }
+
+  CompletableFuture<List<String>> objectsAtStart(Backup.Job job) {
+    return readIfSound(notesOf(job) + "/" + OBJECTS_AT_START, String[].class)
+        .thenApply(files -> files.map(List::of).orElse(List.of()));
   }
 
   CompletableFuture<Done> writeParts(Backup.Copy copy, int clusterVersion) {
@@ -240,10 +258,7 @@ record BackupIndex(BackupFolder folder) {
                       .orElseThrow()
                   + 1;
           return headersSince(job)
-              .thenCompose(since ->
-                  since.isEmpty()
-                      ? folder.writeIfAbsent(headerFile(number), Codec.encode(header))
-                      : DONE);
+              .thenCompose(since -> since.isEmpty() ? writeHeader(job, number, header) : DONE);
         })
         .thenCompose(_ -> headersSince(job))
         .thenCompose(since -> {
@@ -259,28 +274,53 @@ record BackupIndex(BackupFolder folder) {
         });
   }
 
+  /** Either {@link #withdraw} sees the note, or this sees that the claim is gone. */
+  private CompletableFuture<Done> writeHeader(Backup.Job job, int number, Header header) {
+    return folder
+        .write(sentBy(job) + "/" + number, job.id().getBytes(UTF_8))
+        .thenCompose(_ -> folder.checkClaim(job.id()))
+        .thenCompose(_ -> folder.writeIfAbsent(headerFile(number), Codec.encode(header)));
+  }
+
   /**
    * Undoes a backup that has failed. Any of these requests may reach the store much later, so they
-   * delete only under names that no other backup will ever use. Its objects therefore stay, and the
-   * number of a header that it has written is retired first.
+   * delete only under names that no other backup will ever use. Its objects therefore stay.
    */
   CompletableFuture<Done> withdraw(Backup.Job job) {
     return folder
         .release(job.id())
-        .thenCompose(_ -> leave(job))
-        .thenCompose(_ -> headersSince(job))
-        .thenCompose(since ->
+        .thenCompose(_ -> folder.leave(job.id()))
+        .thenCompose(_ -> folder.list(sentBy(job)))
+        .thenCompose(sent -> inTurn(numbersIn(sent).toList(), number -> retire(job, number)))
+        .thenCompose(_ -> folder.list(TABLES))
+        .thenCompose(editions ->
             inTurn(
-                since.keySet(),
-                number ->
-                    requireNonNull(since.get(number))
-                        .filter(header -> header.isOf(job))
-                        .map(header ->
-                            folder
-                                .write(RETIRED_NUMBERS + "/" + number, job.id().getBytes(UTF_8))
-                                .thenCompose(_ -> deleteHeader(number))
-                                .thenCompose(_ -> deleteTables(header)))
-                        .orElse(DONE)));
+                editions.stream().filter(edition -> isOf(job.id(), edition)).toList(),
+                edition -> folder.deleteFolder(TABLES + "/" + edition)))
+        .thenCompose(_ -> leave(job));
+  }
+
+  /** No other backup will take the number, and the job's header is void whenever it arrives. */
+  private CompletableFuture<Done> retire(Backup.Job job, int number) {
+    return folder
+        .write(RETIRED_NUMBERS + "/" + number, job.id().getBytes(UTF_8))
+        .thenCompose(_ -> isVoid(number))
+        .thenCompose(isVoid -> isVoid ? deleteHeader(number) : DONE);
+  }
+
+  private CompletableFuture<Boolean> isVoid(int retired) {
+    return folder
+        .readIfSound(RETIRED_NUMBERS + "/" + retired)
+        .thenCombine(
+            readIfSound(headerFile(retired), Header.class),
+            (jobId, header) ->
+                jobId.isPresent()
+                    && header.isPresent()
+                    && isOf(new String(jobId.get(), UTF_8), header.get().edition()));
+  }
+
+  private static boolean isOf(String jobId, String edition) {
+    return edition.startsWith(jobId + "-");
   }
 
   private CompletableFuture<List<Integer>> retiredNumbers() {
@@ -306,7 +346,7 @@ record BackupIndex(BackupFolder folder) {
   }
 
   CompletableFuture<Done> deleteTables(Header header) {
-    return folder.deleteFolder("tables/" + header.edition());
+    return folder.deleteFolder(TABLES + "/" + header.edition());
   }
 
   /** Deletes what only the running backup needed. */
@@ -316,6 +356,20 @@ record BackupIndex(BackupFolder folder) {
 
   /** The numbers of the complete backups, rising. */
   CompletableFuture<List<Integer>> numbers() {
+    return headerNumbers()
+        .thenCompose(all -> {
+          List<Integer> numbers = new ArrayList<>(all);
+          return retiredNumbers()
+              .thenCompose(retired ->
+                  inTurn(
+                      retired.stream().filter(all::contains).toList(),
+                      number ->
+                          isVoid(number).thenApply(isVoid -> isVoid && numbers.remove(number))))
+              .thenApply(_ -> numbers);
+        });
+  }
+
+  private CompletableFuture<List<Integer>> headerNumbers() {
     return folder
         .list("")
         .thenCombine(
@@ -391,11 +445,11 @@ record BackupIndex(BackupFolder folder) {
     return header;
   }
 
-  static CompletableFuture<Done> inTurn(
-      Collection<Integer> numbers, IntFunction<CompletableFuture<?>> work) {
+  static <T> CompletableFuture<Done> inTurn(
+      Collection<T> items, Function<T, CompletableFuture<?>> work) {
     CompletableFuture<Done> done = DONE;
-    for (int number : numbers) {
-      done = done.thenCompose(_ -> work.apply(number)).thenApply(_ -> Done.DONE);
+    for (T item : items) {
+      done = done.thenCompose(_ -> work.apply(item)).thenApply(_ -> Done.DONE);
     }
     return done;
   }
@@ -405,12 +459,16 @@ record BackupIndex(BackupFolder folder) {
     return "parts-" + job.id();
   }
 
+  private static String sentBy(Backup.Job job) {
+    return notesOf(job) + "/" + HEADERS_SENT;
+  }
+
   private static String headerFile(int number) {
     return number == 1 ? FIRST_HEADER : LATER_HEADERS + "/" + number;
   }
 
   private static String tableFile(String edition, int number) {
-    return "tables/" + edition + "/" + number;
+    return TABLES + "/" + edition + "/" + number;
   }
 
   private <T> CompletableFuture<Optional<T>> readIfSound(String file, Class<T> type) {

@@ -15,34 +15,48 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Deletes the backups before the last few, and the objects that only they name. An object that a
- * running backup adds is named by none of them, so even a deposed leader cannot take it.
+ * Deletes the backups before the last few, and the objects that those few do not name. It takes
+ * only objects that were in the folder before the job began, and that the job did not need. No
+ * later backup will use their names, so its requests may arrive at any time.
+ *
+ * @param found the objects at its start, with those that failed backups have left
  */
-record BackupPruning(BackupIndex index) {
+record BackupPruning(BackupIndex index, Backup.Job job, List<String> found) {
   /** The objects that a backup names, as far as its header and tables can be read. */
   private record Named(Set<String> objects, boolean isWhole) {}
 
-  /** One whose header or tables are damaged does not count, and goes when its turn comes. */
-  CompletableFuture<Done> keep(int count) {
-    return index.headersAfter(0).thenCompose(headers -> keep(headers, count, new HashSet<>()));
+  /** A deposed leader may get here after a later backup, whose count of kept ones then holds. */
+  CompletableFuture<Done> run() {
+    return index
+        .headersAfter(0)
+        .thenCompose(headers ->
+            !headers.isEmpty()
+                    && headers.lastEntry().getValue().filter(last -> last.isOf(job)).isPresent()
+                ? keep(headers, job.keep(), new Named(new HashSet<>(), true))
+                : completedFuture(Done.DONE));
   }
 
+  /** One whose header or tables are damaged does not count, and goes when its turn comes. */
   private CompletableFuture<Done> keep(
-      SortedMap<Integer, Optional<Header>> headers, int count, Set<String> needed) {
-    if (headers.size() <= count) {
-      return completedFuture(Done.DONE);
-    }
-    if (count == 0) {
+      SortedMap<Integer, Optional<Header>> headers, int count, Named needed) {
+    if (count == 0 || headers.isEmpty()) {
       return BackupIndex.inTurn(
-          List.copyOf(headers.keySet()),
-          number -> delete(number, requireNonNull(headers.get(number)), needed));
+              List.copyOf(headers.keySet()),
+              number -> delete(number, requireNonNull(headers.get(number)), needed.objects()))
+          .thenCompose(done -> needed.isWhole() ? sweep(needed.objects()) : completedFuture(done));
     }
     return named(headers.lastEntry().getValue())
         .thenCompose(named -> {
-          needed.addAll(named.objects());
+          needed.objects().addAll(named.objects());
           return keep(
-              headers.headMap(headers.lastKey()), named.isWhole() ? count - 1 : count, needed);
+              headers.headMap(headers.lastKey()),
+              named.isWhole() ? count - 1 : count,
+              new Named(needed.objects(), needed.isWhole() && named.isWhole()));
         });
+  }
+
+  private CompletableFuture<Done> sweep(Set<String> needed) {
+    return index.folder().delete(found.stream().filter(file -> !needed.contains(file)).toList());
   }
 
   /** The header goes first, so that no backup is listed without its objects. */

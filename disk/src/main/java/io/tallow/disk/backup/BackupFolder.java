@@ -14,6 +14,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record BackupFolder(Loop loop, String path) {
   private static final String DATA = "data";
+  private static final String REGIONS = "regions";
+  private static final Pattern OBJECT = Pattern.compile("\\d+-\\d+(\\.\\p{XDigit}+\\.partial)?");
   private static final String OWNERS_MARK = "backup-";
 
   /** Names the cluster that has the folder. It stays when a first backup fails. */
@@ -56,7 +59,7 @@ public record BackupFolder(Loop loop, String path) {
 
   /** Where a region's object is kept. */
   public static String objectFile(long regionId, ObjectName name) {
-    return "regions/" + regionId + "/" + name.epoch() + "-" + name.sequence();
+    return REGIONS + "/" + regionId + "/" + name.epoch() + "-" + name.sequence();
   }
 
   /** Makes the folder if it is missing. */
@@ -144,6 +147,22 @@ public record BackupFolder(Loop loop, String path) {
 
   public CompletableFuture<List<String>> list(String folder) {
     return run(store -> store.list(folder.isEmpty() ? DATA : DATA + "/" + folder));
+  }
+
+  /** Every {@link #objectFile} that is there, and what crashes have left of others. */
+  public CompletableFuture<List<String>> objectFiles() {
+    return run(store -> {
+      List<String> files = new ArrayList<>();
+      for (String region : store.list(DATA + "/" + REGIONS)) {
+        if (region.matches("\\d+")) {
+          String folder = REGIONS + "/" + region;
+          store.list(DATA + "/" + folder).stream()
+              .filter(OBJECT.asMatchPredicate())
+              .forEach(name -> files.add(folder + "/" + name));
+        }
+      }
+      return files;
+    });
   }
 
   public CompletableFuture<Done> write(String file, byte[] bytes) {

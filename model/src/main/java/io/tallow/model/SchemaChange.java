@@ -40,13 +40,29 @@ public sealed interface SchemaChange {
   /**
    * Creates the table, or adds those of the columns whose names it lacks, on behalf of a write. It
    * changes nothing when every name exists, whatever its type.
+   *
+   * @param seenIndex of the sender's catalog, or 0. A name that was taken away after that is not
+   *     made again, for the write may have ended before.
    */
   record EnsureTable(
-      String database, String table, List<ColumnDefinition> columns, @Nullable String firstTag)
+      String database,
+      String table,
+      List<ColumnDefinition> columns,
+      @Nullable String firstTag,
+      @Since(value = 4, hint = true) long seenIndex)
       implements SchemaChange {
+    public EnsureTable(
+        String database, String table, List<ColumnDefinition> columns, @Nullable String firstTag) {
+      this(database, table, columns, firstTag, 0);
+    }
+
     /** A new table's first tag is then the alphabetically first. */
     public EnsureTable(String database, String table, List<ColumnDefinition> columns) {
       this(database, table, columns, null);
+    }
+
+    public EnsureTable seenAt(long index) {
+      return new EnsureTable(database, table, columns, firstTag, index);
     }
   }
 

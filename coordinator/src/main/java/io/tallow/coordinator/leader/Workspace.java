@@ -184,6 +184,7 @@ public final class Workspace implements Host<Task, Change> {
     Change change = abridged(wanted);
     try {
       version.check(change);
+      context.freedNames().note(wanted);
       state.apply(change, observer);
     } catch (RuntimeException bug) {
       // The copy may be half changed, so nothing gathered from it may reach the log.

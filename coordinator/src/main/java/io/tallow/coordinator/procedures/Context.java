@@ -40,6 +40,7 @@ public final class Context {
   private final BackupCuts cuts = new BackupCuts(this);
   private final FailureDomains domains;
   private final Strays strays;
+  private final FreedNames freedNames;
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -50,6 +51,7 @@ public final class Context {
     this.heirs = new Heirs(state, liveness);
     this.domains = new FailureDomains(state, config.copies());
     this.strays = new Strays(domains);
+    this.freedNames = new FreedNames(state);
   }
 
   /** The leader's working state: all that is committed, and all that is on its way to be. */
@@ -102,6 +104,10 @@ public final class Context {
 
   public FailureDomains domains() {
     return domains;
+  }
+
+  public FreedNames freedNames() {
+    return freedNames;
   }
 
   public Strays strays() {

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Makes room for a write, by going on as {@link CreateTable} or as {@link AlterTable}. */
 public sealed interface EnsureTable extends Task {
@@ -29,16 +30,31 @@ public sealed interface EnsureTable extends Task {
       Database database = context.catalog().database(request.database());
       Table table = context.catalog().findTable(database.id(), request.table());
       if (table == null) {
+        requireTimely(context, database, null);
         requireAutoCreate(database, ErrorCode.UNKNOWN_TABLE, "table", request.table());
         return CreateTable.prepare(context, database, definition(database));
       }
       table.schema().requireTable();
       List<AlterAction> additions = new ArrayList<>();
       for (ColumnDefinition column : missing(table.schema(), request.columns())) {
+        requireTimely(context, database, null);
+        requireTimely(context, database, column.name());
         requireAutoCreate(database, ErrorCode.UNKNOWN_COLUMN, "column", column.name());
         additions.add(new AlterAction.AddColumn(column, true));
       }
       return AlterTable.mark(context, table.schema(), additions);
+    }
+
+    /** A write that still waits takes this code as a reason to plan again. */
+    private void requireTimely(Context context, Database database, @Nullable String column) {
+      if (request.seenIndex() != 0
+          && context
+              .freedNames()
+              .isFreedAfter(request.seenIndex(), database.id(), request.table(), column)) {
+        throw new TallowException(
+            ErrorCode.UNKNOWN_TABLE,
+            "table \"" + request.table() + "\" may have changed since the write asked for this");
+      }
     }
 
     private SchemaChange.CreateTable definition(Database database) {

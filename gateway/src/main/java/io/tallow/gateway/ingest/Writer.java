@@ -81,7 +81,10 @@ public final class Writer {
       running =
           router
               .changeSchema(
-                  new ChangeSchema(need.change(), router.randomKey(), need.databaseId()),
+                  new ChangeSchema(
+                      need.change().seenAt(router.mirror().current().index()),
+                      router.randomKey(),
+                      need.databaseId()),
                   Router.PATIENCE)
               .whenComplete((_, _) -> ensuring.remove(need));
       ensuring.put(need, running);

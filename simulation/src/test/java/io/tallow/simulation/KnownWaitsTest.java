@@ -54,6 +54,20 @@ final class KnownWaitsTest {
     assertThat(answersWithinTheLimit()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a marked region cannot tell whether the change has committed",
+      withExceptions = AssertionError.class)
+  void aDatabaseThatIsBeingAlteredServesWhileTheCoordinatorsAreAway() {
+    stage.hold("commit", true);
+    new TextClient(stage.world, stage.cluster)
+        .sql(Stage.DATABASE, "ALTER DATABASE " + Stage.DATABASE + " SET (max_future = '1h')");
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+
+    assertThat(answersWithinTheLimit()).isTrue();
+  }
+
   private boolean answersWithinTheLimit() {
     var router = stage.cluster.router(stage.cluster.machines(Role.GATEWAY).getFirst());
     long end = stage.world.nanoTime() + Stage.LIMIT.toNanos();

@@ -25,6 +25,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -358,14 +359,14 @@ record BackupIndex(BackupFolder folder) {
   CompletableFuture<List<Integer>> numbers() {
     return headerNumbers()
         .thenCompose(all -> {
-          List<Integer> numbers = new ArrayList<>(all);
+          Set<Integer> numbers = new TreeSet<>(all);
           return retiredNumbers()
               .thenCompose(retired ->
                   inTurn(
                       retired.stream().filter(all::contains).toList(),
                       number ->
                           isVoid(number).thenApply(isVoid -> isVoid && numbers.remove(number))))
-              .thenApply(_ -> numbers);
+              .thenApply(_ -> List.copyOf(numbers));
         });
   }
 

@@ -28,4 +28,4 @@ Waiting for every gateway to acknowledge was rejected: only a lease could tell a
 
 **Cost.** New steps, so it needs cluster version 4. Before that the new versions commit without marks, which only narrows the gap.
 A write of which these options refuse every line takes one round to the coordinators, and gets a 503 while they are away. A backup that is running copies the tables again.
-A result that is being read goes on across one such change between two of its pages (`ScannedTables`), and gets a 503 after more.
+A result that is being read goes on across one such change between two of its pages (`ScannedTables`), and since `a-new-quota-ended-exports.md` across any number.

@@ -1,5 +1,6 @@
 package io.tallow.model;
 
+import io.tallow.model.version.Since;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiredBefore rows before this time stay gone even if the TTL is raised; {@code
  *     Long.MIN_VALUE} when none has expired, or once they are deleted
  * @param view null for a table. A view has no stored columns and no regions.
+ * @param rowsSince 0, unless {@code additiveSince} was moved only to renew the database's limits;
+ *     see {@link #readsAlikeSince}
  */
 public record TableSchema(
     long id,
@@ -27,7 +30,8 @@ public record TableSchema(
     int nextColumnId,
     long ttlNanos,
     long expiredBefore,
-    @Nullable View view) {
+    @Nullable View view,
+    @Since(4) long rowsSince) {
   public static final int NO_TAG = -1;
   public static final int MOST_COLUMNS = 4096;
 
@@ -57,12 +61,13 @@ public record TableSchema(
         nextColumnId,
         ttlNanos,
         expiredBefore,
-        null);
+        null,
+        0);
   }
 
   public static TableSchema ofView(long id, long databaseId, String name, long version, View view) {
     return new TableSchema(
-        id, databaseId, name, version, version, List.of(), NO_TAG, 0, 0, Long.MIN_VALUE, view);
+        id, databaseId, name, version, version, List.of(), NO_TAG, 0, 0, Long.MIN_VALUE, view, 0);
   }
 
   public TableSchema {
@@ -96,7 +101,8 @@ public record TableSchema(
         nextColumnId,
         newTtlNanos,
         newExpiredBefore,
-        view);
+        view,
+        rowsSince);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -144,18 +150,38 @@ public record TableSchema(
 
   /** Returns a version that differs only in its number, so that older plans are made again. */
   public TableSchema nextVersion() {
+    return numbered(version + 1, additiveSince, rowsSince);
+  }
+
+  /** Returns a version under which writes too are planned again, while begun reads may go on. */
+  public TableSchema underNewLimits() {
+    return numbered(version + 1, version + 1, readsAlikeSince());
+  }
+
+  /** Since this version, only columns were added and the database's limits changed. */
+  public long readsAlikeSince() {
+    return rowsSince == 0 ? additiveSince : rowsSince;
+  }
+
+  /** Returns this version as one that only added columns to {@code earlier}. */
+  public TableSchema addingTo(TableSchema earlier) {
+    return numbered(version, earlier.additiveSince, earlier.rowsSince);
+  }
+
+  private TableSchema numbered(long newVersion, long newAdditiveSince, long newRowsSince) {
     return new TableSchema(
         id,
         databaseId,
         name,
-        version + 1,
-        additiveSince,
+        newVersion,
+        newAdditiveSince,
         columns,
         firstTagId,
         nextColumnId,
         ttlNanos,
         expiredBefore,
-        view);
+        view,
+        newRowsSince);
   }
 
   /** Returns the earliest time that a row may have at this wall-clock time. */

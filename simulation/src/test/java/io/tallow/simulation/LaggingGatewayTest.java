@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +95,15 @@ final class LaggingGatewayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ALTER DATABASE south SET (max_series = 1000), 200", "TRUNCATE wide, 503"})
+  @CsvSource({
+    "ALTER DATABASE south SET (max_series = 1000), 200",
+    "ALTER DATABASE south SET (max_series = 1000); ALTER DATABASE south SET (max_series = 900), 200",
+    "ALTER DATABASE south SET (max_series = 1000); ALTER TABLE wide ADD COLUMN z FLOAT8, 200",
+    "ALTER TABLE wide ADD COLUMN z FLOAT8; ALTER DATABASE south SET (max_series = 1000), 200",
+    "TRUNCATE wide; ALTER DATABASE south SET (max_series = 1000), 503",
+    "ALTER DATABASE south SET (max_series = 1000); TRUNCATE wide, 503",
+    "TRUNCATE wide, 503"
+  })
   void aResultGoesOnAcrossANewLimitButNotAcrossATruncation(String change, int status) {
     String fields = IntStream.range(0, 500).mapToObj(i -> "p" + i + "=1i").collect(joining(","));
     assertThat(stage.await(client.write(DATABASE, "wide,farm=a " + fields + " 1")).status())
@@ -113,7 +122,7 @@ final class LaggingGatewayTest {
               return changed;
             });
     stage.await(begun);
-    run(change);
+    Stream.of(change.split(";", -1)).forEach(this::run);
     changed.complete(true);
     Answer answer = stage.await(paged);
     assertThat(answer.status()).as(answer.error()).isEqualTo(status);

@@ -72,6 +72,7 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
         table.nextColumnId(),
         table.ttlNanos(),
         table.expiredBefore(),
-        table.view());
+        table.view(),
+        table.rowsSince());
   }
 }

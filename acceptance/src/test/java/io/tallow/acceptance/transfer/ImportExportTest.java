@@ -425,7 +425,13 @@ class ImportExportTest {
     }
     client.store("d", "growing x=1 1");
     Path file = folder.resolve("growing.csv");
-    whileExporting("ORDER BY", file, "growing", List.of("ALTER TABLE %1$s ADD COLUMN z FLOAT8"));
+    whileExporting(
+        "ORDER BY",
+        file,
+        "growing",
+        List.of(
+            "ALTER DATABASE d SET (max_series = 90000000)",
+            "ALTER TABLE %1$s ADD COLUMN z FLOAT8"));
     assertThat(file).content().hasLineCount(2);
   }
 

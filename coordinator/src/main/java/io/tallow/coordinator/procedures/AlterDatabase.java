@@ -86,7 +86,11 @@ sealed interface AlterDatabase extends Task {
   private static List<Change> commit(Context context, Database altered) {
     List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(altered)));
     for (TableSchema table : tablesOf(context, altered.id())) {
-      changes.add(new Change.TableAltered(SchemaEditor.supersede(table)));
+      changes.add(
+          new Change.TableAltered(
+              context.state().version() < MARKS_SINCE
+                  ? SchemaEditor.supersede(table)
+                  : table.underNewLimits()));
     }
     return changes;
   }

@@ -104,7 +104,8 @@ final class SchemaEditor {
         source.nextColumnId(),
         source.ttlNanos(),
         source.expiredBefore(),
-        source.view());
+        source.view(),
+        0);
   }
 
   /** The same under another id and name. No request that was planned before suits it. */
@@ -126,17 +127,19 @@ final class SchemaEditor {
 
   private TableSchema successorOf(TableSchema old, long nowNanos) {
     long version = old.version() + 1;
-    return new TableSchema(
-        old.id(),
-        old.databaseId(),
-        name,
-        version,
-        onlyAdded ? old.additiveSince() : version,
-        columns,
-        old.firstTagId(),
-        nextColumnId,
-        ttlNanos,
-        expiredBefore(old, nowNanos));
+    var next =
+        new TableSchema(
+            old.id(),
+            old.databaseId(),
+            name,
+            version,
+            version,
+            columns,
+            old.firstTagId(),
+            nextColumnId,
+            ttlNanos,
+            expiredBefore(old, nowNanos));
+    return onlyAdded ? next.addingTo(old) : next;
   }
 
   private long expiredBefore(TableSchema old, long nowNanos) {

@@ -93,7 +93,7 @@ public final class SqlEndpoint {
   /** Lets a client that reads in several queries see that a name has changed its meaning. */
   private static String versionsRead(Session session) {
     return session.tablesRead().stream()
-        .map(table -> table.id() + ":" + table.additiveSince())
+        .map(table -> table.id() + ":" + table.readsAlikeSince())
         .sorted()
         .distinct()
         .collect(joining(","));

@@ -50,7 +50,8 @@ final class ScanPages implements Pages {
   }
 
   /**
-   * A statement goes on after columns were added, over the series that its own version can name.
+   * A statement goes on after columns were added or limits changed, over the series that its own
+   * version can name.
    */
   private CompletableFuture<List<ScanResult>> goOn(@Nullable Resume rest) {
     return execution
@@ -75,7 +76,7 @@ final class ScanPages implements Pages {
       if (current != null
           && current.id() == table.id()
           && current.version() > table.version()
-          && current.additiveSince() <= table.version()) {
+          && current.readsAlikeSince() <= table.version()) {
         return current;
       }
     }

@@ -6,11 +6,11 @@
 
 **Cause.** A sampling interval passed for an offset, and an everyday word for a zone although the heading said UTC. About one in twenty Unix times from late November 2023 to April 2024 also fits `yyMMddHHmm`.
 
-**Fix.** `ZoneNames` passes over intervals, and over everyday words beside UTC. A heading such as `epoch` settles Unix time. So do several times on whole minutes, against `yyMMddHHmm` only, with a note.
+**Fix.** `ZoneNames` passes over intervals, and over everyday words beside UTC. A heading such as `epoch` settles Unix time.
 
 **Wrong guess.** That any number with a unit is an interval: `UTC+1 Day-ahead` and `UTC+60 min` are offsets.
 
-**Test.** `CsvTimesTest.otherHeadingsAreInUtc` and `aHeadingOrWholeMinutesTellUnixTime`.
+**Test.** `CsvTimesTest.otherHeadingsAreInUtc` and `aHeadingTellsUnixTime`.
 
 **Left.** `time_utc_1h` may be UTC+1, and `1704110400, 1704110410` under `time` may be ten minutes of April 2017. Both still need the option.
-A few `yyMMddHHmm` rows of 2010 to 2018 that all divide by 60, such as 04:00 and 10:00 of one day, are read as Unix time, with the note.
+Taking times on whole minutes for Unix time was built and taken out again: it misread `yyMMddHHmm` rows such as 04:00 and 10:00 of one day.

@@ -127,7 +127,7 @@ final class CsvSurvey {
         new CsvRows(
             header,
             shape,
-            times.conclusion(progress),
+            times.conclusion(),
             repeatedHours,
             tags,
             sources,

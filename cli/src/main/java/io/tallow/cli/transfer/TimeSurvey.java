@@ -18,13 +18,12 @@ final class TimeSurvey {
   private static final Instant EARLIEST = Instant.EPOCH.plusNanos(Long.MIN_VALUE + 2);
   private static final Instant LATEST = Instant.EPOCH.plusNanos(Long.MAX_VALUE - 1);
 
-  private static final String SHORT_YEAR = "yyMMddHHmm";
   private static final Pattern UNIX_HEADING =
       Pattern.compile("(?i)unix|epoch|posix|(?<!\\p{L})(?:s|secs?|seconds)(?!\\p{L})");
 
   /** Ten digits that read as Unix seconds may spell a date too. */
   private static final List<TimeSpelling> LIKE_UNIX_TIME =
-      Stream.of("ddMMyyyyHH", "MMddyyyyHH", SHORT_YEAR)
+      Stream.of("ddMMyyyyHH", "MMddyyyyHH", "yyMMddHHmm")
           .flatMap(pattern -> TimeSpelling.candidates(pattern, ZoneOffset.UTC).stream())
           .toList();
 
@@ -34,8 +33,6 @@ final class TimeSurvey {
   private @Nullable String firstAmbiguous;
   private @Nullable String firstRivalled;
   private boolean hasRepeatedHour;
-  private boolean hasSeveralTimes;
-  private boolean onWholeMinutes = true;
 
   TimeSurvey(List<TimeSpelling> spellings, String heading) {
     this.spellings = spellings;
@@ -59,7 +56,6 @@ final class TimeSurvey {
     if (readings.isEmpty()) {
       return false;
     }
-    hasSeveralTimes = previous != null;
     previous = cell;
     spellings = List.copyOf(readings.keySet());
     if (firstAmbiguous == null && Set.copyOf(readings.values()).size() > 1) {
@@ -68,7 +64,6 @@ final class TimeSurvey {
     if (!rivals.isEmpty()) {
       boolean unix = spellings.getFirst().name().equals(TimeSpelling.UNIX_TIME);
       rivals = rivals.stream().filter(rival -> unix && isRecent(rival.read(cell))).toList();
-      onWholeMinutes &= readings.firstEntry().getValue().earlier().getEpochSecond() % 60 == 0;
       firstRivalled =
           firstRivalled == null ? "line %d: %s".formatted(line, quote(cell)) : firstRivalled;
     }
@@ -84,21 +79,13 @@ final class TimeSurvey {
     return hasRepeatedHour;
   }
 
-  TimeSpelling conclusion(Progress progress) throws TransferException {
+  TimeSpelling conclusion() throws TransferException {
     if (spellings.size() > 1 && firstAmbiguous != null) {
       throw new TransferException(
           "%s can be read in more than one way, and no row tells which; give --time-format %s"
               .formatted(
                   firstAmbiguous,
                   spellings.stream().map(TimeSpelling::name).collect(joining(" or "))));
-    }
-    // Many Unix times fit this pattern by chance, but its dates seldom all divide by 60.
-    if (hasSeveralTimes
-        && onWholeMinutes
-        && rivals.size() == 1
-        && rivals.getFirst().name().equals(SHORT_YEAR)) {
-      progress.note("read the times as Unix seconds; --time-format " + SHORT_YEAR + " reads dates");
-      return spellings.getFirst();
     }
     if (!rivals.isEmpty() && firstRivalled != null) {
       throw new TransferException(

@@ -80,6 +80,7 @@ class CsvTimesTest {
           time,x\\2023050623,1\\2023053200,2 | | line 3: '2023053200' in column 'time' is not a time
           time,x\\2023-05-06,1 | --zone=Berlin | 'Berlin' is no zone
           time,x\\1704110400,1\\1704110410,2 | | give --time-format s or yyMMddHHmm
+          time,x\\1704110400,1\\1704111000,2 | | give --time-format s or yyMMddHHmm
           time,site_timezone,x\\2023-05-06 08:00,Europe/Berlin,1 | | column 'site_timezone' names a zone
           time,Time Zone (IANA),x\\2023-05-06 08:00,Europe/Berlin,1 | | names a zone
           time,zone,x\\2023-05-06 08:00,Europe/Berlin,1 | | column 'zone' names a zone
@@ -245,12 +246,11 @@ class CsvTimesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "time,x\n1704110400,1\n1704111000,2\n",
         "epoch,x\n1704110400,1\n1704110401,2\n",
         "Unix time,x\n1704110400,1\n",
         "time_s,x\n1704110400,1\n"
       })
-  void aHeadingOrWholeMinutesTellUnixTime(String text) throws IOException {
+  void aHeadingTellsUnixTime(String text) throws IOException {
     assertThat(CsvText.lines(text)).startsWith("t x=1 1704110400000000000\n");
   }
 

@@ -1,17 +1,35 @@
 package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
   @Test
   void calmsDownByItselfAfterAFault() {
     assertThat(SimulationTest.failuresOf(seeds(), seed -> new Peak(seed).run())).isEmpty();
+  }
+
+  /** A change to the nodes gives each seed a new run, so these may all pass. It is then skipped. */
+  @Test
+  @ExpectedToFail(
+      value = "a few runs on full cores are not calm in time",
+      withExceptions = AssertionError.class)
+  void calmsDownInTheHardestRunsToo() {
+    LongStream hardest = LongStream.of(20000, 20007, 20150, 20208, 20210);
+    List<String> failures = SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run());
+    assumeFalse(failures.isEmpty());
+    if (!failures.stream().allMatch(failure -> failure.contains(Invariant.CALMS_DOWN.name()))) {
+      throw new IllegalStateException("not the known issue: " + failures);
+    }
+
+    assertThat(failures).isEmpty();
   }
 
   @Test

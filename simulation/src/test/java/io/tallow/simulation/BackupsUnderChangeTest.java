@@ -191,6 +191,33 @@ final class BackupsUnderChangeTest {
     scene.assertRestoresWhole();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t0 CASCADE", "TRUNCATE t0"})
+  void aTableThatHasSplitAndComesBackInALaterPassIsInTheBackup(String removal) {
+    Scene scene = new Scene(-2);
+    Stage stage = scene.stage;
+    scene.begin("east");
+    long table = stage.state().catalog().findTable(scene.eastId(), "t0").id();
+    for (Region region : stage.state().regions().ofTable(table)) {
+      assertThat(stage.run(new Operation.SplitRegion(region.id())).failure()).isNull();
+    }
+    scene.sql(removal);
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofMillis(100)));
+    scene.suspend(false);
+    scene.awaitLastPass();
+    Object first = stage.running("backup").step();
+    scene.sql("ALTER TABLE t1 SET (ttl = '100 years')");
+    stage.until("that pass ends", () -> !stage.running("backup").step().equals(first));
+    scene.awaitLastPass();
+
+    scene.sql("UNDROP TABLE t0");
+    scene.sql("CREATE OR REPLACE VIEW t0_view AS SELECT k, v FROM t0");
+
+    assertThat(scene.isCopying()).isTrue();
+    scene.finish();
+    scene.assertRestoresWhole();
+  }
+
   @Test
   void aBackupEndsThoughTablesNeverStopChanging() {
     Scene scene = new Scene(-3);
@@ -312,6 +339,13 @@ final class BackupsUnderChangeTest {
           stage
               .ask(new AdminRequest.SuspendProcedure(backup, suspended))
               .exceptionallyCompose(_ -> completedFuture(null)));
+    }
+
+    void awaitLastPass() {
+      var show = new AdminRequest.AwaitProcedure(backup, 0);
+      while (!String.valueOf(stage.await(stage.ask(show)).waitingFor()).contains("last pass")) {
+        assertThat(isCopying()).isTrue();
+      }
     }
 
     long eastId() {

@@ -10,6 +10,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.RegionRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,8 @@ final class BackupCut {
   private final Map<Long, Table> tables = new LinkedHashMap<>();
   private final Map<Long, List<Part>> parts = new HashMap<>();
   private final Set<Long> lacking = new LinkedHashSet<>();
+  private final Set<Long> dropped = new HashSet<>();
+  private boolean regained;
   private boolean givenUp;
 
   /** The number counts the job's cuts, from 1. */
@@ -43,6 +46,8 @@ final class BackupCut {
     id = context.random().nextLong();
     databases = job.databases(context);
     versions = BackupContents.versions(visibleTables());
+    databases.forEach(database ->
+        context.catalog().droppedOf(database.id()).forEach(kept -> dropped.add(kept.id())));
     visibleTables()
         .forEach(table -> {
           tables.put(table.id(), table);
@@ -71,9 +76,12 @@ final class BackupCut {
    * since, and any may lack a table that was dropped by mistake and is back.
    */
   boolean isOvertaken() {
-    return number == 1
-        ? versions != BackupContents.versions(visibleTables())
-        : visibleTables().anyMatch(this::isRegained);
+    return number == 1 ? versions != BackupContents.versions(visibleTables()) : regained;
+  }
+
+  /** What is dropped after the cut is in it already. */
+  void noteUndrop(long keptId) {
+    regained |= dropped.contains(keptId);
   }
 
   boolean lacks(long tableId) {
@@ -125,12 +133,6 @@ final class BackupCut {
     Table now = context.catalog().findTable(tableId);
     long then = requireNonNull(tables.get(tableId)).schema().additiveSince();
     return now != null && now.schema().additiveSince() == then;
-  }
-
-  private boolean isRegained(Table table) {
-    Table held = tables.get(table.id());
-    return (held == null || held.truncations() != table.truncations())
-        && job.hasRegionsFromTheStart(context, table);
   }
 
   private Stream<Table> visibleTables() {

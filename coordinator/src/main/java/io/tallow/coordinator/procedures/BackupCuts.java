@@ -65,6 +65,10 @@ final class BackupCuts {
     return replaces;
   }
 
+  void noteUndrop(long keptId) {
+    cuts.values().forEach(cut -> cut.noteUndrop(keptId));
+  }
+
   void end(Backup.Job job) {
     cuts.remove(job.id());
   }

@@ -218,6 +218,7 @@ sealed interface UndropTable extends Task {
       changes.add(new Change.RegionShown(region.id()));
     }
     changes.add(new Change.TableRemoved(job.keptId()));
+    context.cuts().noteUndrop(job.keptId());
     return context.next(new AlterTable.Publish(tableId), changes);
   }
 

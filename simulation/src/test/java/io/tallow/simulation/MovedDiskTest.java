@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -50,6 +51,22 @@ final class MovedDiskTest {
         .isTrue();
 
     assertHasTheNewAddress(stage.state().leases().get(lease).lastSegment());
+  }
+
+  @Test
+  void aWriterGoesOnToItsReplicasAtTheirNewAddresses() {
+    stage.cluster.machines(Role.DISK).stream()
+        .filter(disk -> !disk.address().equals(mover.address()))
+        .forEach(Machine::kill);
+    stage.world.runFor(Duration.ofSeconds(2));
+    others.forEach(stage.cluster::moveNode);
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(stage.state().leases().findLive(lease)).isNotNull();
+    assertThat(stage.state().leases().get(lease).lastSegment().replicas())
+        .hasSize(3)
+        .allMatch(replica -> replica.equals(stage.state().node(replica.name()).identity()));
+    stage.settle();
   }
 
   private void move() {

@@ -7,8 +7,11 @@
 **Fix.** Rule S17. Coordinators move one at a time, so a leader that is elsewhere together with most of the others first forgets every node's address and revokes every lease.
 Counting the list alone was not enough: a coordinator that stayed may have a list that is merely old.
 
+That first bound only the leader. A model-run outside test of the fix wrote to a copy's gateway before the copy had a leader: a follower served the catalog from its snapshot,
+and the rows went to the original's storage nodes. A follower that is elsewhere with most others now serves no catalog.
+
 **Cost.** Running nodes no longer follow a lone coordinator to a new address. They must be restarted with the new list.
 
 **What stays.** A copy whose coordinators have the same names and ports as the original's, and that can reach the original's nodes, is not noticed. The rule is not in the simulator, which has one log of coordinators.
 
-**Test.** `MovedCoordinatorsTest.copiesOfThemLeaveTheOriginalsNodesAlone`.
+**Test.** `MovedCoordinatorsTest.copiesOfThemLeaveTheOriginalsNodesAlone` and `FollowerCatalogTest`.

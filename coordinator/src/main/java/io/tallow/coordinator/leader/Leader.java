@@ -95,7 +95,7 @@ public final class Leader {
     workspace.liveness().termBeganAfter(unwatched);
     workspace.version().start();
     failovers.start();
-    if (Relocation.isNew(workspace)) {
+    if (Relocation.isNew(workspace.state(), workspace.config())) {
       Relocation.forgetAddresses(workspace, membership);
       // Probes, orders and routes come from the committed state.
       workspace.afterCommit(() -> term.soon(() -> startParts(null)));

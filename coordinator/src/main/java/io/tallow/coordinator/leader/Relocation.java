@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Address;
 import io.tallow.wire.Role;
@@ -15,16 +16,15 @@ import org.slf4j.LoggerFactory;
  * which have the same cluster id and would obey them (S17). One coordinator moves at a time, so a
  * group of which most are elsewhere is taken for a copy. It knows only the nodes that come to it.
  */
-final class Relocation {
+public final class Relocation {
   private static final Logger LOG = LoggerFactory.getLogger(Relocation.class);
 
   private Relocation() {}
 
-  /** A leader that stayed proves nothing: its list may just not have followed the others' moves. */
-  static boolean isNew(Workspace workspace) {
-    CoordinatorConfig config = workspace.config();
+  /** One that stayed proves nothing: its list may just not have followed the others' moves. */
+  public static boolean isNew(ClusterState state, CoordinatorConfig config) {
     List<String> elsewhere =
-        workspace.state().nodes(Role.COORDINATOR).stream()
+        state.nodes(Role.COORDINATOR).stream()
             .filter(node -> isElsewhere(node.identity().address(), config))
             .map(Node::name)
             .toList();

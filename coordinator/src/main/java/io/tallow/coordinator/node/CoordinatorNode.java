@@ -8,6 +8,7 @@ import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.ProbeGaps;
 import io.tallow.coordinator.health.Vigil;
 import io.tallow.coordinator.leader.Leader;
+import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.replica.CatalogHistory;
 import io.tallow.coordinator.replica.CatalogPages;
 import io.tallow.coordinator.replica.Committed;
@@ -259,13 +260,14 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   /**
    * A gateway comes to a follower when it cannot reach the leader. Any news is then better than
    * none, since regions check every request (S5). Without news it is sent on, to keep trying the
-   * leader.
+   * leader. A copy's routes would lead to the original's nodes (S17).
    */
   private boolean mayServeAsFollower(CoordinatorRequest.FetchCatalog fetch) {
     CatalogHistory history = committed.history();
     // A whole catalog is costly, and the leader builds one for all who start together.
     return !fetch.linearizable()
         && fetch.sinceIndex() < history.latest()
-        && (history.reaches(fetch.sinceIndex()) || !leaderIsKnown);
+        && (history.reaches(fetch.sinceIndex()) || !leaderIsKnown)
+        && !Relocation.isNew(committed.cluster(), config);
   }
 }

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,43 +24,88 @@ import org.junit.jupiter.api.io.TempDir;
 class AcceptedLossTest {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  @Test
-  void aNewDatabaseHasItsOwnRowsAndNoneOfALostOne(@TempDir Path top) throws Exception {
-    LocalCluster cluster = LocalCluster.attach(top.resolve("cluster"));
+  @TempDir Path top;
+  private LocalCluster cluster;
+  private TallowClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = LocalCluster.attach(top.resolve("cluster"));
     String port = "--port=" + Ports.freeRange(8);
     cluster.run("up", "--memory=3g", port, "--coordinators=1", "--disk=1", "--storage=1");
-    try {
-      TallowClient client = cluster.client();
-      Path own = cluster.folder().resolve("nodes/coordinator-1");
-      Path older = top.resolve("older");
-      cluster.kill("coordinator-1");
-      Programs.run(List.of("cp", "-r", own.toString(), older.toString()));
-      cluster.restart("coordinator-1");
-      client.execute(null, "CREATE DATABASE north");
-      client.store("north", "t,k=north v=1 1");
-      // Two of the periods in which the disk node renews its stamp.
-      Pause.sleep(Duration.ofSeconds(4));
-      cluster.kill("coordinator-1");
-      Folders.delete(own);
-      Files.move(older, own);
-      Files.createFile(own.resolve("accept-loss"));
-      cluster.restart("coordinator-1");
-
-      Pause.until(
-          "a new database",
-          LIMIT,
-          () -> client.sql(null, "CREATE DATABASE IF NOT EXISTS south").succeeded());
-      client.store("south", "t,k=south v=2 2");
-      assertOnlyItsOwnRow(client);
-      cluster.down();
-      cluster.run("up");
-      assertOnlyItsOwnRow(client);
-    } finally {
-      cluster.blackOut();
-    }
+    client = cluster.client();
   }
 
-  private static void assertOnlyItsOwnRow(TallowClient client) throws IOException {
+  @AfterEach
+  void stop() throws Exception {
+    cluster.blackOut();
+  }
+
+  @Test
+  void aNewDatabaseHasItsOwnRowsAndNoneOfALostOne() throws Exception {
+    copyTheFolder();
+    client.execute(null, "CREATE DATABASE north");
+    client.store("north", "t,k=north v=1 1");
+    goOnFromTheCopy();
+
+    client.store("south", "t,k=south v=2 2");
+    assertOnlyItsOwnRow();
+    cluster.down();
+    cluster.run("up");
+    assertOnlyItsOwnRow();
+  }
+
+  @Test
+  void aNewFlushIsNotTakenForALostOne() throws Exception {
+    client.execute(null, "CREATE DATABASE north");
+    client.execute(
+        "north",
+        "CREATE TABLE t (time TIMESTAMP, k TEXT, v DOUBLE, PRIMARY KEY (k, time))"
+            + " WITH (regions = 1)");
+    copyTheFolder();
+    cluster.down();
+    cluster.run("up");
+    storeAndFlush("t,k=old v=1 1");
+    goOnFromTheCopy();
+
+    storeAndFlush("t,k=new v=2 2");
+    cluster.down();
+    cluster.run("up");
+    assertThat(client.execute("north", "SELECT count(*) FROM t WHERE k = 'new'").integer(0, 0))
+        .isEqualTo(1);
+  }
+
+  private void copyTheFolder() throws Exception {
+    cluster.kill("coordinator-1");
+    Programs.run(List.of("cp", "-r", own().toString(), top.resolve("older").toString()));
+    cluster.restart("coordinator-1");
+  }
+
+  /** Ends once the coordinator has made a database "south". */
+  private void goOnFromTheCopy() throws Exception {
+    // Two of the periods in which the disk node renews its stamp.
+    Pause.sleep(Duration.ofSeconds(4));
+    cluster.kill("coordinator-1");
+    Folders.delete(own());
+    Files.move(top.resolve("older"), own());
+    Files.createFile(own().resolve("accept-loss"));
+    cluster.restart("coordinator-1");
+    Pause.until(
+        "a new database",
+        LIMIT,
+        () -> client.sql(null, "CREATE DATABASE IF NOT EXISTS south").succeeded());
+  }
+
+  private Path own() {
+    return cluster.folder().resolve("nodes/coordinator-1");
+  }
+
+  private void storeAndFlush(String line) throws IOException {
+    client.store("north", line);
+    TallowClient.retrying(() -> client.post("/admin/flush?db=north", new byte[0])).orThrow();
+  }
+
+  private void assertOnlyItsOwnRow() throws IOException {
     assertThat(client.execute("south", "SELECT sum(v) FROM t").real(0, 0)).isEqualTo(2);
     assertThat(client.sql("north", "SELECT * FROM t").succeeded()).isFalse();
   }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Lets a lone coordinator go on from an older folder, once an operator has accepted the loss. Other
- * nodes still remember what was lost, so its ids and indexes must never be used again.
+ * nodes still remember what was lost, so its ids, indexes and epochs must never be used again.
  */
 public final class LostHistory {
   /** Far more changes than fit between two of a disk node's stamps. */

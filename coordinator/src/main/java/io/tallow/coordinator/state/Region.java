@@ -48,7 +48,7 @@ public record Region(
   Region handedOver(Lease owner, long logEnd, long newLease, long index) {
     long first = Math.max(contents.flushedBefore(), owner.flushedBefore());
     return with(contents.handOver(new Span(owner.id(), epoch(), first, logEnd)))
-        .with(Tenure.begin(newLease, epoch() + 1, index));
+        .with(Tenure.begin(newLease, tenure.nextEpoch(), index));
   }
 
   Region with(Tenure newTenure) {

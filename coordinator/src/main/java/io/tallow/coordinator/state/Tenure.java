@@ -1,5 +1,6 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.model.version.Since;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedAt the highest index that this owner has confirmed (S7), or 0
  * @param releasedAt one past the region's last log entry, once its release is confirmed (S8)
  * @param heir the lease that the owner keeps ready to succeed it, or 0. It may have ended since.
+ * @param skippedEpochs how many the next tenure leaves out, since lost changes may have used them
  */
 public record Tenure(
     long lease,
@@ -19,7 +21,8 @@ public record Tenure(
     long changedAt,
     long confirmedAt,
     @Nullable Long releasedAt,
-    long heir) {
+    long heir,
+    @Since(Change.HistorySkipped.SINCE) long skippedEpochs) {
   /**
    * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
    * UNDROP.
@@ -27,7 +30,11 @@ public record Tenure(
   public static final long NO_OWNER = 0;
 
   static Tenure begin(long lease, long epoch, long index) {
-    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0);
+    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0);
+  }
+
+  long nextEpoch() {
+    return epoch + 1 + skippedEpochs;
   }
 
   /** Whether the owner is known to follow its current orders. */
@@ -36,16 +43,28 @@ public record Tenure(
   }
 
   Tenure order(RegionSpec.Goal newGoal, long index) {
-    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt, heir);
+    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt, heir, skippedEpochs);
   }
 
   Tenure naming(long newHeir) {
-    return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, newHeir);
+    return new Tenure(
+        lease, epoch, goal, changedAt, confirmedAt, releasedAt, newHeir, skippedEpochs);
+  }
+
+  Tenure skipping(long epochs) {
+    return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs);
   }
 
   Tenure confirm(StorageRequest.RegionStatus status) {
     boolean released = status.state() == StorageRequest.RegionState.RELEASED;
     return new Tenure(
-        lease, epoch, goal, changedAt, status.index(), released ? status.endEntry() : null, heir);
+        lease,
+        epoch,
+        goal,
+        changedAt,
+        status.index(),
+        released ? status.endEntry() : null,
+        heir,
+        skippedEpochs);
   }
 }

@@ -34,7 +34,7 @@ final class Transition {
     switch (change) {
       case Change.NodeJoined c -> join(c.node());
       case Change.BuildReported c -> state.put(c.build());
-      case Change.HistorySkipped c -> state.skipTo(c.to());
+      case Change.HistorySkipped c -> skip(c.to());
       case Change.VersionRaised c -> state.raiseVersion(c.version(), c.founding());
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();
@@ -92,7 +92,8 @@ final class Transition {
       case Change.RegionPrepared c -> prepare(c);
       case Change.RegionFilled c -> {
         Region region = regions.get(c.id());
-        Tenure tenure = Tenure.begin(c.lease(), c.epoch(), state.index());
+        long epoch = c.epoch() + region.tenure().skippedEpochs();
+        Tenure tenure = Tenure.begin(c.lease(), epoch, state.index());
         put(region.with(region.contents().commit(c.manifest(), null)).with(tenure));
         leases.removeClosure(c.lease(), c.id());
       }
@@ -112,7 +113,7 @@ final class Transition {
         put(
             region
                 .with(contents.commit(contents.manifest(), 0L))
-                .with(Tenure.begin(Tenure.NO_OWNER, region.epoch() + 1, state.index())));
+                .with(Tenure.begin(Tenure.NO_OWNER, region.tenure().nextEpoch(), state.index())));
         letGo(region);
       }
       case Change.RegionRemoved c -> remove(regions.get(c.id()));
@@ -137,6 +138,12 @@ final class Transition {
       }
       case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
     }
+  }
+
+  /** Objects are named by epoch. The present epoch stays, since the owner's log is filed by it. */
+  private void skip(long to) {
+    state.skipTo(to);
+    List.copyOf(regions.all()).forEach(region -> put(region.with(region.tenure().skipping(to))));
   }
 
   private void join(NodeIdentity identity) {

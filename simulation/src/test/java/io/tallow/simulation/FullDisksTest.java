@@ -165,6 +165,30 @@ final class FullDisksTest {
     assertThat(stage.state().leases().get(lease).lastSegment().id()).isEqualTo(segment);
   }
 
+  @Test
+  void aLogOnTheOnlyTwoRoomyDisksIsSealedWithoutOneOfThem() {
+    long lease = stage.state().regions().get(regions.getFirst()).lease();
+    List<Machine> roomy =
+        stage.state().leases().get(lease).lastSegment().replicas().stream()
+            .limit(2)
+            .map(disk -> stage.world.machine(disk.name()))
+            .toList();
+    stage.cluster.machines(Role.DISK).stream()
+        .filter(disk -> !roomy.contains(disk))
+        .forEach(disk -> disk.volume().setFreeBytes(FULL_FOR_LOGS));
+    for (int i = 0; i < 3; i++) {
+      stage.world.runFor(Duration.ofSeconds(3));
+      write("big", Duration.ZERO);
+    }
+    assertThat(stage.state().leases().get(lease).lastSegment().replicas()).hasSize(2);
+
+    roomy.getFirst().kill();
+    stage.owner(stage.state().regions().get(regions.getFirst())).kill();
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
+  }
+
   private void fill() {
     stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(FULL));
     stage.world.runFor(Duration.ofSeconds(3));

@@ -119,15 +119,23 @@ public final class Context {
     return new DiskChooser(domains, able, state.regions()::countPlacedOn, random());
   }
 
-  /** A usable disk node that would not fail together with any replica, if there is one. */
+  /**
+   * A disk node that would not fail together with any replica, if there is one. A full one will do,
+   * since a failover's copy may use its reserve.
+   */
   List<NodeIdentity> spareFor(Segment segment) {
+    List<NodeIdentity> best = apartFrom(segment, liveness.bestDisks());
     List<NodeIdentity> apart =
-        liveness.bestDisks().stream()
-            .map(Node::identity)
-            .filter(disk -> domains.isApartFromAll(disk, segment.replicas()))
-            .toList();
+        best.isEmpty() ? apartFrom(segment, liveness.disksFullOrNot()) : best;
     // Logs that are sealed together must not all be copied to one disk.
     return apart.isEmpty() ? apart : List.of(apart.get(random().nextInt(apart.size())));
+  }
+
+  private List<NodeIdentity> apartFrom(Segment segment, List<Node> disks) {
+    return disks.stream()
+        .map(Node::identity)
+        .filter(disk -> domains.isApartFromAll(disk, segment.replicas()))
+        .toList();
   }
 
   Environment environment() {

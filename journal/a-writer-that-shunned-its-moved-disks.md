@@ -4,8 +4,8 @@
 
 **Cause.** At the old addresses nothing answered, so the writer named both as disks to avoid, for good. Too few were left to roll to.
 
-**Fix.** The [fix for full disks](full-disks-and-one-more-failure.md) covers it: a log that has lost its quorum is offered its own replicas again. A second rule for moved replicas was written first, and dropped when its test passed without it.
+**Fix.** The [fix for full disks](full-disks-and-one-more-failure.md) covers it: a log that has lost its quorum is offered its own replicas again. A second rule for moved replicas was written first, and proved needless.
 
-**Test.** `MovedDiskTest.aWriterGoesOnToItsReplicasAtTheirNewAddresses` fails without that fix.
+**Test.** `MovedDiskTest.aWriterIsOfferedItsReplicasAtTheirNewAddresses` and the outside test both fail without that fix. A first test, with a simulated writer, passed either way: that writer met the two failures one at a time.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,5 +32,26 @@ final class TimedOutRepeatTest {
 
     assertThat(stage.await(client.timed("south", statement, "key")).status()).isIn(200, 503);
     assertThat(stage.await(client.timed("south", statement, "key")).error()).isEmpty();
+  }
+
+  @Test
+  void norIsOneWhoseGatewayStallsWhileItsLongTextIsParsed() {
+    Stage stage = new Stage(1);
+    stage.stopLoad();
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    TextClient client = new TextClient(stage.world, stage.cluster, gateway);
+    client.decide("south", "CREATE DATABASE south WITH (statement_timeout = '200 ms')");
+    client.decide("south", "CREATE TABLE t (time TIMESTAMP, n BIGINT, PRIMARY KEY (time))");
+    String statement = "TRUNCATE t" + " ".repeat(10_000);
+    assertThat(stage.await(client.timed("south", statement, "key")).error()).isEmpty();
+
+    for (long micros = 1; micros < 5000; micros = micros * 3 / 2 + 1) {
+      var repeat = client.timed("south", statement, "key");
+      stage.world.runFor(Duration.ofNanos(micros * 1000));
+      gateway.pause();
+      stage.world.schedule(Duration.ofMillis(300), gateway::resume);
+      assertThat(stage.await(repeat).status()).isIn(200, 503);
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
   }
 }

@@ -86,7 +86,7 @@ public final class SqlEngine {
   /** The statements of a text, at least one. They hold no state and can be run many times. */
   public CompletableFuture<List<Statement>> parse(Session session, String sql) {
     return sql.length() > LONGEST_PARSED_IN_PLACE
-        ? session.backend().compute(() -> parser.parse(sql))
+        ? session.backend().parse(() -> parser.parse(sql))
         : guarded(() -> CompletableFuture.completedFuture(parser.parse(sql)));
   }
 

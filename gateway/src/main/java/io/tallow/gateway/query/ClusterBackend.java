@@ -248,6 +248,11 @@ final class ClusterBackend implements Backend {
     return statement().compute(work);
   }
 
+  @Override
+  public <T> CompletableFuture<T> parse(Supplier<T> work) {
+    return statement().counted(compute(work));
+  }
+
   private Catalog catalog() {
     return router.mirror().current();
   }

@@ -53,7 +53,7 @@ final class RunningStatement {
 
   private boolean passedLimitOfDatabase;
 
-  /** Its waits for the door and the coordinators, before which it may be a repeat. */
+  /** Its waits for the door, its parsing and the coordinators, before which it may be a repeat. */
   private int waits;
 
   private final Job job;
@@ -331,7 +331,7 @@ final class RunningStatement {
         resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time"))));
   }
 
-  private <T> CompletableFuture<T> counted(CompletableFuture<T> wait) {
+  <T> CompletableFuture<T> counted(CompletableFuture<T> wait) {
     waits++;
     return wait.whenComplete((_, _) -> waits--);
   }

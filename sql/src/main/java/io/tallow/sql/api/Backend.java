@@ -140,4 +140,9 @@ public interface Backend {
 
   /** Runs heavy work on another thread. Only large sorts and aggregations come here. */
   <T> CompletableFuture<T> compute(Supplier<T> work);
+
+  /** As {@link #compute}, for a statement that may yet turn out to be a repeat. */
+  default <T> CompletableFuture<T> parse(Supplier<T> work) {
+    return compute(work);
+  }
 }

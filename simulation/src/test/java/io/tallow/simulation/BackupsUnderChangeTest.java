@@ -128,6 +128,9 @@ final class BackupsUnderChangeTest {
     scene.sql("CREATE TABLE last " + COLUMNS);
     scene.sql("INSERT INTO first VALUES ('2021-01-01', 'moved', 7)");
     scene.sql("INSERT INTO last SELECT * FROM first");
+    if (!moves.contains("first")) {
+      scene.sql("TRUNCATE first PURGE");
+    }
     scene.begin("east");
     scene.suspend(false);
     for (int round = 0; scene.isRunning(); round++) {

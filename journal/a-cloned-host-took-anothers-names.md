@@ -6,4 +6,8 @@
 
 **Fix.** It refuses the name while its holder answers probes, and says so in its log. The second process keeps asking, and gets the name if the holder falls silent.
 
-**Test.** `TakenAddressTest.aSecondProcessGetsANodesNameOnlyOnceThatNodeIsGone`.
+The first form took a new leader's lack of any answer for silence. A tester of the fix saw the clone win after 2 to 12 elections, and with one copy its stale disk then lost rows.
+
+**Cost.** A node that has really moved, from an address that is silent, waits until the leader calls that one down.
+
+**Tests.** `TakenAddressTest.aSecondProcessGetsANodesNameOnlyOnceThatNodeIsGone` and `aNewLeaderGivesNoNameAwayBeforeItHasAskedItsHolder`.

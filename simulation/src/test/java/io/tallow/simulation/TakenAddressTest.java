@@ -48,6 +48,24 @@ class TakenAddressTest {
   }
 
   @Test
+  void aNewLeaderGivesNoNameAwayBeforeItHasAskedItsHolder() {
+    Stage stage = new Stage(1);
+    stage.stopLoad();
+    Machine holder = stage.world.machine("disk-3");
+    stage.cluster.replaceNode(stage.world.machine("clone"), "disk-3", Role.DISK, "host-9");
+    for (int election = 0; election < 10; election++) {
+      stage.world.runFor(Duration.ofSeconds(3));
+      stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+      holder.pause();
+      stage.world.runFor(Duration.ofMillis(400));
+      holder.resume();
+    }
+    stage.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(stage.state().node("disk-3").identity().address()).isEqualTo(holder.address());
+  }
+
+  @Test
   void aNodeThatRestartsUnderAnotherLabelIsNeverTakenForOneOfItsOldHost() {
     Stage stage = new Stage(1);
     stage.stopLoad();

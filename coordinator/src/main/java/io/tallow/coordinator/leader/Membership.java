@@ -80,7 +80,7 @@ final class Membership implements Prober.Listener {
       return;
     }
     NodeIdentity holder = state.findIdentity(newcomer.name());
-    if (holder != null && !holder.address().equals(newcomer.address()) && answers(holder)) {
+    if (holder != null && !holder.address().equals(newcomer.address()) && mayRun(holder)) {
       String reason =
           "%s runs at %s, so the process at %s needs another name and an empty folder"
               .formatted(holder.name(), holder.address(), newcomer.address());
@@ -92,10 +92,13 @@ final class Membership implements Prober.Listener {
     }
   }
 
-  private boolean answers(NodeIdentity life) {
+  /** A new leader, or one that was paused, has not heard it but does not know that it is gone. */
+  private boolean mayRun(NodeIdentity life) {
     Liveness liveness = workspace.liveness();
     Probe.Reply reply = liveness.lastReply(life.name());
-    return reply != null && reply.bootId() == life.bootId() && !liveness.isUnheard(life.name());
+    return life.address().port() != 0
+        && liveness.isUp(life.name())
+        && (reply == null || reply.bootId() == life.bootId());
   }
 
   CompletableFuture<Done> register(NodeIdentity identity) {

@@ -36,8 +36,10 @@ final class TestRegion {
 
   TestRegion(
       Executor workers, long cacheBytes, int objectBytes, LongSupplier clock, long rewriteBytes) {
-    folder = new MemoryFolder(workers);
-    var limits =
+    this(
+        workers,
+        objectBytes,
+        clock,
         new EngineMemory(
             Long.MAX_VALUE,
             cacheBytes / 4,
@@ -46,7 +48,11 @@ final class TestRegion {
             cacheBytes / 3,
             cacheBytes / 8,
             Math.max(64 << 20, cacheBytes),
-            rewriteBytes);
+            rewriteBytes));
+  }
+
+  TestRegion(Executor workers, int objectBytes, LongSupplier clock, EngineMemory limits) {
+    folder = new MemoryFolder(workers);
     engine =
         new ColumnarEngine(ColumnarEngine.Resources.of(workers, limits, clock, objectBytes), 3);
     store = engine.open(KeyRange.ALL, null, folder).join();

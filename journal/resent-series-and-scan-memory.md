@@ -6,4 +6,8 @@
 
 **Cause.** Runs with the same series and times cannot be cut apart, so a tile holds the indexes of all of them. A scan chose its number of workers as if each tile had the usual size, and their tiles together passed its limit.
 
-**Test.** `ResentSeriesTest.seriesThatWereSentAgainCanBeSummed`, which is expected to fail.
+**Fix.** `Scan.workersFor` takes the number of workers from the largest tile. Such a scan has fewer workers, and so may take longer; that was not measured.
+
+**Test.** `ResentSeriesTest.seriesThatWereSentAgainCanBeSummed`. Its first form, with four runs, fitted without the fix.
+
+**Still open.** One worker must hold the indexes of all runs that overlap, so with many more of them the scan is refused until a compaction: `ResentSeriesTest.seriesThatWereSentManyTimesCanBeSummed`, with 16 runs, is expected to fail. Not tried: charging an index its decoded size instead of eight times its stored one, and keeping only a tile's own stripes of it.

@@ -42,11 +42,16 @@ class ResentSeriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each worker holds the indexes of every run",
-      withExceptions = AssertionError.class)
   void seriesThatWereSentAgainCanBeSummed() {
     assertSumAfterSending(6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one worker must hold the indexes of all runs that overlap",
+      withExceptions = AssertionError.class)
+  void seriesThatWereSentManyTimesCanBeSummed() {
+    assertSumAfterSending(16);
   }
 
   private void assertSumAfterSending(int times) {

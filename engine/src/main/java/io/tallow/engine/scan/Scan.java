@@ -139,7 +139,15 @@ final class Scan {
     }
     List<Tile> small = new ArrayList<>();
     tiles.forEach(tile -> addHalves(tile, small));
-    return walk(divide(small), regionCount, allotment.turns());
+    return walk(divide(small, workersFor(small)), regionCount, allotment.turns());
+  }
+
+  /** No cut parts objects that overlap fully, so a tile can be much larger than a usual piece. */
+  private int workersFor(List<Tile> tiles) {
+    long largestTile = tiles.stream().mapToLong(Tile::indexBytes).max().orElse(0);
+    // Each holds a tile and a slice, and a third is left for the answer.
+    long each = largestTile + allotment.pieceBytes();
+    return Math.clamp(allotment.memory().largest() / 3 * 2 / each, 1, parallelism);
   }
 
   private boolean isPaged() {
@@ -179,7 +187,7 @@ final class Scan {
                       && !columns.hasCalls()
                       && wholeSeries == null;
               return walk(
-                  mustKeepOrder(slices) ? List.of(slices) : divide(slices),
+                  mustKeepOrder(slices) ? List.of(slices) : divide(slices, parallelism),
                   regionCount,
                   isSmall ? Runnable::run : allotment.turns());
             },
@@ -219,9 +227,9 @@ final class Scan {
   }
 
   /** Gives each worker consecutive pieces, so that sums do not depend on the workers' timing. */
-  private <T extends Piece> List<List<T>> divide(List<T> pieces) {
+  private static <T extends Piece> List<List<T>> divide(List<T> pieces, int workers) {
     long work = workOf(pieces);
-    int count = Math.clamp(work / LEAST_WORK_PER_WORKER, 1, parallelism);
+    int count = Math.clamp(work / LEAST_WORK_PER_WORKER, 1, workers);
     List<List<T>> shares = new ArrayList<>();
     int from = 0;
     long done = 0;

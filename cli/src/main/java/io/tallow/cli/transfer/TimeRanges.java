@@ -95,7 +95,10 @@ final class TimeRanges {
     // An end that keeps step with the start is no offset, and one that stands still is no end.
     boolean offset = mayBeOffset && !(ends.cardinality() > 1 && lengths.cardinality() == 1);
     boolean range = mayBeRange && !(ends.cardinality() == 1 && starts.cardinality() > 1);
-    if (offset && (!range || standardForm || example == null)) {
+    // Only summer time moves an offset. Other ends may be those of nights, or of a 12-hour clock.
+    int summer = ends.length() - 1 - ends.nextSetBit(0);
+    boolean steady = ends.cardinality() == 1 || (ends.cardinality() == 2 && summer == 60);
+    if (offset && ((steady && !range) || standardForm || example == null)) {
       return Dash.OFFSET;
     }
     if (range && !offset) {

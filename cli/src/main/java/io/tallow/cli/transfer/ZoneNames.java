@@ -32,7 +32,9 @@ final class ZoneNames {
           "(?i)(?<![\\d:.])(?:"
               + (UNSIGNED + "\\d{1,4}[-_\\h]?(?:" + MINUTES + "|m|m?s|secs?|seconds?|k?hz|d|days?")
               + "|h(?:rs?|ours?)?.(?:avg|average|mean|interval)s?)"
-              + ("|(?<!\\+\\h?)[0-5]?\\d(?:[-_\\h]?(?:" + MINUTES + ")|m|s|hz)")
+              + ("|(?<!\\+\\h?)(?!(?<=(?:UTC|GMT)-)\\d+\\h)[0-5]?\\d(?:[-_\\h]?(?:"
+                  + MINUTES
+                  + ")|m|s|hz)")
               + ")(?![\\p{L}/])");
 
   /** These name a zone only in a caption that does not say UTC. */

@@ -91,6 +91,22 @@ class ArchiveTest {
   }
 
   @Test
+  void theLastStepWaitsForAProcessThatIsStarting() throws Exception {
+    var client = new TallowClient(URI.create("http://127.0.0.1:" + Ports.freeRange(3)));
+    Path all = folder.resolve("all");
+    whileServing(client, () -> null);
+
+    Path said = folder.resolve("version.log");
+    Process step = Tallow.start(said, "cluster", "version", "--turn-on", "--dir", all);
+    Pause.until(
+        "the request", Duration.ofMinutes(1), () -> Files.exists(all.resolve("version-request")));
+
+    int status = whileServing(client, step::waitFor);
+
+    assertThat(status).as(Files.readString(said)).isZero();
+  }
+
+  @Test
   void argumentsAreUtf8InAnAsciiLocale() throws Exception {
     var client = new TallowClient(URI.create("http://127.0.0.1:" + Ports.freeRange(3)));
     // The shell makes the bytes, since this JVM's own locale may be ASCII.

@@ -26,6 +26,9 @@ public final class VersionMailbox {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** Until the nodes have reported their new build, the coordinator refuses for their old one. */
+  private static final Duration SETTLING = Duration.ofSeconds(20);
+
   private record Reply(@Nullable VersionReport report, @Nullable String refusal) {}
 
   private final Path folder;
@@ -45,10 +48,9 @@ public final class VersionMailbox {
   /** Turns on a version, or with 0 only asks. */
   public VersionReport raise(int to) throws IOException {
     Files.deleteIfExists(reply);
-    DurableFiles.replace(request, Integer.toString(to));
+    ask(to);
     try {
-      Pause.until(
-          "a `tallow server` of this release in " + folder, PATIENCE, () -> Files.exists(reply));
+      Pause.until("a `tallow server` of this release in " + folder, PATIENCE, () -> isAnswered(to));
       Reply answer = Json.MAPPER.readValue(Files.readAllBytes(reply), Reply.class);
       if (answer.report() == null) {
         throw new IOException(answer.refusal());
@@ -60,6 +62,18 @@ public final class VersionMailbox {
     }
   }
 
+  private void ask(int to) throws IOException {
+    DurableFiles.replace(request, Integer.toString(to));
+  }
+
+  /** A request that is gone without a reply was dropped by a server that was starting. */
+  private boolean isAnswered(int to) throws IOException {
+    if (!Files.exists(request) && !Files.exists(reply)) {
+      ask(to);
+    }
+    return Files.exists(reply);
+  }
+
   /** There is no way back, so a request from before this start is not carried out. */
   void serve(IntFunction<CompletableFuture<VersionReport>> raise) throws IOException {
     Files.deleteIfExists(request);
@@ -67,13 +81,20 @@ public final class VersionMailbox {
   }
 
   private void keepAnswering(IntFunction<CompletableFuture<VersionReport>> raise) {
+    long settledAt = System.nanoTime() + SETTLING.toNanos();
     while (true) {
       try {
         Pause.sleep(PERIOD);
         if (Files.exists(request)) {
-          String wanted = Files.readString(request);
-          Files.delete(request);
-          DurableFiles.replace(reply, Json.MAPPER.writeValueAsString(answer(raise, wanted)));
+          Reply answer = answer(raise, Files.readString(request));
+          if (answer.report() == null && System.nanoTime() < settledAt) {
+            continue;
+          }
+          try {
+            DurableFiles.replace(reply, Json.MAPPER.writeValueAsString(answer));
+          } finally {
+            Files.deleteIfExists(request);
+          }
         }
       } catch (InterruptedIOException ending) {
         return;

@@ -10,6 +10,7 @@ import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** All three coordinators come to have other addresses than the nodes were given. */
+/** Coordinators come to have other addresses than the nodes were given. */
 @Timeout(600)
 class MovedCoordinatorsTest {
   private static final Duration LIMIT = Duration.ofMinutes(2);
@@ -51,25 +52,37 @@ class MovedCoordinatorsTest {
 
   @Test
   void anEmptiedNodeAndTheCommandsFindThemThroughTheirHostsOtherNodes() throws IOException {
-    int[] ports = portsFrom(OLD);
-    for (int i = 0; i < 3; i++) {
-      cluster.kill("coordinator-" + (i + 1));
-      ports[i] = portsFrom(NEW)[i];
-      startElsewhere(i, ports);
-      awaitReady(ports[i]);
-      awaitAllUp();
-    }
+    move(0, 1, 2);
 
     cluster.kill("storage-1");
     Folders.delete(cluster.folder().resolve("nodes/storage-1"));
     cluster.run("restart", "storage-1");
 
-    Pause.until(
-        "its rows",
-        LIMIT,
-        () -> cluster.client().execute("north", "SELECT count(*) FROM old").integer(0, 0) == 1);
+    awaitRows();
     awaitAllUp();
     assertThat(cluster.run("status")).contains("Regions:").doesNotContain("No leader");
+  }
+
+  @Test
+  void anEmptiedNodeTakesTheWordOfTheOneThatStayed() throws IOException {
+    move(1, 2);
+
+    emptyWithoutNotes("storage-1");
+
+    awaitRows();
+    awaitAllUp();
+  }
+
+  @Test
+  void anEmptiedCoordinatorFindsTheTwoThatMoved() throws IOException {
+    move(1, 2);
+
+    cluster.kill("coordinator-1");
+    Folders.delete(cluster.folder().resolve("nodes/coordinator-1"));
+    cluster.run("restart", "coordinator-1");
+
+    awaitReady(port + OLD);
+    awaitAllUp();
   }
 
   @Test
@@ -96,6 +109,38 @@ class MovedCoordinatorsTest {
         .isEqualTo(2);
     assertThat(cluster.client().execute("north", "SELECT count(*) FROM new").integer(0, 0))
         .isEqualTo(1);
+  }
+
+  private void move(int... positions) throws IOException {
+    int[] ports = portsFrom(OLD);
+    for (int i : positions) {
+      cluster.kill("coordinator-" + (i + 1));
+      ports[i] = portsFrom(NEW)[i];
+      startElsewhere(i, ports);
+      awaitReady(ports[i]);
+      awaitAllUp();
+    }
+  }
+
+  /**
+   * As if the coordinator that stayed had led throughout. The only other writer of notes is down.
+   */
+  private void emptyWithoutNotes(String name) throws IOException {
+    cluster.kill(name);
+    cluster.kill("disk-1");
+    Files.deleteIfExists(cluster.folder().resolve("nodes/disk-1/moved-leader.json"));
+    Path data = cluster.folder().resolve("nodes").resolve(name);
+    Folders.delete(data);
+    cluster.run("restart", name);
+    Pause.until("its label", LIMIT, () -> Files.exists(data.resolve("node.properties")));
+    cluster.run("restart", "disk-1");
+  }
+
+  private void awaitRows() throws IOException {
+    Pause.until(
+        "its rows",
+        LIMIT,
+        () -> cluster.client().execute("north", "SELECT count(*) FROM old").integer(0, 0) == 1);
   }
 
   private int[] portsFrom(int offset) {

@@ -65,8 +65,13 @@ public final class ClusterIds {
       if (known.isPresent()) {
         return known.get();
       }
+      // The others on the list may have moved, and then no majority of it will ever answer.
+      known = majority(answers, 1).filter(id -> NodeFolder.isClusterOf(host, id));
+      if (known.isPresent()) {
+        return known.get();
+      }
       for (MovedLeader note : MovedLeader.notedOn(host, coordinators)) {
-        if (position < 0 && answersOf(List.of(note.leader())).contains(note.clusterId())) {
+        if (answersOf(List.of(note.leader())).contains(note.clusterId())) {
           return note.clusterId();
         }
       }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tallow.cli.common.DurableFiles;
+import io.tallow.client.ClusterFile;
 import io.tallow.client.Pause;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.Stream;
 
 /** A node's folder: locked against a second process, and labelled with whose it is. */
 public final class NodeFolder {
@@ -68,10 +70,7 @@ public final class NodeFolder {
     if (!Files.exists(path.resolve(LABEL))) {
       return Optional.empty();
     }
-    var label = new Properties();
-    try (var reader = Files.newBufferedReader(path.resolve(LABEL))) {
-      label.load(reader);
-    }
+    Properties label = readLabel(path);
     if (!String.valueOf(FORMAT).equals(label.getProperty("format"))) {
       throw new IOException(
           path + " has format " + label.get("format") + "; this version reads " + FORMAT);
@@ -83,6 +82,34 @@ public final class NodeFolder {
               .formatted(path, label.get("role"), label.get("name"), role, name));
     }
     return Optional.ofNullable(label.getProperty("cluster"));
+  }
+
+  /** Whether a node in the folder of a {@code tallow host} belongs to this cluster. */
+  static boolean isClusterOf(Path host, String clusterId) {
+    if (!Files.exists(host.resolve(ClusterFile.NAME))) {
+      return false;
+    }
+    try (Stream<Path> nodes = Files.list(host.resolve("nodes"))) {
+      return nodes.anyMatch(node -> belongsTo(node, clusterId));
+    } catch (IOException none) {
+      return false;
+    }
+  }
+
+  private static boolean belongsTo(Path node, String clusterId) {
+    try {
+      return clusterId.equals(readLabel(node).getProperty("cluster"));
+    } catch (IOException | IllegalArgumentException absentOrDamaged) {
+      return false;
+    }
+  }
+
+  private static Properties readLabel(Path path) throws IOException {
+    var label = new Properties();
+    try (var reader = Files.newBufferedReader(path.resolve(LABEL))) {
+      label.load(reader);
+    }
+    return label;
   }
 
   /** Blocks until the folder is emptied, moved or replaced. Open files would hide that. */

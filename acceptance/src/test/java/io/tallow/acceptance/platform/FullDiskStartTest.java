@@ -36,13 +36,44 @@ class FullDiskStartTest {
       start "when full"
       """;
 
+  /** The same for a whole host, whose supervisor must live on, or its service ends the nodes. */
+  private static final String HOST_SCRIPT =
+      """
+      disk=$1 port=$2 tallow=$3
+      mount -t tmpfs -o size=600m none "$disk" || exit 1
+      start() {
+        "$tallow" host --dir "$disk" --address 127.0.0.1 --port "$port" --memory 3g \\
+          --coordinators "127.0.0.1:$((port + 5))" --copies 1 --storage 1 &
+        for _ in $(seq 90); do
+          sleep 1
+          kill -0 $! || break
+          if curl -sf "http://127.0.0.1:$port/health"; then echo "ready $1"; break; fi
+        done
+        kill $!
+        wait
+        "$tallow" cluster down --dir "$disk"
+      }
+      start "with room"
+      cat /dev/zero >"$disk/filler"
+      start "when full"
+      """;
+
   @Test
   void aCoordinatorStartsWithNoByteFree(@TempDir Path disk) throws Exception {
+    assertStartsWhenFull(SCRIPT, disk);
+  }
+
+  @Test
+  void aHostStartsWithNoByteFree(@TempDir Path disk) throws Exception {
+    assertStartsWhenFull(HOST_SCRIPT, disk);
+  }
+
+  private static void assertStartsWhenFull(String script, Path disk) throws Exception {
     assumeTrue(
         new ProcessBuilder("sh", "-c", "unshare -rm true").start().waitFor() == 0,
         "a small disk needs unshare");
-    String port = Integer.toString(Ports.freeRange(4));
-    var command = new ArrayList<>(List.of("unshare", "-rm", "bash", "-c", SCRIPT, "bash"));
+    String port = Integer.toString(Ports.freeRange(7));
+    var command = new ArrayList<>(List.of("unshare", "-rm", "bash", "-c", script, "bash"));
     command.addAll(List.of(disk.toString(), port));
     command.addAll(Programs.tallow(List.of()));
 

@@ -1,7 +1,9 @@
 package io.tallow.acceptance.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Pause;
@@ -120,6 +122,61 @@ class UpgradedHostTest {
     assertAllRun(current);
   }
 
+  @Test
+  void aNodeDoesNotStayOnAReleaseThatCannotRunInTheCluster() throws IOException {
+    Path old = installOneThatSpeaksLess();
+    supervise(current);
+    long replaced = ClusterFile.read(folder).node(STORAGE).pid();
+
+    // It is not older by its number, so it starts the node unasked, as 0.3.0 does.
+    Process restart = clusterCommand(old, "restart", STORAGE).start();
+    try {
+      Pause.until(
+          "the restart", LIMIT, () -> ClusterFile.read(folder).node(STORAGE).pid() != replaced);
+      assertThat(commandLine(ClusterFile.read(folder).node(STORAGE))).contains(jar(old));
+
+      assertThatCode(() ->
+              Pause.until(
+                  "the supervisor's release",
+                  LIMIT,
+                  () -> commandLine(ClusterFile.read(folder).node(STORAGE)).contains(jar(current))))
+          .doesNotThrowAnyException();
+    } finally {
+      restart.destroyForcibly();
+    }
+  }
+
+  @Test
+  void theRestartOfAnOlderReleaseLeavesANodeOnItsNewer() throws IOException {
+    supervise(next);
+    cluster(current, "restart", STORAGE);
+    assertAllRun(next);
+  }
+
+  @Test
+  void aSuspendedRollDoesNotHoldUpTheSupervisor() throws Exception {
+    supervise(current);
+    ClusterFile.Node gateway = ClusterFile.read(folder).node("db1-gateway-1");
+    // A gateway with a client takes seconds to stop.
+    var client = new TallowClient(URI.create("http://127.0.0.1:" + port));
+    Process roll = clusterCommand(current, "roll", "--role=gateway").start();
+    try {
+      Pause.until(
+          "the stop",
+          LIMIT,
+          () -> {
+            client.execute(null, "SELECT 1");
+            return Files.exists(folder.resolve("stopped-by-roll"));
+          });
+      Programs.run(List.of("bash", "-c", "kill -STOP " + roll.pid()));
+      assumeFalse(commandLine(gateway).isEmpty(), "the roll was suspended too late");
+
+      assertThat(commandAfterAKill()).contains(jar(current));
+    } finally {
+      roll.destroyForcibly().waitFor();
+    }
+  }
+
   /** The stand-in takes its release, and holds its lock, as 0.2.0 and 0.3.0 do. */
   @Test
   void aSupervisorOfAnEarlierReleaseIsMadeToFollow() throws IOException {
@@ -186,6 +243,21 @@ class UpgradedHostTest {
     return home;
   }
 
+  private Path installOneThatSpeaksLess() throws IOException {
+    Path home = install("old");
+    String name = "io/tallow/model/version/VersionRange";
+    Path checkout = Path.of(System.getProperty("tallow.launcher")).resolveSibling("..");
+    String text = Files.readString(checkout.resolve("model/src/main/java/" + name + ".java"));
+    Path source =
+        Files.writeString(
+            folder.resolve("VersionRange.java"),
+            text.replaceFirst("(new VersionRange\\(\\d+, \\d+)", "$1 - 1"));
+    Path jdk = Path.of(System.getProperty("java.home"), "bin");
+    Programs.run(List.of(jdk + "/javac", "-d", folder.toString(), source.toString()));
+    Programs.run(List.of(jdk + "/jar", "uf", jar(home), "-C", folder.toString(), name + ".class"));
+    return home;
+  }
+
   private void supervise(Path release) throws IOException {
     var service =
         new ProcessBuilder(
@@ -222,10 +294,14 @@ class UpgradedHostTest {
   }
 
   private void cluster(Path release, String... arguments) throws IOException {
+    Programs.run(clusterCommand(release, arguments));
+  }
+
+  private ProcessBuilder clusterCommand(Path release, String... arguments) {
     var command = new ArrayList<>(List.of(release + "/bin/tallow", "cluster"));
     command.addAll(List.of(arguments));
     command.add("--dir=" + folder);
-    Programs.run(command);
+    return new ProcessBuilder(command);
   }
 
   private String commandAfterAKill() throws IOException {

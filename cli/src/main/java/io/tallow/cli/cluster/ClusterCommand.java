@@ -36,7 +36,8 @@ public final class ClusterCommand {
         node -> {
           node.process().ifPresent(ProcessHandle::destroyForcibly);
           ClusterFolder.stop(node);
-        });
+        },
+        _ -> {});
   }
 
   @Command(
@@ -57,7 +58,7 @@ public final class ClusterCommand {
         health.requireCopiesBeside(name);
       }
     }
-    startAgain(folder, name, old -> setAside(folder, old));
+    startAgain(folder, name, ClusterFolder::stop, old -> setAside(folder, old));
   }
 
   private static void setAside(ClusterFolder folder, Member node) throws IOException {
@@ -106,9 +107,13 @@ public final class ClusterCommand {
     System.out.println("Stopped. The data stays in " + folder.path());
   }
 
-  private static void startAgain(ClusterFolder folder, String name, Restart.Stop stop)
+  /** Only `roll` goes back to an older release, for it checks the version of the cluster. */
+  private static void startAgain(
+      ClusterFolder folder, String name, Restart.Stop stop, Restart.Stop prepare)
       throws IOException {
-    new Restart(folder, name).run(stop, (layout, node) -> awaitStart(folder, layout, node.name()));
+    Release release = folder.read().node(name).newerOrOwnRelease();
+    new Restart(folder, name)
+        .run(release, stop, prepare, (layout, node) -> awaitStart(folder, layout, node.name()));
   }
 
   /** A node cannot become ready while others are away, and that is no failure of its own start. */

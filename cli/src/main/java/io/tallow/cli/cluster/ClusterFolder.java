@@ -44,6 +44,18 @@ final class ClusterFolder {
     Layout apply(Optional<Layout> current) throws IOException;
   }
 
+  /** The nodes were started, but the layout could not be written, as on a full disk. */
+  static final class Unrecorded extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final transient Layout layout;
+
+    Unrecorded(Layout layout, IOException cause) {
+      super("cannot write " + ClusterFile.NAME + ": " + cause.getMessage(), cause);
+      this.layout = layout;
+    }
+  }
+
   Path path() {
     return given.toAbsolutePath().normalize();
   }
@@ -86,13 +98,18 @@ final class ClusterFolder {
           }
         }
       } finally {
-        String json =
-            Json.MAPPER
-                .writerWithDefaultPrettyPrinter()
-                .writeValueAsString(layout.withNodes(nodes));
-        DurableFiles.replace(path().resolve(ClusterFile.NAME), json + "\n");
+        record(layout.withNodes(nodes));
       }
       return layout.withNodes(nodes);
+    }
+  }
+
+  private void record(Layout layout) throws Unrecorded {
+    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(layout);
+    try {
+      DurableFiles.replace(path().resolve(ClusterFile.NAME), json + "\n");
+    } catch (IOException failure) {
+      throw new Unrecorded(layout, failure);
     }
   }
 
@@ -105,13 +122,19 @@ final class ClusterFolder {
    * Whatever else had their ports would answer in their place.
    */
   Layout startOnFreePorts(Change change, Predicate<Member> chosen) throws IOException {
+    return startOnFreePorts(change, chosen, Release.own());
+  }
+
+  Layout startOnFreePorts(Change change, Predicate<Member> chosen, Release release)
+      throws IOException {
     return start(
         current -> {
           Layout layout = change.apply(current);
           awaitFreePorts(layout, chosen.and(node -> !node.running()));
           return layout;
         },
-        chosen);
+        chosen,
+        _ -> release);
   }
 
   static void awaitFreePorts(Layout layout, Predicate<Member> chosen) throws IOException {
@@ -205,6 +228,12 @@ final class ClusterFolder {
     return new IOException(node.name() + " stopped" + last + " (see " + log(node) + ")");
   }
 
+  /** The layout with the processes that run its nodes now. */
+  Layout locate(Layout layout) {
+    var processes = new NodeProcesses(this);
+    return layout.withNodes(layout.nodes().stream().map(processes::locate).toList());
+  }
+
   /** The nodes of a copied folder are not running, whatever those of the original do. */
   private Optional<Layout> find() throws IOException {
     Path file = path().resolve(ClusterFile.NAME);
@@ -212,9 +241,7 @@ final class ClusterFolder {
       return Optional.empty();
     }
     try {
-      Layout stored = Json.MAPPER.readValue(Files.readAllBytes(file), Layout.class);
-      var processes = new NodeProcesses(this);
-      return Optional.of(stored.withNodes(stored.nodes().stream().map(processes::locate).toList()));
+      return Optional.of(locate(Json.MAPPER.readValue(Files.readAllBytes(file), Layout.class)));
     } catch (JacksonException invalid) {
       throw new IOException(file + " is damaged: " + invalid.getOriginalMessage(), invalid);
     }

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,9 @@ public final class HostCommand implements Callable<Integer> {
 
   /** A node that keeps failing is started no more often than this. */
   private static final Duration RESTART_GAP = Duration.ofSeconds(5);
+
+  /** A node that stops this soon after a restart is taken to have failed to start. */
+  private static final Duration SHORT_LIFE = Duration.ofSeconds(20);
 
   private static final int CORES_PER_STORAGE_NODE = 4;
 
@@ -81,7 +86,11 @@ public final class HostCommand implements Callable<Integer> {
   @Nullable Path config;
 
   private final Map<String, Long> restartedAt = new HashMap<>();
+  private final OldReleaseWatch oldReleases = new OldReleaseWatch(folder);
   private boolean stopping;
+
+  /** The layout, for as long as the file cannot take it. */
+  private @Nullable Layout unrecorded;
 
   @Override
   public Integer call() throws IOException {
@@ -89,12 +98,13 @@ public final class HostCommand implements Callable<Integer> {
     shared.nodeCredentials();
     Files.createDirectories(folder.path());
     try (var _ = new Supervisor(folder).become()) {
-      Layout layout = folder.start(this::plan, _ -> true, HostCommand::newerOrOwn);
+      Layout layout = start(this::plan, _ -> true, HostCommand::newerOrOwn);
       Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
       LOG.info(
           "supervising {}; their logs are in {}",
           layout.nodes().stream().map(Member::name).toList(),
           folder.path().resolve("logs"));
+      oldReleases.start();
       while (true) {
         Pause.sleep(CHECK_PERIOD);
         layout = restartStopped(layout);
@@ -107,10 +117,32 @@ public final class HostCommand implements Callable<Integer> {
    * this one. An earlier release is one that the operator has left by changing the service.
    */
   private static Release newerOrOwn(Member node) {
-    Optional<Release> newer =
-        Release.of(node.command()).filter(last -> last.isNewerThan(Release.own()));
-    newer.ifPresent(last -> LOG.info("{} stays on the newer {}", node.name(), last.jar()));
-    return newer.orElseGet(Release::own);
+    Release release = node.newerOrOwnRelease();
+    if (!release.equals(Release.own())) {
+      LOG.info("{} stays on the newer {}", node.name(), release.jar());
+    }
+    return release;
+  }
+
+  /** Nodes must run on a full disk too, or nothing could free it. */
+  private synchronized Layout start(
+      ClusterFolder.Change change, Predicate<Member> chosen, Function<Member, Release> release)
+      throws IOException {
+    try {
+      Layout layout = folder.start(change, chosen, release);
+      unrecorded = null;
+      return layout;
+    } catch (ClusterFolder.Unrecorded failure) {
+      if (unrecorded == null) {
+        LOG.warn("{}; trying again while the nodes run", failure.getMessage());
+      }
+      unrecorded = failure.layout;
+      return failure.layout;
+    }
+  }
+
+  private synchronized Layout current() throws IOException {
+    return unrecorded != null ? folder.locate(unrecorded) : folder.read();
   }
 
   Layout plan(Optional<Layout> current) throws IOException {
@@ -151,11 +183,14 @@ public final class HostCommand implements Callable<Integer> {
   }
 
   private synchronized Layout restartStopped(Layout known) throws IOException {
+    if (!stopping && unrecorded != null) {
+      start(_ -> current(), _ -> false, HostCommand::newerOrOwn);
+    }
     if (stopping || known.nodes().stream().allMatch(Member::running)) {
       return known;
     }
     // A command of an earlier release may have started it already, so the file has the last word.
-    Layout layout = folder.read();
+    Layout layout = current();
     for (Member node : layout.nodes()) {
       long now = System.nanoTime();
       Long last = restartedAt.get(node.name());
@@ -163,10 +198,11 @@ public final class HostCommand implements Callable<Integer> {
         restartedAt.put(node.name(), now);
         try {
           LOG.warn("{}; starting it again", folder.stopped(node).getMessage());
-          folder.start(
-              _ -> folder.read(),
+          boolean again = last != null && now - last < SHORT_LIFE.toNanos();
+          start(
+              _ -> current(),
               other -> other.name().equals(node.name()),
-              other -> Release.of(other.command()).orElseGet(Release::own));
+              other -> oldReleases.next(other, again));
         } catch (IOException failure) {
           LOG.error("cannot start {}: {}", node.name(), failure.toString());
         }
@@ -178,7 +214,7 @@ public final class HostCommand implements Callable<Integer> {
   private synchronized void stop() {
     stopping = true;
     try {
-      ClusterFolder.stop(folder.read().nodes());
+      ClusterFolder.stop(current().nodes());
     } catch (IOException failure) {
       LOG.error("cannot stop the nodes: {}", failure.toString());
     }

@@ -38,6 +38,21 @@ record Member(
     return new Member(name, role, host, rack, pid, dir, port, release.command(List.of()));
   }
 
+  /**
+   * Its last release if that is newer, for the cluster may have turned on what only that speaks.
+   */
+  Release newerOrOwnRelease() {
+    return Release.of(command)
+        .filter(last -> last.isNewerThan(Release.own()))
+        .orElseGet(Release::own);
+  }
+
+  /** Whether it was last started from another installation, which is not newer than this one. */
+  boolean wentBack() {
+    return command.contains("server")
+        && Release.of(command).filter(last -> !last.equals(newerOrOwnRelease())).isPresent();
+  }
+
   Member inRack(@Nullable String label) {
     return new Member(name, role, host, label, pid, dir, port, command);
   }

@@ -6,14 +6,13 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Starts one node again, from this command's release. A supervisor does the starting if there is
- * one, since a node inherits its service's environment, user, limits and control group only from
- * it.
+ * Starts one node again, from a given release. A supervisor does the starting if there is one,
+ * since a node inherits its service's environment, user, limits and control group only from it.
  */
 final class Restart {
   private static final Duration SUPERVISOR_PATIENCE = Duration.ofMinutes(1);
 
-  /** Runs while nobody can start the node. One that it leaves running is left as it is. */
+  /** A step before the start. A node that it leaves running is left as it is. */
   interface Stop {
     void apply(Member node) throws IOException;
   }
@@ -31,25 +30,31 @@ final class Restart {
     this.name = name;
   }
 
-  void run(Stop stop, Check check) throws IOException {
+  /** {@code prepare} runs while nobody can start the node, but a supervisor may have done so. */
+  void run(Release release, Stop stop, Stop prepare, Check check) throws IOException {
     Optional<Release> before = Release.of(folder.read().node(name).command());
     var supervisor = new Supervisor(folder);
     if (!supervisor.runs()) {
-      Layout layout = folder.startOnFreePorts(_ -> stopped(stop), this::isNamed);
+      Layout layout =
+          folder.startOnFreePorts(
+              _ -> {
+                stop.apply(folder.read().node(name));
+                return stopped(prepare);
+              },
+              this::isNamed,
+              release);
       check.await(layout, layout.node(name));
       return;
     }
     supervisor.requireFollowsReleases();
-    Layout layout = handOver(stop, Release.own());
+    Layout layout = handOver(stop, prepare, release);
     try {
       check.await(layout, layout.node(name));
     } catch (IOException failure) {
       // The supervisor would try a release that cannot run here for ever.
-      if (!layout.node(name).running()
-          && before.isPresent()
-          && !before.get().equals(Release.own())) {
+      if (!layout.node(name).running() && before.isPresent() && !before.get().equals(release)) {
         try {
-          handOver(ClusterFolder::stop, before.get());
+          handOver(ClusterFolder::stop, _ -> {}, before.get());
         } catch (IOException second) {
           failure.addSuppressed(second);
         }
@@ -58,30 +63,35 @@ final class Restart {
     }
   }
 
-  private Layout handOver(Stop stop, Release release) throws IOException {
-    Member old =
+  /**
+   * The release goes on record first, so that the stop, which takes seconds, needs no lock. A
+   * command that was suspended with the lock would keep the supervisor from starting any node.
+   */
+  private Layout handOver(Stop stop, Stop prepare, Release release) throws IOException {
+    Member old = folder.start(_ -> toStartFrom(folder.read(), release), _ -> false).node(name);
+    stop.apply(old);
+    if (old.running()) {
+      return folder.read();
+    }
+    Member last =
         folder
             .start(
                 _ -> {
-                  Layout layout = stopped(stop);
+                  Layout layout = stopped(prepare);
                   if (layout.node(name).running()) {
                     return layout;
                   }
                   ClusterFolder.awaitFreePorts(layout, this::isNamed);
-                  return layout.withNodes(
-                      layout.nodes().stream()
-                          .map(node -> isNamed(node) ? node.toStartFrom(release) : node)
-                          .toList());
+                  return toStartFrom(layout, release);
                 },
                 _ -> false)
             .node(name);
-    if (old.running()) {
-      return folder.read();
+    if (!last.running()) {
+      Pause.until(
+          "`tallow host` to start " + name,
+          SUPERVISOR_PATIENCE,
+          () -> folder.read().node(name).pid() != last.pid());
     }
-    Pause.until(
-        "`tallow host` to start " + name,
-        SUPERVISOR_PATIENCE,
-        () -> folder.read().node(name).pid() != old.pid());
     // Under the lock, for the supervisor records a command after it has started the process.
     Layout layout = folder.start(_ -> false);
     if (!Release.of(layout.node(name).command()).equals(Optional.of(release))) {
@@ -90,6 +100,13 @@ final class Restart {
               .formatted(release.jar(), name));
     }
     return layout;
+  }
+
+  private Layout toStartFrom(Layout layout, Release release) {
+    return layout.withNodes(
+        layout.nodes().stream()
+            .map(node -> isNamed(node) ? node.toStartFrom(release) : node)
+            .toList());
   }
 
   private Layout stopped(Stop stop) throws IOException {

@@ -98,7 +98,8 @@ final class RollCommand implements Callable<Integer> {
 
   private void putBack(Health health, String name, Restart.Stop stop, boolean drained)
       throws IOException {
-    new Restart(folder, name).run(stop, (_, node) -> health.awaitServing(List.of(node)));
+    new Restart(folder, name)
+        .run(Release.own(), stop, _ -> {}, (_, node) -> health.awaitServing(List.of(node)));
     Files.deleteIfExists(stopNote());
     if (drained) {
       run(health.client(), new Operation.Undrain(name));

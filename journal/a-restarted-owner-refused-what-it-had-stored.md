@@ -1,13 +1,18 @@
 # A restarted owner refused a write that it had stored
 
-**Still open.** Found by the simulator, at seed 1130403, the only failure of 1,000 new seeds. It has not been run on real processes, and no fix has been tried.
+Found by the simulator, at seed 1130403, the only failure of 1,000 new seeds.
 
 **How it showed.** A write was stored and read, but its reply did not arrive. The owner lost power and started again. The same try then got "not serving" from the new process,
 so the gateway sent it to the next owner, where it undid a later write.
 
-**Cause.** S9 lets a batch be sent again after a definite refusal. A refusal by another life of the node is not definite. The answer most likely came from the try's copy that went around a cut:
-an owner takes a serial number once, but a new process has forgotten them.
+**Cause.** S9 lets a batch be sent again after a definite refusal. The refusal answered the try's copy that went around the cut.
+An owner takes a serial number once, but a new process has forgotten them, so it knew nothing of the first copy.
 
-**A likely fix.** The reply names its boot id, as a hint. If that is not the route's, the gateway takes any refusal for an unknown fate.
+**Fix.** A write names its owner's boot id, and the reply names that of the node that answers. Both are hints. Once a try has gone by two paths, a refusal counts
+only if the two agree, and is otherwise an unknown fate, which ends in a 503. An owner of 0.3.0 names none, so its refusals of such tries are unknown fates too.
 
-**Test.** `RestartedOwnerTest` is expected to fail. It depends on its seed, and a scripted one should replace it.
+**What was dropped.** Doubting every refusal of a copy needs no new field, but most copies arrive too late for their 0.1 s and are refused, so each cut would have failed the writes in flight.
+Doubting every refusal by another process would have failed writes that went only once, and could not have been applied to owners of 0.3.0.
+
+**Tests.** `LostReplyTest.aCorrectionOutlastsACopyThatTheRestartedOwnerRefuses` failed before the fix, as did the seed, which `SimulationTest` keeps. `PeerNetworkTest` has the cases of the rule.
+On real processes, the run `restarted-owner` of `tallow check lost-replies` reported 143 violations without the fix, and none with it.

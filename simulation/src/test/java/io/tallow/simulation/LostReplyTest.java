@@ -10,7 +10,9 @@ import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,13 +28,8 @@ final class LostReplyTest {
   @ParameterizedTest
   @ValueSource(strings = {"kill", "stall", "move", "split"})
   void aCorrectionOutlastsAChangeOfOwner(String change) {
-    stage.stopLoad();
-    stage.world.links().allowRelays(false);
-    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
-    assertThat(stage.await(write(first, 0)).status()).isEqualTo(204);
+    Machine owner = ownerThatFirstCannotHear();
     Region region = region();
-    Machine owner = stage.owner(region);
-    stage.world.links().cut(owner.address(), first.address());
 
     CompletableFuture<Answer> unanswered = write(first, 1);
     stage.world.runFor(Duration.ofMillis(50));
@@ -53,6 +50,38 @@ final class LostReplyTest {
 
     assertThat(stored()).isEqualTo(2);
     assertThat(unanswered.resultNow().status()).isEqualTo(503);
+  }
+
+  @Test
+  void aCorrectionOutlastsACopyThatTheRestartedOwnerRefuses() {
+    Machine owner = ownerThatFirstCannotHear();
+    CompletableFuture<Answer> unanswered = write(first, 1);
+    stage.world.runFor(Duration.ofMillis(50));
+    assertThat(stored()).isEqualTo(1);
+    assertThat(stage.await(write(second, 2)).status()).isEqualTo(204);
+
+    // The failover waits for its fence, so the copy arrives before the region has a new epoch.
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    disks.forEach(Machine::pause);
+    owner.losePower();
+    stage.cluster.bootIfDown(owner);
+    stage.world.links().allowRelays(true);
+    stage.world.runFor(Duration.ofSeconds(1));
+    disks.forEach(Machine::resume);
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(stored()).isEqualTo(2);
+    assertThat(unanswered.resultNow().status()).isEqualTo(503);
+  }
+
+  private Machine ownerThatFirstCannotHear() {
+    stage.stopLoad();
+    stage.world.links().allowRelays(false);
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    assertThat(stage.await(write(first, 0)).status()).isEqualTo(204);
+    Machine owner = stage.owner(region());
+    stage.world.links().cut(owner.address(), first.address());
+    return owner;
   }
 
   private Region region() {

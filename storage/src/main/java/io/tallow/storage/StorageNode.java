@@ -148,12 +148,14 @@ public final class StorageNode {
     return presence.answer(probe);
   }
 
-  private static CompletableFuture<?> refuse(StorageRequest<?> request) {
+  private CompletableFuture<?> refuse(StorageRequest<?> request) {
     return CompletableFuture.completedFuture(
         switch (request) {
           case StorageRequest.Write write ->
               new StorageRequest.Written(
-                  Collections.nCopies(write.batches().size(), Outcome.NOT_SERVING));
+                  Collections.nCopies(write.batches().size(), Outcome.NOT_SERVING),
+                  null,
+                  services.config().identity().bootId());
           case StorageRequest.Scan _ -> new StorageRequest.Scanned(Outcome.NOT_SERVING, null);
           case StorageRequest.Flush _, StorageRequest.Purge _ -> Outcome.NOT_SERVING;
           default -> throw new TallowException(ErrorCode.UNAVAILABLE, "the node has no lease");

@@ -43,6 +43,7 @@ final class Writes {
   private final Engine engine;
   private final Window window;
   private final MemoryBudget memory;
+  private final long bootId;
 
   private record Admitted(int position, Region region, byte[] rows) {}
 
@@ -62,6 +63,7 @@ final class Writes {
             "a storage node's memory for writes",
             HeapShare.WRITES.of(services.config().heap()),
             ErrorCode.OVERLOADED);
+    this.bootId = services.config().identity().bootId();
     this.log = log;
     this.regions = regions;
     this.versions = versions;
@@ -131,7 +133,7 @@ final class Writes {
   }
 
   private Written written(List<Outcome> outcomes) {
-    return new Written(outcomes, loop.nanoTime());
+    return new Written(outcomes, loop.nanoTime(), bootId);
   }
 
   private CompletableFuture<Written> store(

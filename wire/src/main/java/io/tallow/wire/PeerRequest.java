@@ -34,5 +34,14 @@ public sealed interface PeerRequest<R> extends Request<R> {
     public boolean cancellable() {
       return write.cancellable();
     }
+
+    /** Any other process, such as the owner after a restart, knows nothing of the other copies. */
+    @Override
+    public StorageRequest.Written afterCopies(StorageRequest.Written reply) {
+      Long answeredBy = reply.bootId();
+      return answeredBy != null && answeredBy.equals(write.bootId())
+          ? reply
+          : reply.withRefusalsInDoubt();
+    }
   }
 }

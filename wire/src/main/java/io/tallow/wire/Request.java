@@ -26,4 +26,9 @@ public sealed interface Request<R>
   default boolean cancellable() {
     return false;
   }
+
+  /** What the reply to one copy shows, if several copies of this were sent. */
+  default R afterCopies(R reply) {
+    return reply;
+  }
 }

@@ -121,16 +121,18 @@ public sealed interface StorageRequest<R> extends Request<R> {
    *
    * @param notAfter the deadline, on the monotonic clock of the node that gets the request
    * @param arriveBy on the same clock; a later arrival is refused, as the client may have hung up
+   * @param bootId that of the owner, by the gateway's route
    */
   record Write(
       List<Batch> batches,
       Caller caller,
       @Since(value = 3, hint = true) @Nullable Long notAfter,
-      @Since(value = 4, hint = true) @Nullable Long arriveBy)
+      @Since(value = 4, hint = true) @Nullable Long arriveBy,
+      @Since(value = 4, hint = true) @Nullable Long bootId)
       implements StorageRequest<Written> {
     /** A write that no client waits for. */
     public Write(List<Batch> batches) {
-      this(batches, Caller.NONE, null, null);
+      this(batches, Caller.NONE, null, null, null);
     }
 
     @Override
@@ -150,10 +152,19 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * One outcome for each batch, in order.
    *
    * @param clock the node's monotonic time, by which the next write states its deadline
+   * @param bootId that of the node that answers
    */
-  record Written(List<Outcome> outcomes, @Since(value = 3, hint = true) @Nullable Long clock) {
+  record Written(
+      List<Outcome> outcomes,
+      @Since(value = 3, hint = true) @Nullable Long clock,
+      @Since(value = 4, hint = true) @Nullable Long bootId) {
     public Written(List<Outcome> outcomes) {
-      this(outcomes, null);
+      this(outcomes, null, null);
+    }
+
+    Written withRefusalsInDoubt() {
+      return new Written(
+          outcomes.stream().map(one -> one == Outcome.DONE ? one : Outcome.UNKNOWN).toList());
     }
   }
 

@@ -90,6 +90,13 @@ public final class Injector {
     return track(new Active(kind.label(), victims, start, strike(kind, victims, random)));
   }
 
+  /** Drops the packets from one node to another, and no others. */
+  public Active cutOneWay(Node from, Node to) throws IOException {
+    long start = RunClock.now();
+    Undo undo = drop(List.of(new Drop(List.of(from), List.of(to), 100)));
+    return track(new Active(FaultKind.PARTIAL_CUT.label(), List.of(from, to), start, undo));
+  }
+
   /** Records a fault that the caller causes in its own way. */
   public Active declare(String kind, List<Node> victims) {
     return track(new Active(kind, victims, RunClock.now(), () -> {}));

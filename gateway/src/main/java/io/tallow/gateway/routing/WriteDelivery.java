@@ -124,7 +124,8 @@ final class WriteDelivery extends Delivery<Delivered> {
             content,
             new Caller(job.tenant(), job.id(), millis, millis),
             clocks.translate(call.node, deadline.nanoTime()),
-            clocks.translate(call.node, wantedAt + transit));
+            clocks.translate(call.node, wantedAt + transit),
+            call.node.bootId());
     var sent = links.network().call(call.node.address(), write, deadline.remaining());
     Network.passCancel(reply, sent);
     sent.whenComplete((written, failure) -> {

@@ -298,7 +298,8 @@ final class Peer {
         punctuality.answeredAfter(loop.nanoTime() - dueAt, ping);
       }
       if (cause == null) {
-        reply.complete(Objects.requireNonNull(value));
+        R answer = Objects.requireNonNull(value);
+        reply.complete(tries > 1 ? request.afterCopies(answer) : answer);
       } else {
         reply.completeExceptionally(cause);
       }

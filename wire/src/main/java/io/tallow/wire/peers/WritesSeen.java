@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets each write through once, however many copies of it arrive and however late (S9). A restart
- * forgets them all, and also ends every epoch that they could name.
+ * forgets them all, and also ends every epoch that they could name. So the new process refuses a
+ * copy of a write that may be stored: see {@link Numbered#afterCopies}.
  */
 final class WritesSeen {
   /** Never forgotten, since a copy may be on its way for any length of time. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
+import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerNetworkTest {
   private static final Duration LIMIT = Duration.ofSeconds(3);
@@ -34,6 +37,8 @@ class PeerNetworkTest {
   private final Machine leader = world.machine("leader");
   private final Machine other = world.machine("other");
   private final List<Request<?>> handled = new ArrayList<>();
+  private StorageRequest.Written answer =
+      new StorageRequest.Written(List.of(StorageRequest.Outcome.DONE));
   private Duration writeTime = Duration.ZERO;
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
   private final Map<Machine, Loop> loops = new HashMap<>();
@@ -78,6 +83,27 @@ class PeerNetworkTest {
     assertThat(handled).hasSize(1);
     assertThat(((CallFailure) TallowException.unwrap(write.exceptionNow())).mayBeDelivered())
         .isTrue();
+  }
+
+  /** Release 0.3.0 answers with no boot id. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 7, BUSY",
+    "true, 8, UNKNOWN",
+    "true, , UNKNOWN",
+    "false, 8, BUSY",
+    "false, , BUSY"
+  })
+  void theRefusalOfACopyIsDefiniteOnlyFromTheOwnersProcess(
+      boolean cut, Long answeredBy, StorageRequest.Outcome outcome) {
+    answer = new StorageRequest.Written(List.of(StorageRequest.Outcome.BUSY), null, answeredBy);
+    if (cut) {
+      world.links().cut(target.address(), caller.address());
+    }
+    var write = new StorageRequest.Write(List.of(), Caller.NONE, null, null, 7L);
+
+    assertThat(world.await(network.call(target.address(), write, LIMIT)).outcomes())
+        .containsExactly(outcome);
   }
 
   @Test
@@ -230,10 +256,7 @@ class PeerNetworkTest {
       }
       handled.add(request);
       return request instanceof StorageRequest.Write
-          ? environment
-              .loop()
-              .sleep(writeTime)
-              .thenApply(_ -> new StorageRequest.Written(List.of(StorageRequest.Outcome.DONE)))
+          ? environment.loop().sleep(writeTime).thenApply(_ -> answer)
           : CompletableFuture.completedFuture(Done.DONE);
     });
     return peers;

@@ -41,6 +41,9 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     boolean certain = options.header != null || options.time != null || best.namesItsTime();
     List<Line> units = UnitLines.under(top, best.line(), time, certain);
     var header = new CsvHeader(top, best.line(), names, time, units);
+    if (options.header == null && options.time == null) {
+      UnitLines.requireNotToBeNames(header, claims);
+    }
     Dash dash = options.dash;
     if (dash == null
         && top.below(best.line()).stream()

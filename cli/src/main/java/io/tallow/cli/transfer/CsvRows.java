@@ -43,7 +43,7 @@ record CsvRows(
    *
    * @param unit what is written with each number, if anything
    * @param fractions whether it has any, and so is a measurement and not a code
-   * @param mayRound whether the file or the user has chosen doubles, if that is its type
+   * @param mayRound whether the user has chosen doubles, if that is its type
    */
   record Source(
       int position, NumberStyle style, @Nullable String unit, boolean fractions, boolean mayRound) {
@@ -135,7 +135,8 @@ record CsvRows(
         }
         if (field.type() == ValueType.DOUBLE && !source.mayRound() && losesDigits(value)) {
           throw new TransferException(
-              "line %d: %s loses digits in column %s, which is %s; --types %s rounds it"
+              ("line %d: %s loses digits in column %s, which is %s; --types %s rounds it, and"
+                      + " a new column can be text or bigint")
                   .formatted(
                       line.number(),
                       quote(cell),

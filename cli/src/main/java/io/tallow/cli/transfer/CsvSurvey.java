@@ -28,7 +28,6 @@ final class CsvSurvey {
   private final Set<String> missing = new HashSet<>(CsvOptions.USUAL_MISSING);
   private final TimeSurvey times;
   private final HiddenRows hiddenRows;
-  private final StatedZone statedZone;
   private final List<Integer> halvesOfDay;
   private final Map<Integer, ValueType> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
@@ -48,7 +47,6 @@ final class CsvSurvey {
     missing.addAll(options.missing);
     times = new TimeSurvey(options.timeSpellings(), header.timeNames());
     hiddenRows = new HiddenRows(header, options);
-    statedZone = new StatedZone(header, options);
     halvesOfDay = HalfOfDay.columnsIn(header);
     for (var type : options.types.entrySet()) {
       declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
@@ -74,7 +72,12 @@ final class CsvSurvey {
     for (Line units : header.units()) {
       progress.note("passed over line %d, which describes the columns".formatted(units.number()));
     }
-    header.file().readBatches(1, this::observeAll, seen -> progress.show("reading", seen, 0));
+    var statedZone = new StatedZone(header, options, tags);
+    header
+        .file()
+        .readBatches(
+            1, batch -> observeAll(batch, statedZone), seen -> progress.show("reading", seen, 0));
+    statedZone.checkColumns();
     if (!skipped.isEmpty()) {
       if (rows == 0) {
         throw new TransferException(
@@ -112,7 +115,7 @@ final class CsvSurvey {
                 .formatted(quote(name)));
       }
       NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
-      boolean mayRound = known.get(position) == null || declared.containsKey(position);
+      boolean mayRound = declared.containsKey(position);
       sources.add(new Source(position, style, column.unit(), column.hasFractions(), mayRound));
     }
     var shape =
@@ -215,7 +218,7 @@ final class CsvSurvey {
   }
 
   /** Returns the number of rows so far. */
-  private long observeAll(List<Line> batch) throws TransferException {
+  private long observeAll(List<Line> batch, StatedZone statedZone) throws TransferException {
     for (Line line : batch) {
       hiddenRows.check(line);
       if (header.isDecoration(line)) {
@@ -223,17 +226,17 @@ final class CsvSurvey {
       }
       if (line.cells().equals(header.line().cells())) {
         likeHeader.set(Math.toIntExact(line.number()));
-      } else {
-        observe(line);
+      } else if (observe(line)) {
+        statedZone.check(line);
       }
     }
     return rows;
   }
 
-  private void observe(Line line) throws TransferException {
+  /** Returns whether the line is a row. */
+  private boolean observe(Line line) throws TransferException {
     String fault = faultOf(line);
     if (fault == null) {
-      statedZone.check(line);
       for (int position = 0; position < Math.min(columns.size(), line.cells().size()); position++) {
         if (!header.time().contains(position)) {
           columns.get(position).observe(line.cells().get(position), line.number());
@@ -256,6 +259,7 @@ final class CsvSurvey {
                       : ", and --header gives the line of names if it is not line "
                           + header.line().number()));
     }
+    return fault == null;
   }
 
   private @Nullable String faultOf(Line line) {

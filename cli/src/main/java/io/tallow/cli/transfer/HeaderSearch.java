@@ -41,6 +41,22 @@ final class HeaderSearch {
     boolean namesItsTime() {
       return timeColumns.stream().anyMatch(at -> TimeChoice.isTimeName(line.cell(at)));
     }
+
+    private Kind kind() {
+      boolean timed = timeColumns.stream().anyMatch(at -> TimeWords.nameATime(line.cell(at)));
+      if (UnitLines.areUnits(valueNames())) {
+        return timed ? Kind.TIME_AND_UNITS : Kind.UNITS;
+      }
+      return !timed && line.cell(0).startsWith("#") ? Kind.COMMENT : Kind.NAMES;
+    }
+  }
+
+  /** What a line looks like, from the least likely header to the most. */
+  private enum Kind {
+    UNITS,
+    COMMENT,
+    TIME_AND_UNITS,
+    NAMES
   }
 
   private HeaderSearch() {}
@@ -74,7 +90,7 @@ final class HeaderSearch {
         .thenComparing(each -> !each.timeColumns.isEmpty())
         .thenComparingLong(each -> each.timeColumns.isEmpty() ? -each.line.number() : 0)
         .thenComparing(Candidate::fits)
-        .thenComparing(each -> !UnitLines.areUnits(each.valueNames()))
+        .thenComparing(Candidate::kind)
         .thenComparing(Candidate::namesItsTime)
         .thenComparingInt(each -> each.valueNames().size())
         .thenComparingLong(each -> -each.line.number());

@@ -5,60 +5,32 @@ import static io.tallow.cli.transfer.TransferException.quote;
 import io.tallow.cli.transfer.CsvFile.Line;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Keeps UTC from being assumed for a file that names another zone. */
 final class StatedZone {
-  private static final Pattern SPEAKS_OF_ZONE =
-      Pattern.compile(
-          "(?i)(?<!\\bo)zone|offset|\\b(?:tz|times|time.?stamps?|time (?:is|in)|zeit(?:en|angaben|stempel))\\b");
-  private static final Pattern ZONE_COLUMN =
-      Pattern.compile(
-          "(?i)(?:time|zeit).?zone|(?<!\\p{L})tz(?:id|name|offset)?(?!\\p{L})|(?:utc|gmt).?offset");
-
-  /** Such a column counts only where its cell is plainly a zone. */
-  private static final Pattern POSSIBLE_ZONE_COLUMN =
-      Pattern.compile("(?i)^$|(?<!\\bo)zone|offset");
-
-  private static final Pattern UTC = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
-
   private final CsvHeader header;
-  private final boolean assumesUtc;
-  private final List<Integer> zoneColumns;
-  private final List<Integer> possibleZoneColumns;
+  private final List<ZoneColumn> columns;
   private final Optional<String> inHeading;
   private final LocalTimes localTimes;
 
-  StatedZone(CsvHeader header, CsvOptions options) {
+  StatedZone(CsvHeader header, CsvOptions options, List<Integer> tags) {
     this.header = header;
-    assumesUtc = options.zone == null && !header.time().isNone();
-    zoneColumns = columnsLike(ZONE_COLUMN);
-    possibleZoneColumns = columnsLike(POSSIBLE_ZONE_COLUMN);
+    boolean assumesUtc = options.zone == null && !header.time().isNone();
+    columns =
+        IntStream.range(0, header.names().size())
+            .filter(at -> assumesUtc && !header.time().contains(at))
+            .mapToObj(at -> new ZoneColumn(at, header.names().get(at), tags.contains(at)))
+            .toList();
     inHeading = assumesUtc ? inHeading(header) : Optional.empty();
     localTimes = new LocalTimes(options);
   }
 
-  private List<Integer> columnsLike(Pattern name) {
-    return IntStream.range(0, header.names().size())
-        .filter(position -> name.matcher(header.names().get(position)).find())
-        .boxed()
-        .toList();
-  }
-
   /** Any row may be the first without an offset, or the first of summer time. */
   void check(Line row) throws TransferException {
-    if (!assumesUtc) {
-      return;
-    }
-    for (int position : zoneColumns) {
-      requireUtc(row, position);
-    }
-    for (int position : possibleZoneColumns) {
-      if (ZoneNames.isZone(row.cell(position))) {
-        requireUtc(row, position);
-      }
+    for (ZoneColumn column : columns) {
+      column.observe(row, this::dependsOnZone);
     }
     if (inHeading.isPresent() && dependsOnZone(row)) {
       throw new TransferException(
@@ -68,22 +40,22 @@ final class StatedZone {
     }
   }
 
+  /** Some columns tell only once all their cells are known. */
+  void checkColumns() throws TransferException {
+    for (ZoneColumn column : columns) {
+      column.requireUtc();
+    }
+  }
+
   private static Optional<String> inHeading(CsvHeader header) {
     Stream<String> inCaptions =
         Stream.concat(Stream.of(header.line()), header.units().stream())
             .map(header.time()::text)
-            .flatMap(text -> ZoneNames.inCaption(text).stream());
+            .flatMap(text -> ZoneNames.inHeading(text).stream());
     Stream<String> inTitles =
         header.top().lines().stream()
             .filter(line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
-            .map(line -> String.join(" ", line.cells()))
-            .flatMap(text ->
-                ZoneNames.inProse(text)
-                    .or(() ->
-                        SPEAKS_OF_ZONE.matcher(text).find()
-                            ? ZoneNames.inCaption(text)
-                            : Optional.empty())
-                    .stream());
+            .flatMap(line -> ZoneTitles.in(line).stream());
     return Stream.concat(inCaptions, inTitles).findFirst();
   }
 
@@ -93,16 +65,6 @@ final class StatedZone {
         && header.top().below(header.line()).stream()
             .takeWhile(each -> each.number() <= line.number())
             .allMatch(header::isDecoration);
-  }
-
-  private void requireUtc(Line row, int position) throws TransferException {
-    if (!UTC.matcher(row.cell(position)).matches() && dependsOnZone(row)) {
-      throw new TransferException(
-          ("line %d: column %s names a zone, %s, and the time has no offset; give --zone, or add"
-                  + " the column to --time if it holds offsets such as +01:00")
-              .formatted(
-                  row.number(), quote(header.names().get(position)), quote(row.cell(position))));
-    }
   }
 
   private boolean dependsOnZone(Line row) {

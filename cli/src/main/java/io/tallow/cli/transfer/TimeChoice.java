@@ -47,9 +47,17 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options, Colu
   }
 
   private int onlyTimeColumn() throws TransferException {
+    List<Integer> timed = unclaimed(List.copyOf(header.timeColumns()));
+    for (int position : timed) {
+      if (names.get(position).equals(claims.time())) {
+        return position;
+      }
+    }
     List<Integer> usual =
-        columns().filter(at -> USUAL_NAME.matcher(names.get(at)).matches()).toList();
-    List<Integer> timed = List.copyOf(header.timeColumns());
+        columns()
+            .filter(at -> USUAL_NAME.matcher(names.get(at)).matches())
+            .filter(at -> !isClaimed(at) || timed.isEmpty() || timed.contains(at) || hasClocks(at))
+            .toList();
     List<Integer> both = usual.stream().filter(timed::contains).toList();
     // A column called time that holds none is the clock to a date, or has a fault to report.
     boolean dated =
@@ -74,6 +82,16 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options, Colu
             : "several columns hold times (%s); choose one with --time".formatted(list(choices)));
   }
 
+  /** A tag or a field may hold times too, and is the time only if no other column can be. */
+  private List<Integer> unclaimed(List<Integer> positions) {
+    List<Integer> free = positions.stream().filter(at -> !isClaimed(at)).toList();
+    return free.isEmpty() ? positions : free;
+  }
+
+  private boolean isClaimed(int position) {
+    return options.names(names.get(position)) || claims.isColumn(names.get(position));
+  }
+
   /** The column that completes a column of dates, if any. A tag or a typed column never does. */
   private List<Integer> clockFor(int date) throws TransferException {
     List<String> dates =
@@ -83,11 +101,16 @@ record TimeChoice(Candidate header, List<String> names, CsvOptions options, Colu
     if (dates.isEmpty() || !dates.stream().allMatch(this::isMidnight)) {
       return List.of();
     }
+    // As in an export, whose times may all fall on midnight.
+    boolean whole =
+        names.get(date).equals(claims.time())
+            && dates.stream().allMatch(text -> text.endsWith("T00:00:00Z"));
     boolean bare = dates.stream().noneMatch(text -> text.contains(":"));
     List<Integer> free =
         columns()
             .filter(
                 at -> at != date && !options.names(names.get(at)) && !claims.isTag(names.get(at)))
+            .filter(at -> !whole || !claims.isColumn(names.get(at)))
             .toList();
     List<Integer> named =
         free.stream()

@@ -47,12 +47,16 @@ record TimeColumns(List<Integer> positions, boolean ranges) {
     if (positions.size() == 1) {
       return first;
     }
-    String second = line.cell(positions.get(1));
+    String second = HalfOfDay.spelledOut(line.cell(positions.get(1)));
     String start = first + " " + second;
     if (CLOCK.matcher(second).matches()) {
       String date = MIDNIGHT.matcher(first).replaceFirst("");
       start = positions.size() == 2 && date.contains(second) ? date : date + " " + second;
     }
-    return start + positions.stream().skip(2).map(at -> " " + line.cell(at)).collect(joining());
+    return start
+        + positions.stream()
+            .skip(2)
+            .map(at -> " " + HalfOfDay.spelledOut(line.cell(at)))
+            .collect(joining());
   }
 }

@@ -39,7 +39,7 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
           "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)\\w*,? )?"
               + (PART + "([-/. ]) ?" + PART + "[-/., ] ?" + PART)
               + "(?:(?:T|,? +|_)(\\d\\d?)[:.](\\d\\d)(?:[:.](\\d\\d)(?:[.,](\\d{1,9}))?)?"
-              + ("\\h?(" + HalfOfDay.MARK + ")? ?" + ZONE + ")?"));
+              + ("\\h?(" + HalfOfDay.MARK + ")? ?" + ZONE + "(?: (AM|PM))?)?"));
   private static final Pattern COMPACT =
       Pattern.compile(
           "((?:19|2[01])\\d\\d)(\\d\\d)(\\d\\d)"
@@ -166,9 +166,13 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
       return null;
     }
     int hour = number(parts.group(5));
-    if (parts.group(9) != null) {
+    if (parts.group(9) != null && parts.group(12) != null) {
+      return null;
+    }
+    String half = parts.group(9) != null ? parts.group(9) : parts.group(12);
+    if (half != null) {
       ChronoField.CLOCK_HOUR_OF_AMPM.checkValidValue(hour);
-      hour = hour % 12 + (Character.toUpperCase(parts.group(9).charAt(0)) == 'P' ? 12 : 0);
+      hour = hour % 12 + (Character.toUpperCase(half.charAt(0)) == 'P' ? 12 : 0);
     }
     String fraction = Objects.requireNonNullElse(parts.group(8), "");
     int nanos = number(fraction + "0".repeat(9 - fraction.length()));

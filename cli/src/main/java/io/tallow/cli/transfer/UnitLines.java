@@ -1,5 +1,7 @@
 package io.tallow.cli.transfer;
 
+import static io.tallow.cli.transfer.TransferException.quote;
+
 import io.tallow.cli.transfer.CsvFile.Line;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -15,8 +17,12 @@ final class UnitLines {
 
   private UnitLines() {}
 
+  static boolean isUnit(String cell) {
+    return UNIT.matcher(cell).matches();
+  }
+
   static boolean areUnits(List<String> cells) {
-    return 2 * cells.stream().filter(UNIT.asMatchPredicate()).count() > cells.size();
+    return 2 * cells.stream().filter(UnitLines::isUnit).count() > cells.size();
   }
 
   /**
@@ -45,5 +51,28 @@ final class UnitLines {
               && (areUnits(words) || (headerIsCertain && !TimeChoice.isTimeName(timeCell)));
         })
         .toList();
+  }
+
+  /**
+   * Columns may be called kW, so a line of units can be the names, under a title. That is open if
+   * the line above does not name its time, and is a comment, or this one has a name in that place
+   * or names the table's columns.
+   */
+  static void requireNotToBeNames(CsvHeader header, ColumnClaims claims) throws TransferException {
+    Line names = header.line();
+    if (header.units().isEmpty() || TimeWords.nameATime(header.time().text(names))) {
+      return;
+    }
+    Line units = header.units().getFirst();
+    String timeCell = header.time().text(units);
+    if (names.cell(0).startsWith("#")
+        || TimeWords.nameATime(timeCell)
+        || (!TimeWords.areAll(timeCell) && ZoneNames.inHeading(timeCell).isEmpty())
+        || units.cells().stream().anyMatch(claims::isColumn)) {
+      throw new TransferException(
+          ("line %d may be a title, or the names with their units under them (%s); give --header %d"
+                  + " if the names are in line %3$d, or else --header %1$d")
+              .formatted(names.number(), quote(String.join(",", units.cells())), units.number()));
+    }
   }
 }

@@ -16,6 +16,11 @@ import java.util.stream.Stream;
 
 /** Finds what may be the name of a zone other than UTC. It errs on the side of finding one. */
 final class ZoneNames {
+  /** What a file calls the place for a zone, in lower case. */
+  static final String LABEL =
+      "(?:time|zeit|tijd|tids).?zon(?:e|\\b)|(?:utc|gmt).?offset|offset.(?:from|to).(?:utc|gmt)"
+          + "|(?:fuseau|[fh]uso|zona).h?ora[ir]+[eoa]";
+
   private static final String HOURS = "(?:0?[1-9]|1[0-4])(?:[:.]?\\d\\d?)?(?!\\d)";
   private static final Pattern PLAIN =
       Pattern.compile(
@@ -56,6 +61,13 @@ final class ZoneNames {
       Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?i:date|time|stamp|zone)");
   private static final Pattern UTC =
       Pattern.compile("(?i)(?:etc/)?(?:utc|uct|gmt0?|zulu|.*universal|greenwich.*)");
+  private static final Pattern SAYS_UTC =
+      Pattern.compile("(?i)(?<!\\p{L})(?:utc|uct|gmt|zulu|universal|greenwich)(?!\\p{L})");
+  private static final Pattern NO_OFFSET = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
+  private static final Pattern WITH_RULES =
+      Pattern.compile("(?:\\p{Upper}{3,5}[-+\\d/ ]{0,3}){1,2}");
+  private static final Pattern ENDS_IN_TIME =
+      Pattern.compile("(?i).*\\p{L}[ _]time(?:\\h?\\(.*\\))?");
 
   /** Loaded only for a file whose headings say more than "time". */
   private static final class Known {
@@ -87,6 +99,10 @@ final class ZoneNames {
                 "ct",
                 "mt",
                 "pt"));
+
+    /** Without the places, which are zones only in what describes the times. */
+    static final Set<String> OWN_NAMES = new HashSet<>();
+
     static final Set<String> REGIONS =
         ZoneId.getAvailableZoneIds().stream()
             .filter(UTC.asMatchPredicate().negate())
@@ -95,21 +111,62 @@ final class ZoneNames {
             .collect(toSet());
 
     static {
+      var places = new HashSet<String>();
       for (String[] zone : DateFormatSymbols.getInstance(Locale.US).getZoneStrings()) {
         String city = zone[0].substring(zone[0].lastIndexOf('/') + 1);
-        Stream.concat(Stream.of(city), Arrays.stream(zone, 1, zone.length))
+        Arrays.stream(zone, 1, zone.length)
             .map(name -> name.replaceFirst("( Standard| Daylight| Summer)? Time$", ""))
-            .filter(name -> !UTC.matcher(name).matches() && !name.matches(".*\\d.*"))
+            .filter(Known::isOtherThanUtc)
             .forEach(NAMES::add);
+        Stream.of(city).filter(Known::isOtherThanUtc).forEach(places::add);
+      }
+      NAMES.forEach(name -> OWN_NAMES.add(words(name)));
+      NAMES.addAll(places);
+      for (String code : Locale.getISOCountries()) {
+        PHRASES.add(words(Locale.of("", code).getDisplayCountry(Locale.US)));
       }
       NAMES.forEach(name -> PHRASES.add(words(name)));
       PHRASES.removeAll(Set.of("", "at"));
     }
 
+    private static boolean isOtherThanUtc(String name) {
+      return !UTC.matcher(name).matches() && !name.matches(".*\\d.*");
+    }
+
     private Known() {}
   }
 
+  /** The full names in other languages, such as "heure d'Europe centrale", in lower case. */
+  private static final class Translated {
+    static final Set<String> NAMES = new HashSet<>();
+
+    static {
+      var ofUtc = new HashSet<String>();
+      for (String language : List.of("de", "fr", "es", "it", "pt", "nl", "ru", "zh", "ja")) {
+        for (String[] zone : DateFormatSymbols.getInstance(Locale.of(language)).getZoneStrings()) {
+          for (int longName = 1; longName < zone.length; longName += 2) {
+            (UTC.matcher(zone[0]).matches() ? ofUtc : NAMES).add(words(zone[longName]));
+          }
+        }
+      }
+      NAMES.removeAll(ofUtc);
+      // Some are only the name of a place.
+      NAMES.removeIf(name -> name.matches("\\p{Alpha}*") && !name.matches(".+(?:zeit|tijd)"));
+    }
+
+    private Translated() {}
+  }
+
   private ZoneNames() {}
+
+  static boolean saysUtc(String text) {
+    return SAYS_UTC.matcher(text).find();
+  }
+
+  /** For a cell, or the value of a setting. An empty one names no other zone. */
+  static boolean isUtc(String cell) {
+    return NO_OFFSET.matcher(cell).matches() || UTC.matcher(cell).matches();
+  }
 
   /** For text that may speak of anything, where "west" or "Berlin" is no zone. */
   static Optional<String> inProse(String text) {
@@ -117,23 +174,55 @@ final class ZoneNames {
         .findFirst()
         .or(() -> matches(REGION, text).filter(ZoneNames::isRegion).findFirst())
         .or(() -> matches(CAPITALS, text).filter(name -> Known.NAMES.contains(name)).findFirst())
-        .or(() -> matches(BEFORE_TIME, text).filter(ZoneNames::endsInPhrase).findFirst());
+        .or(() -> matches(BEFORE_TIME, text).filter(ZoneNames::endsInPhrase).findFirst())
+        .or(() -> Optional.of(text.strip()).filter(ZoneNames::hasTranslatedName));
   }
 
-  /** For a cell of a column that may hold anything, where WEST may be a zone of a market. */
+  private static boolean hasTranslatedName(String text) {
+    String words = words(text);
+    return !TimeWords.areAll(text) && Translated.NAMES.stream().anyMatch(words::contains);
+  }
+
+  /** For a cell that may hold anything. */
   static boolean isZone(String cell) {
     return WHOLE_OFFSET.matcher(cell).matches()
-        || PLAIN.matcher(cell).matches()
+        || PLAIN.matcher(cell.replaceFirst("^\\((.*?)\\).*", "$1")).matches()
         || (REGION.matcher(cell).matches() && isRegion(cell))
-        || (CAPITALS.matcher(cell).matches()
-            && Known.NAMES.contains(cell)
-            && !EVERYDAY_WORDS.contains(cell.toLowerCase(Locale.ROOT)));
+        || (ENDS_IN_TIME.matcher(cell).matches()
+            && matches(BEFORE_TIME, cell).anyMatch(ZoneNames::endsInPhrase));
+  }
+
+  /** As CET, EST/EDT or EST5EDT, but not WEST, which may be a zone of a market. */
+  static boolean isAbbreviation(String cell) {
+    return WITH_RULES.matcher(cell).matches()
+        && Stream.of(words(cell).split(" ", -1))
+            .allMatch(name -> Known.OWN_NAMES.contains(name) && !EVERYDAY_WORDS.contains(name));
+  }
+
+  /** For a cell of a column that is called "zone" or the like, as "Eastern" or "plant time". */
+  static boolean mayBeZone(String cell) {
+    String words = words(cell);
+    return ENDS_IN_TIME.matcher(cell).matches()
+        || words.equals("local")
+        || (Known.OWN_NAMES.contains(words) && !EVERYDAY_WORDS.contains(words))
+        || inProse(cell).filter(name -> !EVERYDAY_WORDS.contains(words(name))).isPresent();
   }
 
   private static boolean endsInPhrase(String text) {
     String words = " " + words(text);
     return hasPhrase(text)
         && Known.PHRASES.stream().anyMatch(name -> name.length() > 2 && words.endsWith(" " + name));
+  }
+
+  /**
+   * For the times' own heading, where a word in brackets is a zone unless it is known not to be.
+   */
+  static Optional<String> inHeading(String text) {
+    return inCaption(text)
+        .or(() ->
+            matches(IN_BRACKETS, text)
+                .filter(remark -> !saysUtc(text) && !TimeWords.areAll(remark))
+                .findFirst());
   }
 
   /** For text that describes times. */

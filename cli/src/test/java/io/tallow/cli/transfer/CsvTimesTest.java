@@ -55,7 +55,7 @@ class CsvTimesTest {
           time,x\\2023-05-06 08:00,1 | --zone=utc+5:30 | 05-06T02:30
           time,x\\2023-05-06 08:00+5:30,1 | | 05-06T02:30
           time,zone,offset\\2023-05-06 08:00,WEST,-1.25 | | 05-06T08:00
-          time,zone,offset\\2023-05-06 08:00,North/2,+1 | | 05-06T08:00
+          time,zone,offset\\2023-05-06 08:00,North/2,+17 | | 05-06T08:00
           ,x\\2023-05-06 08:00:00+02:00,1 | | 05-06T06:00
           Time (CET),x\\2023-05-06 08:00,1 | --zone=+01:00 | 05-06T07:00
           time,tz,x\\2023-05-06 08:00,+01:00,1 | --time=time,tz | 05-06T07:00
@@ -186,7 +186,22 @@ class CsvTimesTest {
         "Wind at UTC-5 m/s\ntime",
         "Time (GMT Standard Time)",
         "Time (UTC summer time)",
-        "time_utc_to_cet"
+        "time_utc_to_cet",
+        "Time (Germany)",
+        "time_brazil",
+        "Time (plant)",
+        "Zeit [Normalzeit]",
+        "\u0412\u0440\u0435\u043C\u044F (\u041C\u0421\u041A)",
+        "# Time zone: Kiwi\ntime",
+        "# TZ=NZ\ntime",
+        "Fuseau horaire : Nantes\ntime",
+        "# UTC offset: 60\ntime",
+        "# Timezone: Atlantis. Exported at 12:00 UTC\ntime",
+        "# Time zone: (UTC) Dublin\ntime",
+        "All times are German time\ntime",
+        "Timestamps in Perm\ntime",
+        "Messwerte in Mitteleurop\u00E4ische Zeit\ntime",
+        "Heure d'Europe centrale\ntime"
       })
   void aHeadingThatMayNameAZoneNeedsTheOption(String heading) throws IOException {
     String text = heading + ",x\n2023-05-06 08:00,1\n";
@@ -227,7 +242,20 @@ class CsvTimesTest {
         "Means in UTC 10 minutes each\ntime",
         "Ozone at mast - 2\ntime",
         "# Time zone: UTC\ntime",
-        "Berlin west farm - 1\ntime"
+        "Berlin west farm - 1\ntime",
+        "# Timestamps are UTC. Site: Dublin\ntime",
+        "# Site: Dublin; all times in UTC\ntime",
+        "# UTC offset: 0\ntime",
+        "# Time zone: Z\ntime",
+        "# All in the UTC time zone\ntime",
+        "# Tz: zero-crossing period\ntime",
+        "Timestamps are the start time of each interval\ntime",
+        "Timestamps in ISO 8601\ntime",
+        "Wind farm in Germany\ntime",
+        "Zeit (TT.MM.JJJJ hh:mm)",
+        "Time (interval ending)",
+        "Time (YYYY-MM-DDTHH:MM:SS.fffZ)",
+        "Time UTC (logger)"
       })
   void otherHeadingsAreInUtc(String heading) throws IOException {
     assertThat(CsvText.lines(heading + ",x\n2023-05-06 00:00,1\n"))

@@ -20,6 +20,9 @@ class CsvUnclearTest {
           time,v\\2025-01-13 17:00-8:00,1\\2025-01-14 18:30-7:00,2\\2025-01-15 16:00-9:30,3 | --dash
           time,v\\2025-01-13 17:00-08:00,1\\2025-01-14 18:30-06:00,2 | --dash
           Time (UTC-5 minute data),v\\2025-01-13 01:30,1 | --zone
+          Site,North\\time,kW\\2025-01-13 01:30,5 | --header 2
+          Exported,version 2\\Stichzeit,kWh\\2025-01-13 01:30,5 | --header 2
+          '# Exported, version 2\\,kWh\\2025-01-13 01:30,5' | --header 2
           """)
   void anUnclearFileNeedsItsOption(String text, String option) {
     assertThatThrownBy(() -> CsvText.ofCase(text, null)).hasMessageContaining(option);
@@ -31,38 +34,96 @@ class CsvUnclearTest {
         .contains(nanosOf("2025-01-14T01:00:00Z"));
   }
 
-  @Test
-  @ExpectedToFail(value = "only some spellings are known", withExceptions = AssertionError.class)
-  void aColumnOfAAndPIsNotLeftOutOfTheTime() {
-    assertRefusedOrHas("Date,Time,A/P,v\n1/13/2025,02:30,P,2\n", nanosOf("2025-01-13T14:30:00Z"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          zone | Eastern Standard Time
+          zone | North;W. Europe Standard Time
+          zone | (UTC-05:00) Eastern Time (US & Canada)
+          zone | EST/EDT
+          zone | EST5EDT
+          zone | cet
+          zone | Eastern;Central
+          zone | plant time
+          zone | -0500
+          offset | -0500;+1000
+          offset | +01
+          offset | -5;-4
+          Offset (min) | 60;120
+          tz | 0;1;5.5
+          tz (s) | 3600
+          tz | Atlantis
+          Zona horaria | Canarias
+          fuseau | UTC;Europe/Paris
+          remark | CET;CEST
+          Versatz | +01:00
+          """)
+  void aColumnOfZonesIsNotTakenForUtc(String heading, String cells) throws IOException {
+    String text = beside(heading, cells);
+    assertThatThrownBy(() -> CsvText.lines(text))
+        .hasMessageContainingAll("'" + heading + "' names a zone", "--zone");
+    assertThat(CsvText.lines(text, "--zone=-05:00")).contains(nanosOf("2025-01-13T06:30:00Z"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Tz (s) | 4.2
+          Tz (s) | 4;5
+          Tz | 5;4.2
+          Tz_kNm | 3
+          pos_tz | 1;0.37
+          tz | UTC;Etc/UTC;NA
+          zone | Central;North
+          zone | 1;2
+          zone | Germany;France
+          offset | 0;1;2
+          offset | -5;-0.3
+          yaw_offset | -5
+          symbol | CAT;IBM
+          change | -1000
+          """)
+  void otherColumnsAreNoZones(String heading, String cells) throws IOException {
+    assertThat(CsvText.lines(beside(heading, cells))).contains(nanosOf("2025-01-13T01:30:00Z"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '# Exported, version 2\\timestamp,kWh' | kWh
+          '# Time series export, v2\\timestamp_utc,kWh' | kWh
+          '# Exported, version 2\\Stichzeit,energy' | energy
+          '# Date and time,energy\\,kWh' | energy
+          Timestamp,energy\\datetime,kWh | energy
+          """)
+  void aCommentWithACommaIsNotTakenForTheNames(String top, String name) throws IOException {
+    assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5", null).getFirst().value())
+        .startsWith("t " + name + "=5 ");
   }
 
   @Test
-  @ExpectedToFail(value = "only some spellings are known", withExceptions = AssertionError.class)
-  void aColumnOfZonesInWordsIsNotTakenForUtc() {
-    assertRefusedOrHas(
-        "time,zone,v\n2025-01-13 01:30,Eastern Standard Time,1\n", nanosOf("2025-01-13T06:30:00Z"));
+  @ExpectedToFail(
+      value = "prose is searched, not understood",
+      withExceptions = AssertionError.class)
+  void aZoneInFreeProseIsNotTakenForUtc() {
+    String text =
+        "# The logger's clock runs two hours ahead of London\ntime,v\n2025-01-13 01:30,1\n";
+    assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--zone");
   }
 
-  @Test
-  @ExpectedToFail(value = "the names look like units", withExceptions = AssertionError.class)
-  void aCommentWithACommaIsNotTakenForTheNames() {
-    assertRefusedOrHas("# Exported, version 2\ntimestamp,kWh\n2025-01-13 01:30,5\n", " kWh=5");
-  }
-
-  @Test
-  @ExpectedToFail(value = "the heading looks like tz", withExceptions = TransferException.class)
-  void aColumnOfWavePeriodsIsNoZone() throws IOException {
-    assertThat(CsvText.lines("time,Tz (s)\n2025-01-13 01:30,4.2\n"))
-        .contains(nanosOf("2025-01-13T01:30:00Z"));
-  }
-
-  private static void assertRefusedOrHas(String text, String expected) {
-    try {
-      assertThat(CsvText.lines(text)).contains(expected);
-    } catch (IOException refused) {
-      assertThat(refused).isInstanceOf(TransferException.class);
+  private static String beside(String heading, String cells) {
+    var text = new StringBuilder("time," + heading + ",v\n");
+    int minute = 30;
+    for (String cell : cells.split(";", -1)) {
+      text.append("2025-01-13 01:%d,%s,1\n".formatted(minute++, cell));
     }
+    return text.toString();
   }
 
   private static String nanosOf(String time) {

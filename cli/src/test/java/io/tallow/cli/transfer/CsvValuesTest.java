@@ -46,6 +46,32 @@ class CsvValuesTest {
     assertThat(CsvText.linesFor(TABLE, text, "--types=x=double")).hasLineCount(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"NaN()", "inf", "0.5"})
+  void aNewColumnRoundsAWholeNumberOnlyOnRequest(String other) throws IOException {
+    String text = "time,x,y\n2023-05-06,%s,1\n2023-05-07,9007199254740993,1\n".formatted(other);
+    assertThatThrownBy(() -> CsvText.lines(text))
+        .hasMessageContainingAll("line 3", "--types 'x=double'");
+    assertThat(CsvText.lines(text.replace(other, "NaN"))).contains("x=9007199254740993i");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ended, TEXT, 2025-01-14",
+    "serial, BIGINT, 1704110400",
+    "time, DOUBLE, 17.5",
+    "time, TEXT, 2020-01-01",
+    "hour, TEXT, 01:30"
+  })
+  void anExportFindsItsTimeBesideFieldsThatLookLikeOne(String field, ValueType type, String cell)
+      throws IOException {
+    var table = new TableShape("t", "at", List.of(), null, List.of(new Field(field, type)));
+    String text = "at,%s\n2025-01-13T00:00:00Z,%s\n".formatted(field, cell);
+    assertThat(CsvText.linesFor(table, text)).contains(cell).endsWith(" 1736726400000000000\n");
+    assertThat(CsvText.lines(text, "--types=" + field + "=text"))
+        .endsWith(" 1736726400000000000\n");
+  }
+
   @Test
   void aStatedZoneIsCheckedInEveryRow() {
     var winter = new StringBuilder();

@@ -1,0 +1,49 @@
+package io.tallow.cli.transfer;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * The words that describe a column of times and are known to say nothing of its zone. Zones have
+ * too many names to list, so where one may stand, every other word is taken for one.
+ */
+final class TimeWords {
+  private static final String TIME =
+      "(?:date|time|stamp)+s?|zeit(?:stempel|punkt)?|uhrzeit|datum|heure|horodatage|fecha|h?ora|ts";
+  private static final String SPAN =
+      "start(?:s|ing)?|begin(?:s|n|ning)?|end(?:s|e|ing)?|first|last|mid(?:dle|point)?|cent(?:er|re)"
+          + "|interval+s?|period|from|until|von|bis|anfang|d[e\\u00E9]but|fin|inicio|inclusive|exclusive"
+          + "|avg|average|mean|raw|real|sample|record|event|measurement|observation|key|index";
+  private static final String UNIT =
+      "(?:milli|micro|nano)?sec(?:ond)?s?|millis|[mun]s|min(?:ute)?[ns]?|(?:hour|week|month|year)(?:s|ly)?"
+          + "|days?|daily|hrs?|k?hz|[ap]m|uhr";
+  private static final String FORMAT =
+      "utc|uct|gmt|zulu|etc|coordinated|universal|greenwich|iso|rfc|unix|epoch|posix|excel|serial"
+          + "|format|text|string|int(?:eger)?|number|mon|(?:y{2,4}|j{2,4}|a{2,4}|mm+|dd|tt|gg|hh|ss+|ff+|t|z)+|\\p{Alpha}";
+  private static final String FILLER = "and|und|et|of|the|an|each|to|in|as|at|since";
+
+  private static final Predicate<String> IS_TIME = Pattern.compile(TIME).asMatchPredicate();
+  private static final Predicate<String> IS_KNOWN =
+      Pattern.compile(String.join("|", TIME, SPAN, UNIT, FORMAT, FILLER)).asMatchPredicate();
+  private static final Pattern BETWEEN = Pattern.compile("\\P{L}+");
+
+  /** Longer words are none of these, and could overflow the stack of a repeated pattern. */
+  private static final int LONGEST = 40;
+
+  private TimeWords() {}
+
+  static boolean areAll(String text) {
+    return words(text).stream().allMatch(word -> word.length() < LONGEST && IS_KNOWN.test(word));
+  }
+
+  /** As "Date and time" and "timestamp_utc" do, but not "Time series export". */
+  static boolean nameATime(String text) {
+    return areAll(text) && words(text).stream().anyMatch(IS_TIME);
+  }
+
+  private static List<String> words(String text) {
+    return BETWEEN.splitAsStream(text.toLowerCase(Locale.ROOT)).filter(w -> !w.isEmpty()).toList();
+  }
+}

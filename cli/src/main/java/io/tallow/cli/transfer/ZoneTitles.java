@@ -1,0 +1,83 @@
+package io.tallow.cli.transfer;
+
+import io.tallow.cli.transfer.CsvFile.Line;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds what a title or a comment says of the times' zone, unless that is UTC. */
+final class ZoneTitles {
+  private static final Pattern SPEAKS_OF_ZONE =
+      Pattern.compile(
+          "(?i)(?<!\\bo)zone|offset|\\b(?:tz|times|time.?stamps?|time (?:is|in)|zeit(?:en|angaben|stempel))\\b");
+
+  /** "Tz" is a wave's period. */
+  private static final Pattern LABEL =
+      Pattern.compile("(?i:" + ZoneNames.LABEL + ")|\\b(?:tz|TZ)\\b");
+
+  private static final Pattern BETWEEN_CLAUSES = Pattern.compile("[.;|]\\h|[,;]|\\h-\\h(?!\\d)");
+
+  /** The "plant" of "times are plant time", and the "Perm" of "times in Perm". */
+  private static final Pattern WHOSE_TIME =
+      Pattern.compile(
+          "(?i:\\b(?:times?|time.?stamps?)\\b(?:\\h(?:are|is|given|shown|in)\\b|:){1,3})\\h"
+              + "(?:((?:\\p{L}+\\h){1,3})(?i:time)\\b|(?<=\\hin\\h)(\\p{Lu}\\p{L}+))");
+
+  private ZoneTitles() {}
+
+  static Optional<String> in(Line title) {
+    String text = String.join(" ", title.cells());
+    List<String> clauses =
+        BETWEEN_CLAUSES
+            .splitAsStream(String.join(",", title.cells()))
+            .filter(clause -> !clause.isBlank())
+            .toList();
+    // Beside UTC, a place in another clause is only where the rows come from.
+    Stream<String> captions =
+        ZoneNames.saysUtc(text)
+            ? clauses.stream().filter(each -> speaksOfZone(each) || ZoneNames.saysUtc(each))
+            : Stream.of(text);
+    return ZoneNames.inProse(text)
+        .or(() ->
+            captions
+                .filter(_ -> speaksOfZone(text))
+                .flatMap(caption -> ZoneNames.inCaption(caption).stream())
+                .findFirst())
+        .or(() -> labelled(clauses))
+        .or(() -> ZoneNames.saysUtc(text) ? Optional.empty() : whoseTime(text));
+  }
+
+  private static boolean speaksOfZone(String text) {
+    return SPEAKS_OF_ZONE.matcher(text).find();
+  }
+
+  /** Whatever follows "time zone" is one, known or not. */
+  private static Optional<String> labelled(List<String> clauses) {
+    for (int index = 0; index < clauses.size(); index++) {
+      String clause = clauses.get(index);
+      Matcher label = LABEL.matcher(clause);
+      if (label.find()) {
+        String before = clause.substring(0, label.start());
+        String value = clause.substring(label.end()).replaceFirst("^[\\h:=]+", "");
+        if (value.isEmpty() && index + 1 < clauses.size() && !ZoneNames.saysUtc(before)) {
+          value = clauses.get(index + 1);
+        }
+        if (!ZoneNames.saysUtc(before + " " + value) && !ZoneNames.isUtc(value.strip())) {
+          return Optional.of(label.group() + " " + value.strip());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> whoseTime(String text) {
+    return WHOSE_TIME
+        .matcher(text)
+        .results()
+        .filter(found -> !TimeWords.areAll(found.group(found.group(1) == null ? 2 : 1)))
+        .map(found -> found.group())
+        .findFirst();
+  }
+}

@@ -379,9 +379,10 @@ class GatewayHttpTest extends GatewayOnPorts {
     try {
       for (int i = 0; i < 100; i++) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
-        sockets.getLast().setSoTimeout(20_000);
-        sockets.getLast().getOutputStream().write("GET /ping HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       }
+      // The last is accepted last. Only it asks, since a turn answers for 2 ms by the wall clock.
+      sockets.getLast().setSoTimeout(20_000);
+      sockets.getLast().getOutputStream().write("GET /ping HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       turns.release(10);
 
       assertThat(sockets.getLast().getInputStream().read()).isEqualTo('H');

@@ -8,6 +8,6 @@
 
 **Rejected.** A budget of their own, in which the same five would stop every driver that prepares. Counting only idle connections, which a ping evades.
 
-**Test.** `LastingMemoryTest`.
+**Tests.** `LastingMemoryTest`, which still passes if no connection is watched. `TenantMemoryTest.idlePreparedStatementsOfManyTenantsLeaveRoomForWrites` does not.
 
 **Left.** Tenants that connect and fill it again without pause still cause 503s. What a silent COPY holds is not counted.

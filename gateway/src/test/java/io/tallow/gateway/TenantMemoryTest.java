@@ -12,12 +12,14 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.wire.Token;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -271,12 +273,8 @@ class TenantMemoryTest extends GatewayOnPorts {
     startWithTokens();
     List<WireSession> sessions = new ArrayList<>();
     try {
-      for (String name : IntStream.range(0, 8).mapToObj(i -> "idle" + i).toList()) {
-        onLoop(() -> {
-          Database database = coordinator.addDatabase(name, Database.Options.DEFAULT);
-          coordinator.addToken(name, database.id(), Token.Right.READ);
-        });
-        sessions.add(new WireSession(postgresPort, name, name));
+      for (int tenant = 0; tenant < 8; tenant++) {
+        sessions.add(sessionOfNewTenant("idle" + tenant));
         for (int i = 0; i < 15; i++) {
           sessions
               .getLast()
@@ -291,5 +289,47 @@ class TenantMemoryTest extends GatewayOnPorts {
         session.close();
       }
     }
+  }
+
+  @Test
+  void idlePreparedStatementsOfManyTenantsLeaveRoomForWrites() throws Exception {
+    startWithTokens();
+    List<WireSession> sessions = new ArrayList<>();
+    try {
+      for (int tenant = 0; tenant < 8; tenant++) {
+        sessions.add(sessionOfNewTenant("idle" + tenant));
+        prepareUntilRefused(sessions.getLast());
+      }
+
+      await(() -> held("bodies") <= HEAP / 3 * 3 / 4);
+      assertThat(post("/write?db=north&p=north", text("m v=1 1\n".repeat(5000))).statusCode())
+          .isEqualTo(204);
+    } finally {
+      for (WireSession session : sessions) {
+        session.close();
+      }
+    }
+  }
+
+  private static void prepareUntilRefused(WireSession session) throws IOException {
+    String error = "";
+    try {
+      for (int i = 0; i < HEAP / 2000 && error.isEmpty(); i++) {
+        session.send("P", "s" + i + "\0SELECT '" + "x".repeat(2000) + "'\0\0\0");
+        session.send("S", "");
+        error = session.readThrough('Z');
+      }
+      assertThat(error).contains("memory for request bodies");
+    } catch (EOFException | SocketException _) {
+      // The gateway may make room before this connection has gone idle.
+    }
+  }
+
+  private WireSession sessionOfNewTenant(String name) throws IOException {
+    onLoop(() -> {
+      Database database = coordinator.addDatabase(name, Database.Options.DEFAULT);
+      coordinator.addToken(name, database.id(), Token.Right.READ);
+    });
+    return new WireSession(postgresPort, name, name);
   }
 }

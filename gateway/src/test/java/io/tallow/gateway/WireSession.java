@@ -17,6 +17,7 @@ final class WireSession implements AutoCloseable {
   WireSession(int port, String database, String token) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(60_000);
+    socket.setTcpNoDelay(true);
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     send("", "\0\3\0\0user\0anyone\0database\0" + database + "\0\0");
     send("p", token + "\0");

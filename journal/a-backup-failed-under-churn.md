@@ -23,3 +23,4 @@ A storage node of 0.3.0 ignores the cut's name. The job's component for passes b
 
 **Tests.** `BackupsUnderChangeTest`: `aBackupEndsThoughTablesNeverStopChanging`, `rowsThatNeverStopMovingAreInTheBackup` and `aBackupEndsBesideATableThatIsReplacedFasterThanItIsCopied`.
 The second replaces `aBackupFailsIfRowsNeverStopMoving`, which asked only for a failure.
+The third fails on 0.3.0, and without the limit on catch-ups. Its backup ends with the failure named under **Left**.

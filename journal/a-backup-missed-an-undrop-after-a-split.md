@@ -8,6 +8,7 @@
 
 **Fix.** `UNDROP` tells the running cuts. One that began while the table was away makes another pass.
 
-**Test.** `BackupsUnderChangeTest.aTableThatHasSplitAndComesBackInALaterPassIsInTheBackup`. Its case of a drop failed before the fix. That of a truncation passed, though the outside test showed both.
+**Test.** `BackupsUnderChangeTest.aTableThatHasSplitAndComesBackInALaterPassIsInTheBackup`. A drop and a truncation both fail without the fix.
+The truncation does so only if the pass has already copied the empty table. The first version of the test brought it back sooner, which ends the pass anyway.
 
 **Cost.** Any such `UNDROP` costs a pass, also that of a table which is younger than the backup.

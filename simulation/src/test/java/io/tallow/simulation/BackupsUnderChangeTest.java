@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables change their ids, names, regions and columns while a backup copies them. */
@@ -194,11 +195,15 @@ final class BackupsUnderChangeTest {
     scene.assertRestoresWhole();
   }
 
+  /** A truncated table that comes back before the pass has copied it ends that pass anyway. */
   @ParameterizedTest
-  @ValueSource(strings = {"DROP TABLE t0 CASCADE", "TRUNCATE t0"})
-  void aTableThatHasSplitAndComesBackInALaterPassIsInTheBackup(String removal) {
+  @CsvSource({"DROP TABLE t0 CASCADE, false", "TRUNCATE t0, false", "TRUNCATE t0, true"})
+  void aTableThatHasSplitAndComesBackInALaterPassIsInTheBackup(String removal, boolean copied) {
     Scene scene = new Scene(-2);
     Stage stage = scene.stage;
+    if (copied) {
+      scene.sql("CREATE TABLE wide " + COLUMNS + " WITH (regions = 100)");
+    }
     scene.begin("east");
     long table = stage.state().catalog().findTable(scene.eastId(), "t0").id();
     for (Region region : stage.state().regions().ofTable(table)) {
@@ -207,11 +212,11 @@ final class BackupsUnderChangeTest {
     scene.sql(removal);
     stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofMillis(100)));
     scene.suspend(false);
-    scene.awaitLastPass();
+    scene.awaitProgress("last pass");
     Object first = stage.running("backup").step();
     scene.sql("ALTER TABLE t1 SET (ttl = '100 years')");
     stage.until("that pass ends", () -> !stage.running("backup").step().equals(first));
-    scene.awaitLastPass();
+    scene.awaitProgress(copied ? "last pass, 4 of 5 tables" : "last pass");
 
     scene.sql("UNDROP TABLE t0");
     scene.sql("CREATE OR REPLACE VIEW t0_view AS SELECT k, v FROM t0");
@@ -344,9 +349,9 @@ final class BackupsUnderChangeTest {
               .exceptionallyCompose(_ -> completedFuture(null)));
     }
 
-    void awaitLastPass() {
+    void awaitProgress(String text) {
       var show = new AdminRequest.AwaitProcedure(backup, 0);
-      while (!String.valueOf(stage.await(stage.ask(show)).waitingFor()).contains("last pass")) {
+      while (!String.valueOf(stage.await(stage.ask(show)).waitingFor()).contains(text)) {
         assertThat(isCopying()).isTrue();
       }
     }

@@ -178,6 +178,36 @@ final class UndropTest {
     assertThat(acknowledged).isNotEmpty();
   }
 
+  /** A lagging gateway's query makes the old regions ask for the table's version. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP COLUMN n", "SET (ttl = '1 hour'); SET (ttl = 'none')"})
+  void keptRowsIgnoreChangesToTheEmptiedTable(String changes) {
+    for (int delay = 0; delay < 250; delay += 50) {
+      Scene scene = new Scene(delay);
+      Stage stage = scene.stage;
+      stage.stopLoad();
+      stage.world.runFor(Duration.ofMillis(1000 + delay));
+      List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
+      TextClient current = new TextClient(stage.world, stage.cluster, gateways.getFirst());
+      TextClient lagging = new TextClient(stage.world, stage.cluster, gateways.getLast());
+      stage.world.links().allowRelays(false);
+      for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+        stage.world.links().cut(coordinator.address(), gateways.getLast().address());
+      }
+
+      assertThat(stage.await(current.sql(DATABASE, "TRUNCATE t")).error()).isEmpty();
+      for (String change : changes.split(";", -1)) {
+        assertThat(stage.await(current.sql(DATABASE, "ALTER TABLE t " + change)).error()).isEmpty();
+      }
+      stage.await(lagging.sql(DATABASE, "SELECT * FROM t"));
+      stage.world.links().heal();
+      stage.settle();
+
+      scene.run("UNDROP TABLE t AS old");
+      scene.expect("old", 0, 200);
+    }
+  }
+
   @Test
   void keptRowsOutliveTheirOwnersAndADisk() {
     Scene scene = new Scene(1);

@@ -108,6 +108,14 @@ final class Region {
     }
   }
 
+  /**
+   * A change waits for all its table's regions to confirm the version before (S6). So one that is
+   * further behind may have been truncated off, and must keep its rows under its own schema (S5).
+   */
+  boolean mayLearn(TableSchema current) {
+    return current.id() == spec.schema().id() && current.version() <= spec.schema().version() + 1;
+  }
+
   void learn(TableSchema committed) {
     if (committed.version() > schema.version()) {
       FieldChange step = FieldChange.between(schema, committed);

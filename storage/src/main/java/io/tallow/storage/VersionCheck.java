@@ -85,6 +85,9 @@ final class VersionCheck {
           if (current == null) {
             return Outcome.STALE_SCHEMA;
           }
+          if (!region.mayLearn(current)) {
+            return version < current.version() ? Outcome.STALE_SCHEMA : Outcome.NOT_SERVING;
+          }
           region.learn(current);
           return suits.getAsBoolean() ? Outcome.DONE : Outcome.STALE_SCHEMA;
         });

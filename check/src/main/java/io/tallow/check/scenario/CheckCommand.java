@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       CrashDuringDdl.class,
       StalledNode.class,
       LostReplies.class,
+      Truncations.class,
       CoordinatorBurst.class,
       LostDisks.class,
       LostRacks.class,

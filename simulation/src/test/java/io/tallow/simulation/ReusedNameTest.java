@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was meant for a database or a table does not reach a later one of its name. */
 final class ReusedNameTest {
@@ -71,6 +73,31 @@ final class ReusedNameTest {
     run("CREATE DATABASE south");
     assertThat(keyed("DROP DATABASE south").error()).isEmpty();
     assertThat(run("SHOW DATABASES")).contains(DATABASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t PURGE", "TRUNCATE t", "ALTER TABLE t DROP COLUMN n"})
+  void aRepeatedChangeSparesTheNewDatabase(String change) {
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed(change).error()).isEmpty();
+    replaceDatabase();
+    run(TABLE.formatted("BIGINT"));
+    run("INSERT INTO t VALUES ('2026-01-01', 1)");
+
+    assertThat(keyed(change).error()).isEmpty();
+    assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aNewTenantsChangeIsNoRepeat() {
+    var drop = new SchemaChange.DropTable(DATABASE, "t", false);
+    for (int tenant = 0; tenant < 2; tenant++) {
+      run(TABLE.formatted("BIGINT"));
+      long id = stage.state().catalog().database(DATABASE).id();
+      stage.await(stage.ask(new CoordinatorRequest.ChangeSchema(drop, "key", id)));
+      assertThat(run("SHOW TABLES")).isEqualTo("[]");
+      replaceDatabase();
+    }
   }
 
   @Test

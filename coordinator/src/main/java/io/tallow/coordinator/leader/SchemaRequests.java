@@ -17,6 +17,7 @@ import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Token;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +56,16 @@ final class SchemaRequests {
     String database = change.database();
     String key = database.length() + ":" + database + request.idempotencyKey();
     Long known = workspace.ledger().idOf(key);
-    return outcome(known != null && !isInherited(known, change) ? known : submit(change, key));
+    // The token of all databases outlives a drop, so its repeat must harm nothing in the new one.
+    boolean mayRunAnew = request.databaseId() != Token.ALL_DATABASES || onlyCreates(change);
+    return outcome(
+        known == null || (mayRunAnew && isInherited(known, change)) ? submit(change, key) : known);
+  }
+
+  private static boolean onlyCreates(SchemaChange change) {
+    return change instanceof SchemaChange.CreateTable
+        || change instanceof SchemaChange.RefuseView
+        || (change instanceof SchemaChange.CreateView view && !view.orReplace());
   }
 
   /** Whether a procedure acted within an earlier database of the present one's name. */

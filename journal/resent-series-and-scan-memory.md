@@ -10,4 +10,5 @@
 
 **Test.** `ResentSeriesTest.seriesThatWereSentAgainCanBeSummed`. Its first form, with four runs, fitted without the fix.
 
-**Still open.** One worker must hold the indexes of all runs that overlap, so with many more of them the scan is refused until a compaction: `ResentSeriesTest.seriesThatWereSentManyTimesCanBeSummed`, with 16 runs, is expected to fail. Not tried: charging an index its decoded size instead of eight times its stored one, and keeping only a tile's own stripes of it.
+**Second fix.** One worker still held the indexes of all runs that overlap, so 16 runs were refused (`seriesThatWereSentManyTimesCanBeSummed`). `NarrowedTile` now reads such a tile's indexes a few at a time,
+keeps only the stripes of its first keys, and leaves the others to a further tile. That reads each index several times. Compactions do the same. A slice still holds a page or two of each run, so the smallest node takes about a hundred.

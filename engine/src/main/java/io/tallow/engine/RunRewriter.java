@@ -81,20 +81,28 @@ final class RunRewriter {
         series ->
             plan.kind() == RewritePlan.Kind.DIGEST
                 ? new SeriesMerger(series.selection(), List.of(new LastValues(series)))
-                : series);
+                : series,
+        true);
   }
 
   CompletableFuture<List<StoredObject>> run(MinutesToStore minutes) {
-    return run(() -> completedFuture(List.of(minutes.tile())), minutes::rowsOf);
+    return run(() -> completedFuture(List.of(minutes.tile())), minutes::rowsOf, false);
   }
 
   private CompletableFuture<List<StoredObject>> run(
-      Supplier<CompletableFuture<List<Tile>>> input, UnaryOperator<SeriesMerger> rowsOf) {
+      Supplier<CompletableFuture<List<Tile>>> input,
+      UnaryOperator<SeriesMerger> rowsOf,
+      boolean mayPartFields) {
     long outputBytes = (long) COPIES_OF_OUTPUT * resources.objectBytes();
+    long sliceBytes =
+        Math.min(
+            OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
     return memory
         .chargeWhenFree(outputBytes)
         .thenCompose(_ -> input.get())
-        .thenComposeAsync(tiles -> merge(tiles, rowsOf, outputBytes), resources.workers())
+        .thenComposeAsync(
+            tiles -> merge(tiles, new Merge(rowsOf, sliceBytes, mayPartFields)),
+            resources.workers())
         .whenComplete((_, failure) -> {
           memory.close();
           if (failure != null) {
@@ -121,17 +129,7 @@ final class RunRewriter {
     return read.thenApply(_ -> stored);
   }
 
-  private CompletableFuture<?> merge(
-      List<Tile> tiles, UnaryOperator<SeriesMerger> rowsOf, long outputBytes) {
-    long sliceBytes =
-        Math.min(
-            OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
-    int[] fields =
-        rowsOf
-            .apply(new SeriesMerger(tiles.getFirst().selection(), List.of()))
-            .selection()
-            .fields();
-    Merge merge = new Merge(fields, rowsOf, sliceBytes);
+  private CompletableFuture<?> merge(List<Tile> tiles, Merge merge) {
     return SliceWalk.rewrite(tiles, resources.allot(resources.workers(), memory), merge)
         .thenCompose(_ -> {
           merge.writer.finish();
@@ -143,18 +141,23 @@ final class RunRewriter {
     final RunWriter writer;
     private final Cutter cutter;
     private final UnaryOperator<SeriesMerger> rowsOf;
+    private final boolean mayPartFields;
     private @Nullable Selection previous;
     private @Nullable SeriesMerger current;
 
-    Merge(int[] fields, UnaryOperator<SeriesMerger> rowsOf, long sliceBytes) {
+    Merge(UnaryOperator<SeriesMerger> rowsOf, long sliceBytes, boolean mayPartFields) {
       this.rowsOf = rowsOf;
-      writer = new RunWriter(fields, resources.objectBytes(), effort);
+      this.mayPartFields = mayPartFields;
+      writer = new RunWriter(resources.objectBytes(), effort);
       cutter = new Cutter(sliceBytes, Cutter.Order.BY_KEY);
     }
 
     @Override
     public List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
-      return Slice.fit(tile.view(), objects, tile.selection(), cutter);
+      List<Slice> slices = Slice.fit(tile.view(), objects, tile.selection(), cutter);
+      return mayPartFields
+          ? slices.stream().flatMap(slice -> slice.fitByFields(cutter).stream()).toList()
+          : slices;
     }
 
     @Override
@@ -186,7 +189,9 @@ final class RunRewriter {
       series.limitWindows(
           Math.max(
               RunWriter.CHUNK_ROWS, resources.objectBytes() / MemtableView.ORDINARY_ROW_BYTES));
-      return rowsOf.apply(series);
+      SeriesMerger rows = rowsOf.apply(series);
+      writer.expect(rows.selection().fields());
+      return rows;
     }
 
     @Override

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Enough series for the index, which remembers the tags that tell them apart. */
 class LastValuesTest {
   private final ReferenceTable reference = new ReferenceTable();
-  private final TestRegion region = new TestRegion();
+  private TestRegion region = new TestRegion();
 
   @Test
   void seriesThatShareTheKeysStayOneGroup() {
@@ -66,6 +66,21 @@ class LastValuesTest {
 
     checkTwice(lastValues(TURBINE).within(0, 50));
     checkTwice(lastValues(TURBINE).within(0, 100));
+  }
+
+  @Test
+  void unflushedSeriesNeedNotFitInMemoryTogether() {
+    var limits = new EngineMemory(Long.MAX_VALUE, 0, 0, 8 << 20, 0, 1 << 20, 4 << 20, 64 << 20);
+    region = new TestRegion(Runnable::run, 256 << 10, () -> 0, limits);
+    write(1, "north", 0, 300);
+    region.flush(Turbines.SCHEMA, 2);
+    write(2, "north", 0, 20_000);
+    write(2, "south", 0, 20_000);
+    write(3, "north", 7, 8);
+    write(4, "south", 11_111, 11_112);
+
+    checkTwice(FARM);
+    checkTwice();
   }
 
   private void write(long time, String farm, int firstTurbine, int endTurbine) {

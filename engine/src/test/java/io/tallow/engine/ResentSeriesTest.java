@@ -15,7 +15,6 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that hold the same series at the same time, so that no cut can part their objects. */
 class ResentSeriesTest {
@@ -47,9 +46,6 @@ class ResentSeriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one worker must hold the indexes of all runs that overlap",
-      withExceptions = AssertionError.class)
   void seriesThatWereSentManyTimesCanBeSummed() {
     assertSumAfterSending(16);
   }

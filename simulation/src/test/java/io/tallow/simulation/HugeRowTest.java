@@ -22,8 +22,9 @@ final class HugeRowTest {
     String columns = IntStream.range(0, 130).mapToObj(i -> ", c" + i + " TEXT").collect(joining());
     run("CREATE TABLE t (time TIMESTAMP" + columns + ", PRIMARY KEY (time))");
 
-    assertThat(client.decide(DATABASE, copyOf(130, 0)).error()).contains("stored nothing", "8 MiB");
-    assertThat(client.decide(DATABASE, copyOf(128, 2)).error()).isEmpty();
+    assertThat(client.decide(DATABASE, copyOf(70, 60)).error())
+        .contains("stored nothing", "4500000 bytes");
+    assertThat(client.decide(DATABASE, copyOf(69, 61)).error()).isEmpty();
   }
 
   private static String copyOf(int texts, int nulls) {

@@ -36,12 +36,14 @@ final class CellReader {
   }
 
   /** Appends a row's values to their columns, replacing any that have the same time. */
-  void readAll(byte[] page, int row, Samples[] columns) {
+  void readAll(byte[] page, int row, Samples[] columns, boolean withTexts) {
     Layout layout = layout(page, row);
     long time = RowArena.time(page, row);
     for (int i = 0; i < layout.fields.length; i++) {
       int field = layout.fields[i];
-      put(kinds[field], page, row + layout.cells[i], row + layout.tail, time, columns[field]);
+      if (withTexts || kinds[field] != FieldKind.TEXT) {
+        put(kinds[field], page, row + layout.cells[i], row + layout.tail, time, columns[field]);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallow.engine.memtable;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.bytes.ByteInterner;
+import io.tallow.model.bytes.TextReader;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -26,6 +27,7 @@ final class MemtableCursor extends SeriesSource {
   private int series;
   private boolean loaded;
   private long loadedFrom;
+  private long textBytes;
 
   /** The rows that {@link #columns} hold. */
   private int transposedFrom;
@@ -115,7 +117,14 @@ final class MemtableCursor extends SeriesSource {
   @Override
   public long windowEnd(long minTime, int windowRows) {
     Samples times = load(minTime);
-    int end = rows.firstAtOrAfter(minTime) + view.rowsAsLargeAs(windowRows, series);
+    int first = rows.firstAtOrAfter(minTime);
+    int end = first + view.rowsAsLargeAs(windowRows, series);
+    if (first < times.size && view.hasLargeRows(series) && selection.hasTexts()) {
+      // Other sources' rows before and after these may be as large.
+      return times.times[first] > minTime
+          ? times.times[first] - 1
+          : times.times[Math.min(end, times.size) - 1];
+    }
     return end < times.size ? times.times[end - 1] : rows.wholeThrough();
   }
 
@@ -135,12 +144,39 @@ final class MemtableCursor extends SeriesSource {
       for (int i = from + 1; i < to; i++) {
         into.placeFor(times.times[i]);
       }
+    } else if (into.holds == Samples.Holds.TEXTS && view.hasLargeRows(series)) {
+      readLongTexts(from, to, field, into);
     } else if (rows.isUniform()) {
       cells.readUniform(rows, from, to, field, into);
     } else {
       transpose(from, to);
       into.append(columns[field], 0, columns[field].size);
     }
+  }
+
+  /** Decodes one field alone, since the writes to one row can add up to any size. */
+  @SuppressWarnings("ReferenceEquality") // A repeated text is one object.
+  private void readLongTexts(int from, int to, int field, Samples into) {
+    Samples texts = new Samples(Samples.Holds.TEXTS);
+    for (int i = from; i < to; i++) {
+      byte[] page = view.page(rows.addresses[i]);
+      int row = RowArena.offset(rows.addresses[i]);
+      if (cells.find(page, row, field) != CellReader.ABSENT) {
+        cells.read(page, row, field, texts);
+      }
+    }
+    for (int i = 0; i < texts.size; i++) {
+      boolean isRepeated = i > 0 && texts.texts[i] == texts.texts[i - 1];
+      textBytes += isRepeated ? 0 : TextReader.heapBytesOf(texts.texts[i]);
+    }
+    into.append(texts, 0, texts.size);
+  }
+
+  @Override
+  public long takeTextBytes() {
+    long taken = textBytes;
+    textBytes = 0;
+    return taken;
   }
 
   /** Finds the series' rows from a time on, and returns their times. */
@@ -169,8 +205,10 @@ final class MemtableCursor extends SeriesSource {
     for (Samples column : columns) {
       column.size = 0;
     }
+    boolean withTexts = !view.hasLargeRows(series);
     for (int i = from; i < to; i++) {
-      cells.readAll(view.page(rows.addresses[i]), RowArena.offset(rows.addresses[i]), columns);
+      int address = rows.addresses[i];
+      cells.readAll(view.page(address), RowArena.offset(address), columns, withTexts);
     }
   }
 
@@ -196,6 +234,9 @@ final class MemtableCursor extends SeriesSource {
       into.placeFor(bestTime);
     } else if (best != RowArena.NONE) {
       cells.read(view.page(best), RowArena.offset(best), field, into);
+      if (into.holds == Samples.Holds.TEXTS && view.hasLargeRows(series)) {
+        textBytes += TextReader.heapBytesOf(into.texts[into.size - 1]);
+      }
     }
   }
 

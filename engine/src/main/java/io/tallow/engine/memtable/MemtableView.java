@@ -132,6 +132,10 @@ public final class MemtableView {
     }
   }
 
+  boolean hasLargeRows(int number) {
+    return number < largestRows.length && largestRows[number] > 0;
+  }
+
   /** Returns how many of a series' rows take at most the memory of so many ordinary ones. */
   int rowsAsLargeAs(int ordinaryRows, int number) {
     int largest =

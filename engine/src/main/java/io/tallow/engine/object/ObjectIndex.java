@@ -21,7 +21,7 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     return pageOffsets.length - 1;
   }
 
-  int heapBytes() {
+  public int heapBytes() {
     int bytes = pageOffsets.length * Integer.BYTES;
     for (Stripe stripe : stripes) {
       bytes += STRIPE_BYTES + stripe.fields().length * BLOCK_BYTES + stripe.contents().heapBytes();
@@ -69,6 +69,11 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
       }
     }
     return found;
+  }
+
+  /** Returns an index that serves only this selection, and parts of it. */
+  public ObjectIndex within(Selection selection) {
+    return new ObjectIndex(pageOffsets, stripesOf(selection));
   }
 
   /** Adds the code of every field that has a block. */

@@ -37,8 +37,6 @@ public final class RunWriter {
   private static final int STRIPE_BYTES = 4 << 20;
 
   private final int objectBytes;
-  private final int[] fields;
-  private final FieldBlockWriter[] fieldBlocks;
   private final FieldBlockWriter.Encoders encoders;
   private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
   private final Samples texts = new Samples(Samples.Holds.TEXTS);
@@ -47,6 +45,8 @@ public final class RunWriter {
   private final List<ObjectBuilder.Built> finished = new ArrayList<>();
   private final TagHash tagHash = new TagHash();
   private final IntSet tagHashes = new IntOpenHashSet();
+  private int[] fields = {};
+  private FieldBlockWriter[] fieldBlocks = {};
   private ObjectBuilder object = new ObjectBuilder();
   private long[] relativeTimes = {};
   private @Nullable Extent stripe;
@@ -70,13 +70,20 @@ public final class RunWriter {
   private int nextField;
   private int nextSample;
 
-  /** Takes the fields of the mergers that will be added, and the size at which an object ends. */
-  public RunWriter(int[] fields, int objectBytes, Effort effort) {
+  /** Takes the size at which an object ends. */
+  public RunWriter(int objectBytes, Effort effort) {
     encoders = new FieldBlockWriter.Encoders(effort);
-    this.fields = fields;
     this.objectBytes = objectBytes;
-    fieldBlocks = new FieldBlockWriter[fields.length];
-    startBlocks();
+  }
+
+  /** Takes the fields of the next merger. Others than the last one's begin a new object. */
+  public void expect(int[] next) {
+    if (!Arrays.equals(fields, next)) {
+      finish();
+      fields = next;
+      fieldBlocks = new FieldBlockWriter[fields.length];
+      startBlocks();
+    }
   }
 
   private void startBlocks() {

@@ -3,6 +3,7 @@ package io.tallow.engine.scan;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.List;
@@ -20,6 +21,7 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   final ScanColumns columns;
   final Reservation memory;
   private long charged;
+  private long largeHeapBytes;
 
   Collector(ScanColumns columns, Reservation memory) {
     this.columns = columns;
@@ -48,12 +50,32 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   /** Returns the answer, given the pieces that were not visited. */
   abstract ScanResult finish(List<Piece> unvisited, ScanStatistics statistics);
 
-  /** Charges what the answer and the buffers have grown by. */
+  /** Returns the part of the answer that is held once until it is sent. */
+  RowBuffer.LargeRows largeRows() {
+    return RowBuffer.LargeRows.NONE;
+  }
+
+  /**
+   * Charges what the answer and the buffers have grown by. A row cannot be cut, so a large one is
+   * charged no more than it takes, and not again for the texts that this turn has decoded.
+   */
   final void account() {
-    long bytes = answerBytes() * COPIES + bufferBytes();
+    RowBuffer.LargeRows large = largeRows();
+    long bytes = (answerBytes() - large.bytes()) * COPIES + large.heapBytes() + bufferBytes();
+    if (large.heapBytes() > largeHeapBytes) {
+      long decoded = Math.min(large.heapBytes() - largeHeapBytes, Scratch.used());
+      Scratch.keep(decoded);
+      charged += decoded;
+      largeHeapBytes = large.heapBytes();
+    }
     if (bytes > charged) {
       memory.charge(bytes + STEP_BYTES - charged);
       charged = bytes + STEP_BYTES;
     }
+  }
+
+  /** Charges for encoding large rows, which can use the room that their pages had. */
+  final void accountForSending() {
+    memory.charge(largeRows().bytes());
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Cutter(long limit, Order order) {
   /** A cut that leaves more than this share on one side is not worth its second reading. */
-  private static final double LARGEST_HALF = 0.8;
+  static final double LARGEST_HALF = 0.8;
 
   /** The share of the limit that may be read twice for the sake of keeping series whole. */
   private static final double MOST_REREAD = 0.6;

@@ -94,16 +94,15 @@ final class LatestCollector extends Collector {
       hasUsedTurn = false;
       return SliceWalk.Progress.PAUSED;
     }
-    for (LatestRows rows : index.of(slice, series)) {
-      if (rows.size() > 0) {
-        add(rows, slice.selection().minTime());
-      }
-    }
+    index.read(slice, series, rows -> add(rows, slice.selection().minTime()));
     hasUsedTurn = turn.isOverAfter(slice.work()) || Scratch.used() > memory.largest() / 8;
     return SliceWalk.Progress.DONE;
   }
 
   private void add(LatestRows latest, long minTime) {
+    if (latest.size() == 0) {
+      return;
+    }
     Rows rows =
         latest.between(minTime, ahead == null ? Long.MAX_VALUE : ahead.setAside(latest), columns);
     Expression filter = columns.plan.seriesFilter();

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -96,15 +97,15 @@ final class LatestIndex {
       return light;
     }
 
-    /** Returns the slice's series, in two parts. They can include values from before its times. */
-    List<LatestRows> of(Slice slice, SeriesMerger series) {
+    /** Hands on the slice's series, in parts. They can include values from before its times. */
+    void read(Slice slice, SeriesMerger series, Consumer<LatestRows> parts) {
       Key key = keyOf(slice);
       Entry entry = found.remove(slice);
       if (entry == null) {
         entry = readStored(slice, series, key.cutAt);
         keepIfWhole(key, entry, slice.selection());
       }
-      return bringUpToDate(key, entry, slice.view(), slice.selection());
+      bringUpToDate(key, entry, slice.view(), slice.selection(), parts);
     }
 
     private Key keyOf(Slice slice) {
@@ -120,8 +121,8 @@ final class LatestIndex {
     return new Reader(plan);
   }
 
-  private List<LatestRows> bringUpToDate(
-      Key key, Entry entry, RegionView view, Selection selection) {
+  private void bringUpToDate(
+      Key key, Entry entry, RegionView view, Selection selection, Consumer<LatestRows> parts) {
     List<SeriesSource> changes = new ArrayList<>();
     int[] marks = new int[view.memtables().size()];
     long maxTime = entry.maxTime;
@@ -135,10 +136,11 @@ final class LatestIndex {
       }
     }
     if (changes.isEmpty()) {
-      return List.of(entry.rows);
+      parts.accept(entry.rows);
+      return;
     }
     LatestRows known = new LatestRows(entry.rows);
-    LatestRows others = known.updateAll(new SeriesMerger(selection, changes));
+    LatestRows others = known.updateAll(new SeriesMerger(selection, changes), parts);
     if (others.size() == 0) {
       keepIfWhole(
           key,
@@ -152,7 +154,8 @@ final class LatestIndex {
               entry.isWorthKeeping),
           selection);
     }
-    return List.of(known, others);
+    parts.accept(known);
+    parts.accept(others);
   }
 
   /** A scan that ends before the newest row has not seen the last values. */

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class LatestRows {
   private static final int BYTES_PER_TAG = 48;
   private static final long BYTES_PER_PLACE = 17;
+  private static final long BATCH_BYTES = 1 << 20;
 
   /** The rows' own times first, and then the fields. Each has one place for each series. */
   private final Samples[] columns;
@@ -115,9 +117,13 @@ final class LatestRows {
     return bytes;
   }
 
-  /** Lays later writes over these rows, and returns those of series that have no place here. */
-  LatestRows updateAll(SeriesMerger later) {
+  /**
+   * Lays later writes over these rows. Series that have no place here may be all of a memtable, so
+   * they are handed on in batches, of which it returns the last.
+   */
+  LatestRows updateAll(SeriesMerger later, Consumer<LatestRows> earlierBatches) {
     LatestRows others = new LatestRows(later.selection());
+    long batchBytes = 0;
     Samples[] scratch = newScratch();
     for (int place = 0; later.nextSeries(); ) {
       int order = -1;
@@ -126,9 +132,17 @@ final class LatestRows {
       }
       if (order == 0) {
         update(place++, later, scratch);
-      } else {
-        others.append(later, scratch);
+        continue;
       }
+      if (batchBytes >= BATCH_BYTES) {
+        earlierBatches.accept(others);
+        Scratch.refund(batchBytes);
+        others = new LatestRows(later.selection());
+        batchBytes = 0;
+      }
+      long before = Scratch.used();
+      others.append(later, scratch);
+      batchBytes += Scratch.used() - before;
     }
     return others;
   }
@@ -160,6 +174,9 @@ final class LatestRows {
   private void update(int place, SeriesMerger merger, Samples[] scratch) {
     for (int i = 0; i < columns.length; i++) {
       merger.readLast(i == 0 ? SeriesSource.ROW_TIMES : i - 1, scratch[i]);
+      if (scratch[i].holds == Samples.Holds.TEXTS) {
+        Scratch.charge(merger.takeTextBytes());
+      }
       if (scratch[i].size > 0
           && (absent[i][place] || scratch[i].times[0] >= columns[i].times[place])) {
         columns[i].set(place, scratch[i], 0);

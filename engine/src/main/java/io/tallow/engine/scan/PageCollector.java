@@ -42,6 +42,11 @@ final class PageCollector extends SeriesCollector {
 
   @Override
   boolean addWindow(SeriesMerger series) {
+    if (page.bytes() >= pageBytes) {
+      // The window may be another large row, which would be decoded in vain.
+      stop = resumeAt(series, series.rowTimes().times[0]);
+      return false;
+    }
     Rows rows = window(series).filtered();
     if (rows.size() == 0) {
       return true;
@@ -86,6 +91,11 @@ final class PageCollector extends SeriesCollector {
   @Override
   long answerBytes() {
     return page.bytes();
+  }
+
+  @Override
+  RowBuffer.LargeRows largeRows() {
+    return page.large();
   }
 
   @Override

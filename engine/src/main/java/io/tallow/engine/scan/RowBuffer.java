@@ -2,6 +2,7 @@ package io.tallow.engine.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.bytes.TextReader;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
@@ -18,10 +19,23 @@ import java.util.stream.IntStream;
 
 /** Copies of some columns of rows, with a count of the memory that they hold. */
 final class RowBuffer {
+  /** From this size on, a row is worth measuring exactly. */
+  private static final long LARGE_ROW_BYTES = 256 << 10;
+
   private final List<Expression.Column> columns;
   private final VectorBuilder[] builders;
   private int size;
   private long bytes;
+  private LargeRows large = LargeRows.NONE;
+
+  /** The part of {@link #bytes} that is the texts of large rows, and what those take as strings. */
+  record LargeRows(long bytes, long heapBytes) {
+    static final LargeRows NONE = new LargeRows(0, 0);
+
+    LargeRows plus(String text) {
+      return new LargeRows(bytes + text.length(), heapBytes + TextReader.heapBytesOf(text));
+    }
+  }
 
   RowBuffer(List<Expression.Column> columns) {
     this.columns = columns;
@@ -35,6 +49,10 @@ final class RowBuffer {
 
   long bytes() {
     return bytes;
+  }
+
+  LargeRows large() {
+    return large;
   }
 
   static long bytesOf(Vector values) {
@@ -73,12 +91,23 @@ final class RowBuffer {
         bytes += texts.get(i).isNull(count) ? 0 : texts.get(i).get(count).length();
       }
     }
+    if (bytesOfAll >= LARGE_ROW_BYTES * rows.size()) {
+      measureLarge(texts, count);
+    }
     int[] taken = count == rows.size() ? null : IntStream.range(0, count).toArray();
     for (int i = 0; i < builders.length; i++) {
       builders[i].addAll(taken == null ? values[i] : values[i].take(taken));
     }
     size += count;
     return count;
+  }
+
+  private void measureLarge(List<Vector.Texts> texts, int count) {
+    for (Vector.Texts column : texts) {
+      for (int row = 0; row < count; row++) {
+        large = column.isNull(row) ? large : large.plus(column.get(row));
+      }
+    }
   }
 
   /** Returns the rows so far, with their columns under the same ids. */

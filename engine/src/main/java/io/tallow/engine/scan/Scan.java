@@ -6,6 +6,7 @@ import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.TagMatcher;
 import io.tallow.engine.series.ValueRange;
 import io.tallow.model.KeyRange;
+import io.tallow.model.batch.FieldKind;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -25,6 +26,7 @@ final class Scan {
 
   private static final long LEAST_WORK_PER_WORKER = 48 << 10;
   private static final long PAGE_BYTES = 16 << 20;
+  private static final long LONGEST_TEXT = 64 << 10;
 
   /** A scan that may stop early starts with tiles and slices that are so many times smaller. */
   private static final int SMALL_START = 8;
@@ -57,11 +59,19 @@ final class Scan {
     ranges = plan.keyRanges(KeyRange.ALL);
     lastValues = latest.reader(plan);
     // The slices that its workers hold at once must leave room for the answer.
-    this.parallelism =
-        Math.clamp(allotment.memory().largest() / (3 * allotment.pieceBytes()), 1, parallelism);
+    long each = 3 * Math.max(allotment.pieceBytes(), widestRow());
+    this.parallelism = Math.clamp(allotment.memory().largest() / each, 1, parallelism);
     int smaller = columns.order() == Cutter.Order.BY_KEY ? 1 : SMALL_START;
     tileCutter = new Cutter(allotment.pieceBytes() / smaller, columns.order());
     sliceCutter = new Cutter(allotment.pieceBytes() / Math.min(2, smaller), columns.order());
+  }
+
+  /** No cut parts a row. */
+  private long widestRow() {
+    return Arrays.stream(columns.fields)
+            .filter(each -> FieldKind.of(each) == FieldKind.TEXT)
+            .count()
+        * LONGEST_TEXT;
   }
 
   /** A scan for one group needs no index, since it stops at the newest values. */
@@ -257,7 +267,7 @@ final class Scan {
       results.add(
           new SliceWalk(shares.get(i), tileCutter, allotment, true, part)
               .start(firstTurn)
-              .thenApply(unvisited -> part.collector.finish(unvisited, part.statistics)));
+              .thenApply(part::finish));
     }
     return Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
   }
@@ -297,6 +307,11 @@ final class Scan {
     Part(Collector collector, @Nullable Collector ofWholeSeries) {
       this.collector = collector;
       this.ofWholeSeries = ofWholeSeries;
+    }
+
+    ScanResult finish(List<Piece> unvisited) {
+      collector.accountForSending();
+      return collector.finish(unvisited, statistics);
     }
 
     @Override

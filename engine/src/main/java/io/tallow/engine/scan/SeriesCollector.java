@@ -1,5 +1,7 @@
 package io.tallow.engine.scan;
 
+import static io.tallow.engine.memtable.MemtableView.ORDINARY_ROW_BYTES;
+
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
@@ -7,6 +9,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
@@ -25,6 +28,9 @@ abstract sealed class SeriesCollector extends Collector
   /** A value and its time in a buffer that grows by doubling, and its copy in a vector. */
   private static final long BYTES_PER_CELL = 48;
 
+  /** So many windows of long texts are as large as a scan's memory. */
+  private static final int TEXT_WINDOWS = 16;
+
   private static final int WORK_PER_SERIES = 24;
 
   /** Whole series are handed on in batches that stay in the processor's cache. */
@@ -36,6 +42,7 @@ abstract sealed class SeriesCollector extends Collector
   private boolean isInSeries;
   private @Nullable CompletableFuture<?> awaited;
   private int longestWindow;
+  private long windowTextBytes;
   private @Nullable Consumer<ScanResult> wholeSeries;
 
   SeriesCollector(ScanColumns columns, Reservation memory) {
@@ -85,6 +92,9 @@ abstract sealed class SeriesCollector extends Collector
     if (!isInSlice) {
       isInSlice = true;
       int rows = WINDOW_CELLS / Math.max(1, buffers.length);
+      if (slice.selection().hasTexts()) {
+        rows = Math.min(rows, (int) (memory.largest() / TEXT_WINDOWS / ORDINARY_ROW_BYTES));
+      }
       // Other fields are decoded only in windows where the filter finds a row.
       boolean skipsChunks = columns.plan.rowFilter() != null && buffers.length > 2;
       series.limitWindows(skipsChunks ? Math.min(rows, RunWriter.CHUNK_ROWS) : rows);
@@ -124,6 +134,10 @@ abstract sealed class SeriesCollector extends Collector
 
   /** Moves to the series' next window, and charges for its fields before they are decoded. */
   final boolean nextWindow(SeriesMerger series) {
+    if (windowTextBytes > 0) {
+      Scratch.refund(Math.min(windowTextBytes, Scratch.used()));
+      windowTextBytes = 0;
+    }
     if (!series.nextWindow()) {
       return false;
     }
@@ -140,7 +154,19 @@ abstract sealed class SeriesCollector extends Collector
   }
 
   final WindowRows window(SeriesMerger series) {
-    return new WindowRows(columns, series, tags, buffers);
+    return new WindowRows(this, series);
+  }
+
+  /** Reads a field of the window into its buffer. */
+  final Samples read(SeriesMerger series, int field) {
+    Samples samples = buffers[field];
+    series.read(field, samples);
+    long bytes = samples.holds == Samples.Holds.TEXTS ? series.takeTextBytes() : 0;
+    if (bytes > 0) {
+      Scratch.charge(bytes);
+      windowTextBytes += bytes;
+    }
+    return samples;
   }
 
   final long[] timesOf(Rows rows) {

@@ -78,7 +78,7 @@ final class SeriesFeeder {
 
   private Samples field(SeriesMerger series, int field) {
     if (!decoded[field]) {
-      series.read(field, collector.buffers[field]);
+      collector.read(series, field);
       decoded[field] = true;
     }
     return collector.buffers[field];

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * A piece whose stored pages fit in memory together: the unit of loading, and of spreading a scan
@@ -36,6 +37,39 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
         cutter,
         (part, _) -> slices.add(new Slice(view, objects, part, 0)));
     return slices;
+  }
+
+  /**
+   * Cuts it by fields until each part fits, for a reader that needs no whole rows. That is the only
+   * cut left for very wide rows, and for their copies in several runs.
+   */
+  public List<Slice> fitByFields(Cutter cutter) {
+    int count = selection.fields().length;
+    long total = weightOf(0, count);
+    if (total <= cutter.limit() || count < 2) {
+      return List.of(this);
+    }
+    int low = 1;
+    for (int high = count - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (weightOf(0, middle) < weightOf(middle, count)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    if (Math.max(weightOf(0, low), weightOf(low, count)) > total * Cutter.LARGEST_HALF) {
+      return List.of(this);
+    }
+    return Stream.of(selection.withFields(0, low), selection.withFields(low, count))
+        .flatMap(half -> new Slice(view, objects, half, 0).fitByFields(cutter).stream())
+        .toList();
+  }
+
+  private long weightOf(int firstField, int endField) {
+    return loadsOf(objects, selection.withFields(firstField, endField)).stream()
+        .mapToLong(Cutter.Load::weight)
+        .sum();
   }
 
   /** Cuts a selection into slices that fit in memory, and those by key into shares for workers. */

@@ -172,17 +172,33 @@ public final class SliceWalk {
     }
     tileCutter = tileCutter.withLimit(Math.min(allotment.pieceBytes(), tileCutter.limit() * 2));
     releaseAll();
+    NarrowedTile narrowed = new NarrowedTile(tile, allotment.pieceBytes());
+    long least = Math.min(tile.indexBytes(), narrowed.bytesToRead());
     return after(
-        allotment.memory().chargeWhenFree(tile.indexBytes()),
+        allotment.memory().chargeWhenFree(least),
         charged -> {
           indexBytes = charged;
-          return after(
-              tile.indexes(),
-              objects -> {
-                visitor.slicesOf(tile, objects).reversed().forEach(pieces::push);
-                return takePiece();
-              });
+          return least == tile.indexBytes()
+              ? after(tile.indexes(), objects -> cut(tile, objects))
+              : after(narrowed.read(), objects -> cut(narrowed, objects));
         });
+  }
+
+  private @Nullable CompletableFuture<?> cut(NarrowedTile tile, List<Tile.Indexed> objects) {
+    long kept = tile.heapBytes();
+    allotment.memory().charge(Math.max(0, kept - indexBytes));
+    allotment.memory().release(indexBytes - kept);
+    indexBytes = kept;
+    Tile rest = tile.rest();
+    if (rest != null) {
+      pieces.push(rest);
+    }
+    return cut(tile.kept(), objects);
+  }
+
+  private @Nullable CompletableFuture<?> cut(Tile tile, List<Tile.Indexed> objects) {
+    visitor.slicesOf(tile, objects).reversed().forEach(pieces::push);
+    return takePiece();
   }
 
   private @Nullable CompletableFuture<?> open(Slice slice) {

@@ -141,6 +141,11 @@ final class TopRowsCollector extends SeriesCollector {
   }
 
   @Override
+  RowBuffer.LargeRows largeRows() {
+    return candidates.large();
+  }
+
+  @Override
   ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
     return candidates.toPage(List.of(), statistics);
   }

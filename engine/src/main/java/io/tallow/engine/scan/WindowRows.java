@@ -14,15 +14,15 @@ final class WindowRows implements Rows {
   private final ScanColumns columns;
   private final SeriesMerger series;
   private final SeriesTags tags;
-  private final Samples[] buffers;
+  private final SeriesCollector collector;
   private final @Nullable Vector[] fields;
 
-  WindowRows(ScanColumns columns, SeriesMerger series, SeriesTags tags, Samples[] buffers) {
-    this.columns = columns;
+  WindowRows(SeriesCollector collector, SeriesMerger series) {
+    this.collector = collector;
     this.series = series;
-    this.tags = tags;
-    this.buffers = buffers;
-    fields = new Vector[buffers.length];
+    columns = collector.columns;
+    tags = collector.tags;
+    fields = new Vector[collector.buffers.length];
   }
 
   @Override
@@ -42,8 +42,7 @@ final class WindowRows implements Rows {
     }
     Vector vector = fields[field];
     if (vector == null) {
-      series.read(field, buffers[field]);
-      vector = aligned(buffers[field], columns.typeOf(field));
+      vector = aligned(collector.read(series, field), columns.typeOf(field));
       fields[field] = vector;
     }
     return vector;

@@ -3,6 +3,7 @@ package io.tallow.engine.series;
 import io.tallow.model.KeyRange;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.scan.Samples;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,6 +31,11 @@ public record Selection(
 
   public Selection withTimes(long otherMinTime, long otherMaxTime) {
     return new Selection(keys, otherMinTime, otherMaxTime, fields, tags, values);
+  }
+
+  /** Keeps the fields from one index up to another. */
+  public Selection withFields(int from, int to) {
+    return new Selection(keys, minTime, maxTime, Arrays.copyOfRange(fields, from, to), tags);
   }
 
   public boolean hasTexts() {

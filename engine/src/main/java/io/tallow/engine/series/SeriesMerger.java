@@ -181,6 +181,15 @@ public final class SeriesMerger {
     }
   }
 
+  /** See {@link SeriesSource#takeTextBytes}. */
+  public long takeTextBytes() {
+    long bytes = 0;
+    for (int i = 0; i < currentCount; i++) {
+      bytes += current[i].takeTextBytes();
+    }
+    return bytes;
+  }
+
   /** Replaces a buffer's contents with a field's samples in objects that share none. No window. */
   public void readStored(int field, Samples into) {
     into.size = 0;

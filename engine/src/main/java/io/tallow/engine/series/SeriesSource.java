@@ -52,6 +52,11 @@ public abstract class SeriesSource {
     tagLength = length;
   }
 
+  /** Returns the memory of the long texts that it has read uncharged since the last call. */
+  public long takeTextBytes() {
+    return 0;
+  }
+
   public final long key() {
     return key;
   }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class TablePlan {
   private static final String TIME_COLUMN = "time";
 
-  /** A row cannot be sent in parts. Only a query can make one so large. */
-  private static final int MOST_ROW_BYTES = 8 << 20;
+  /** What the smallest storage node can read back. Only a query can make a row so large. */
+  private static final int MOST_ROW_BYTES = 4_500_000;
 
   private record Piece(int region, RowBatchWriter writer) {}
 
@@ -190,7 +190,7 @@ public final class TablePlan {
   public void append(RowBuilder row, long time) {
     TableView view = requireNonNull(table);
     if (row.size() > MOST_ROW_BYTES) {
-      throw new BadLine("the row is larger than " + (MOST_ROW_BYTES >> 20) + " MiB");
+      throw new BadLine("the row is larger than " + MOST_ROW_BYTES + " bytes");
     }
     if (activeSeries != null
         && !activeSeries.admit(

@@ -21,4 +21,14 @@ public final class TextReader {
     }
     return previous;
   }
+
+  /** Returns what a string's characters take: two bytes each, unless all are Latin. */
+  public static long heapBytesOf(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > 0xFF) {
+        return 2L * text.length();
+      }
+    }
+    return text.length();
+  }
 }

@@ -141,6 +141,24 @@ final class DoubtfulHostTest {
     assertThat(stage.results("failover")).isEmpty();
   }
 
+  /** The faults of {@code tallow check stalled-node}, in which no other storage node has a part. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aStorageNodeIsNotEmptiedForItsNeighboursCuts(long seed) {
+    stage = new Stage(seed);
+    Machine stalled = stage.world.machine("storage-4");
+    stage.cut(List.of(stage.world.machine("gateway-2"), stalled), Role.COORDINATOR);
+    stalled.pause();
+    stage.world.schedule(Duration.ofSeconds(20), stalled::resume);
+
+    for (int second = 0; second < 30; second++) {
+      stage.world.runFor(Duration.ofSeconds(1));
+      assertThat(stage.owners())
+          .as("after %d s", second + 1)
+          .contains("storage-1", "storage-2", "storage-3");
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("impairments")
   void aSlowHostIsAvoidedUntilItsProbationIsOver(Impairment impairment, long seed) {

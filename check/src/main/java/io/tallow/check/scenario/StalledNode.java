@@ -70,7 +70,7 @@ final class StalledNode extends Scenario {
         run.admin().owners().stream()
             .filter(owner -> !owner.node().equals(victim.name()))
             .findFirst()
-            .orElseThrow()
+            .orElseThrow(() -> new IOException("every region has gone to " + victim.name()))
             .region();
     run.admin().order(Admin.move(region, victim.name()));
     run.expect(

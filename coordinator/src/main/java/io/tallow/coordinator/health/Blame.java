@@ -6,6 +6,7 @@ import io.tallow.wire.Role;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ final class Blame {
   private static final int HOSTS_NAMED = 4;
 
   private final Map<NodeWatch, Set<String>> slowTo = new HashMap<>();
+  private final Set<NodeWatch> endsOfCuts = new HashSet<>();
   private final Map<String, Finding> hosts = new HashMap<>();
   private final String leaderHost;
   private final int mostImpaired;
@@ -43,6 +45,7 @@ final class Blame {
           // Otherwise the direct path may only be full of rows.
           cuts.computeIfAbsent(from, _ -> new TreeSet<>()).add(accused.identity.host());
           cuts.computeIfAbsent(accused.identity.host(), _ -> new TreeSet<>()).add(from);
+          Collections.addAll(endsOfCuts, witness, accused);
         }
       }
     }
@@ -58,8 +61,16 @@ final class Blame {
   Finding of(NodeWatch node) {
     Set<String> witnesses = slowTo.get(node);
     return witnesses == null || health.isBusy(node)
-        ? Finding.HEALTHY
+        ? forCuts(node)
         : new Finding(Verdict.SLOW, "it answers " + list(witnesses) + " late");
+  }
+
+  /** A node that needs no detour itself would gain nothing by giving up its work. */
+  private Finding forCuts(NodeWatch node) {
+    Finding ofHost = hosts.getOrDefault(node.identity.host(), Finding.HEALTHY);
+    return ofHost.verdict().isImpaired() && !endsOfCuts.contains(node)
+        ? new Finding(Verdict.SUSPECT, ofHost.reason())
+        : ofHost;
   }
 
   /**
@@ -67,20 +78,18 @@ final class Blame {
    * of those are busy, it has too much work instead.
    */
   Finding of(HostWatch host) {
-    Finding cut = hosts.getOrDefault(host.name, Finding.HEALTHY);
     if (slowTo.isEmpty()) {
-      return cut;
+      return Finding.HEALTHY;
     }
     List<NodeWatch> slow = host.nodes.stream().filter(slowTo::containsKey).toList();
     List<Role> roles = slow.stream().map(node -> node.identity.role()).distinct().toList();
     long idle = slow.stream().filter(node -> !health.isBusy(node)).count();
     if (idle * 2 <= slow.size() || (roles.size() < 2 && idle * 2 <= host.nodes.size())) {
-      return cut;
+      return Finding.HEALTHY;
     }
     Set<String> witnesses = new TreeSet<>();
     slow.forEach(node -> witnesses.addAll(slowTo.getOrDefault(node, Set.of())));
-    return cut.orWorse(
-        new Finding(Verdict.SLOW, host.name + " answers " + list(witnesses) + " late"));
+    return new Finding(Verdict.SLOW, host.name + " answers " + list(witnesses) + " late");
   }
 
   /** Blames the host with the most cuts, and so on until every cut has one end blamed. */

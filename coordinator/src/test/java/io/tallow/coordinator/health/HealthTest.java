@@ -152,6 +152,15 @@ class HealthTest {
   }
 
   @Test
+  void aNodeThatIsInNoneOfItsHostsCutsIsOnlySuspect() {
+    complain("s2", true, "d4");
+    complain("s3", true, "d4");
+
+    assertThat(verdict("d4")).isEqualTo(Verdict.CUT_OFF);
+    assertThat(finding("s4")).isEqualTo(new Finding(Verdict.SUSPECT, "h4 is cut from h2, h3"));
+  }
+
+  @Test
   void aNodeThatCannotWriteIsGivenUpUnlessManyCannot() {
     diskless.addAll(List.of("s2", "s3", "s4"));
     run(10_000);

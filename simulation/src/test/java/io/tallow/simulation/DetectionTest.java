@@ -11,6 +11,7 @@ import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,9 +57,22 @@ final class DetectionTest {
     followers.removeAll(host);
 
     host.forEach(Machine::pause);
-    stage.world.runFor(Duration.ofMillis(600));
+    // The next probe is due within 175 ms, and the silence counts from then.
+    stage.consensus.delayElection(Duration.ofMillis(500));
     stage.until("a follower leads", () -> followers.contains(stage.leader()));
     stage.world.runFor(Duration.ofMillis(50));
+
+    assertThat(liveLeases()).isLessThan(live);
+  }
+
+  @Test
+  void aQuickElectionDoesNotPutOffTheVerdictOnTheLeadersHost() {
+    List<Machine> host = besideTheLeader();
+    int live = liveLeases();
+
+    host.forEach(Machine::pause);
+    // A probe's hold, the host's silence and one review.
+    stage.world.runFor(Duration.ofMillis(175 + 500 + 50));
 
     assertThat(liveLeases()).isLessThan(live);
   }
@@ -232,6 +246,25 @@ final class DetectionTest {
 
   @Test
   void aNodeThatKeepsLosingItsLeaseIsPassedOverForSeconds() {
+    keepLosingTheLease();
+
+    stage.world.machine(stage.bystander).kill();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.owners()).doesNotContain(stage.firstOwner, stage.bystander);
+  }
+
+  @Test
+  void aRegionDoesNotGoHomeToANodeThatKeepsLosingItsLease() {
+    keepLosingTheLease();
+
+    stage.owner(stage.now(region)).kill();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.owners()).doesNotContain(stage.firstOwner);
+  }
+
+  private void keepLosingTheLease() {
     for (int death = 0; death < 3; death++) {
       stage.killForAWhile(owner, Duration.ofMillis(500));
       stage.world.runFor(Duration.ofSeconds(1));
@@ -241,11 +274,6 @@ final class DetectionTest {
     owner.resume();
     stage.world.runFor(Duration.ofSeconds(2));
     assertThat(stage.state().leases().all()).filteredOn(Lease::isLive).hasSize(4);
-
-    stage.world.machine(stage.bystander).kill();
-    stage.world.runFor(Duration.ofSeconds(1));
-
-    assertThat(stage.owners()).doesNotContain(stage.firstOwner, stage.bystander);
   }
 
   /** Six disk nodes are needed for a node to keep its log and reach none of a region's copies. */
@@ -256,17 +284,25 @@ final class DetectionTest {
     stage.cluster.addDisk("disk-6", "host-6");
     stage.stopLoad();
     stage.world.runFor(Duration.ofSeconds(20));
-    Machine target = stage.world.machine(stage.bystander);
+    // The heir holds the manifest, and would open the region without its disks.
+    String stranger =
+        stage.state().leases().all().stream()
+            .filter(lease -> lease.id() != stage.now(region).lease())
+            .filter(lease -> lease.id() != stage.now(region).heir())
+            .map(lease -> lease.node().name())
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+    Machine target = stage.world.machine(stranger);
     for (String disk : stage.now(region).contents().disks()) {
       stage.world.links().cutBothWays(target.address(), stage.world.machine(disk).address());
       stage.world.runFor(Duration.ofSeconds(5));
     }
     long epoch = stage.now(region).epoch();
 
-    stage.run(new Operation.MoveRegion(region.id(), stage.bystander));
+    stage.run(new Operation.MoveRegion(region.id(), stranger));
 
     assertThat(stage.now(region).epoch()).isEqualTo(epoch + 2);
-    assertThat(stage.ownerName(stage.now(region))).isNotEqualTo(stage.bystander);
+    assertThat(stage.ownerName(stage.now(region))).isNotEqualTo(stranger);
     assertThat(stage.now(region).tenure().isConfirmed()).isTrue();
     assertThat(stage.results("failover")).isEmpty();
   }

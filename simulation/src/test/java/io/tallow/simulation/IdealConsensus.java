@@ -79,6 +79,11 @@ final class IdealConsensus {
     respectsCuts = true;
   }
 
+  /** Has the election that is due now take so much longer. */
+  void delayElection(Duration delay) {
+    leaderlessTicks -= (int) delay.dividedBy(TICK);
+  }
+
   Optional<String> leaderName() {
     return Optional.ofNullable(leader).map(participant -> participant.name);
   }

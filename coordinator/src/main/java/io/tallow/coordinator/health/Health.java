@@ -95,6 +95,7 @@ final class Health {
     }
     node.reply = null;
     node.gone = false;
+    node.hasDied = false;
     node.uselessSince = NEVER;
     node.evidence = Finding.HEALTHY;
     node.dueAt = dueAt;

@@ -55,6 +55,9 @@ final class NodeWatch {
   /** Whether it has restarted, and has been given no clients since. */
   boolean isHeldBack;
 
+  /** Whether this life or lease has been found dead. A death counts during probation too. */
+  boolean hasDied;
+
   /** Whether nothing listens at the node's address. */
   boolean gone;
 
@@ -88,15 +91,14 @@ final class NodeWatch {
   /** The way back from anything worse than suspicion is a wait, which doubles with each strike. */
   void conclude(Finding found, long now) {
     if (found.verdict().isWorseThan(Verdict.SUSPECT)) {
-      if (now >= probationUntil) {
+      boolean dies = found.verdict() == Verdict.DEAD;
+      if (now >= probationUntil || (dies && !hasDied)) {
         boolean forgiven = now - probationUntil > PROBATIONS_UNTIL_FORGIVEN * probationNanos();
         strikes = forgiven ? 0 : strikes;
-        strikes =
-            found.verdict() == Verdict.DEAD
-                ? strikes + 1
-                : Math.max(STRIKES_FOR_BAD_SERVICE, strikes + 2);
+        strikes = dies ? strikes + 1 : Math.max(STRIKES_FOR_BAD_SERVICE, strikes + 2);
         probation = new Finding(Verdict.PROBATION, "until lately, " + found.reason());
       }
+      hasDied |= dies;
       probationUntil = now + probationNanos();
     }
     finding = now < probationUntil ? found.orWorse(probation) : found;

@@ -186,6 +186,20 @@ class HealthTest {
   }
 
   @Test
+  void eachDeathDuringProbationCountsOnce() {
+    NodeIdentity node = Objects.requireNonNull(health.find("s2")).identity;
+    for (int death = 1; death <= 3; death++) {
+      health.gone("s2");
+      health.lostLease("s2", "it was gone");
+      run(STEP_MILLIS);
+      health.lostLease("s2", "it asked for a new lease");
+      health.expect(node, health.now);
+    }
+
+    assertThat(millisUntil("s2", Verdict.HEALTHY)).isEqualTo(4000);
+  }
+
+  @Test
   void aNodeWaitsFourTimesAsLongAfterEachSpellOfSlowness() {
     List<Integer> waits = new ArrayList<>();
     for (int spell = 1; spell <= 3; spell++) {

@@ -136,6 +136,7 @@ public final class RatisConsensus implements Consensus {
   }
 
   private LocalMember launch(ReplicaFeed feed) throws IOException {
+    new TermFile(config.folder()).mendIfEmptied();
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.name()))

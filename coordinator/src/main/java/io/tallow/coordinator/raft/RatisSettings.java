@@ -25,6 +25,8 @@ final class RatisSettings {
   /** The same in every cluster: connections check the cluster's id. */
   static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
 
+  static final SizeInBytes LARGEST_APPEND = SizeInBytes.valueOf("16MB");
+
   private static final Duration NEVER = Duration.ofDays(3650);
 
   private RatisSettings() {}
@@ -67,7 +69,7 @@ final class RatisSettings {
     // These entries double the syncs, and serve an empty-disk check that OldDiskGuard replaces.
     Log.setLogMetadataEnabled(properties, false);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
-    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("16MB"));
+    Log.Appender.setBufferByteLimit(properties, LARGEST_APPEND);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("17MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));

@@ -42,6 +42,7 @@ final class ReplicaFeed extends BaseStateMachine {
   private final Replica replica;
   private final Leadership leadership;
   private final Consumer<Throwable> onFailure;
+  private final TermFile termFile;
   private final Snapshots snapshots = new Snapshots();
   private final Semaphore room = new Semaphore(MAX_QUEUED);
   private final long bootId = new SecureRandom().nextLong();
@@ -70,6 +71,7 @@ final class ReplicaFeed extends BaseStateMachine {
     this.replica = replica;
     this.leadership = leadership;
     this.onFailure = onFailure;
+    this.termFile = new TermFile(config.folder());
     this.admitted = config.isAlone();
   }
 
@@ -102,6 +104,7 @@ final class ReplicaFeed extends BaseStateMachine {
 
   /** Throws if what this member has said so far might not outlast a restart. It blocks. */
   void secureFiles() throws IOException {
+    termFile.requireWhole();
     logFolder.secure(getLastAppliedTermIndex().getIndex());
     SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
     if (latest != null && Files.notExists(latest.getFile().getPath())) {

@@ -51,7 +51,7 @@ public final class Load {
   private final TableName name;
   private final Targets targets;
   private final @Nullable UpsertedKeys keys;
-  private final boolean holdsAll;
+  private final boolean readsTarget;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
   private long heldBytes;
@@ -61,12 +61,12 @@ public final class Load {
   /**
    * The session is the statement's own. The load must end by {@link #finish} or {@link #abandon}.
    */
-  Load(Session session, TableName name, Targets targets, boolean holdsAll) {
+  Load(Session session, TableName name, Targets targets, boolean readsTarget) {
     this.session = session;
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
     this.keys = targets.upsertedKeys();
-    this.holdsAll = holdsAll;
+    this.readsTarget = readsTarget;
     this.memory = session.backend().reserve(session.database());
     session.backend().keepCancellable();
   }
@@ -101,7 +101,7 @@ public final class Load {
         bytes = 0;
       }
     }
-    return heldBytes > MOST_HELD_BYTES && !holdsAll ? storeHeld() : completedFuture(this);
+    return heldBytes > MOST_HELD_BYTES && !readsTarget ? storeHeld() : completedFuture(this);
   }
 
   /** Stores the rest, and gives the number of all rows. */
@@ -190,7 +190,7 @@ public final class Load {
       bytes += next.bytes();
     }
     long taken = bytes;
-    return write(new Piece(targets, rows, stored))
+    return write(new Piece(targets, rows, stored, readsTarget))
         .thenCompose(_ -> {
           writing = false;
           stored += rows.size();
@@ -206,7 +206,9 @@ public final class Load {
         name,
         Backend.Access.WRITE,
         table -> {
-          if (!targets.fit(table)) {
+          // Rows that came from the table must not outlive its truncation.
+          if (!targets.fit(table)
+              || (readsTarget && table.readsAlikeSince() > targets.table().version())) {
             throw Replanning.tableChanged();
           }
           return () -> {
@@ -224,7 +226,8 @@ public final class Load {
     }
   }
 
-  private record Piece(Targets targets, List<Row> rows, long rowsBefore) implements InsertedRows {
+  private record Piece(Targets targets, List<Row> rows, long rowsBefore, boolean areFromTheirTable)
+      implements InsertedRows {
     @Override
     public Set<Column> columnsUsed() {
       return targets.used();

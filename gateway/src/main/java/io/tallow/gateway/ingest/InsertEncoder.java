@@ -33,6 +33,11 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
   }
 
   @Override
+  public boolean mayOutliveTruncation() {
+    return !rows.areFromTheirTable();
+  }
+
+  @Override
   public void encode(WritePlan plan) {
     TablePlan table = plan.table(planned.name());
     TableSchema current = table.schema();

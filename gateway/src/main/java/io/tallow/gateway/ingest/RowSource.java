@@ -9,4 +9,9 @@ public interface RowSource {
   default boolean isAllOrNothing() {
     return false;
   }
+
+  /** Whether those that miss the old regions of a truncated table may go to its new ones. */
+  default boolean mayOutliveTruncation() {
+    return true;
+  }
 }

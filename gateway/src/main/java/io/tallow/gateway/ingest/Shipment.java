@@ -31,10 +31,12 @@ final class Shipment {
   private final WritePlan plan;
   private final CatalogMirror mirror;
   private final Rounds rounds;
+  private final boolean mayOutliveTruncation;
   private final Set<Long> taken = new HashSet<>();
   private final Set<Long> withdrawn = new HashSet<>();
 
-  Shipment(WritePlan plan, CatalogMirror mirror) {
+  Shipment(WritePlan plan, CatalogMirror mirror, boolean mayOutliveTruncation) {
+    this.mayOutliveTruncation = mayOutliveTruncation;
     this.plan = plan;
     this.mirror = mirror;
     this.rounds = new Rounds(plan.batches(), mirror);
@@ -83,7 +85,7 @@ final class Shipment {
       throw undecided(planned);
     }
     // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
-    if (!hasItsRegion(batch) && !keepsNames(planned, table)) {
+    if (!hasItsRegion(batch) && !(mayOutliveTruncation && keepsNames(planned, table))) {
       throw undecided(planned);
     }
     return addressedTo(table, batch);

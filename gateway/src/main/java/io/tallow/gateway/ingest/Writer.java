@@ -213,7 +213,7 @@ public final class Writer {
 
     void deliver(WritePlan plan) {
       charge(plan);
-      Shipment shipment = new Shipment(plan, router.mirror());
+      Shipment shipment = new Shipment(plan, router.mirror(), rows.mayOutliveTruncation());
       ship(shipment, shipment.rounds().next());
     }
 

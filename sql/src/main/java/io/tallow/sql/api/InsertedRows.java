@@ -16,6 +16,11 @@ public interface InsertedRows {
     return 0;
   }
 
+  /** Whether they were read from the table that they go to, and so must end with a truncation. */
+  default boolean areFromTheirTable() {
+    return false;
+  }
+
   /** Clears the builder, fills it with one row's tags and fields, and returns that row's time. */
   long fill(int row, RowBuilder builder);
 }

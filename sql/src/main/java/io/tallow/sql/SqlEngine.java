@@ -146,8 +146,7 @@ public final class SqlEngine {
         case Statement.Explain explain ->
             queries
                 .describe(context, explain.query())
-                .thenApply(query ->
-                    new Description(query.parameters(), query.arrays(), Queries.PLAN_COLUMNS));
+                .thenApply(query -> query.with(Queries.PLAN_COLUMNS));
         case Statement.Insert insert -> describeInsert(context, insert);
         case Statement.InsertQuery insert ->
             queries.describe(context, insert).thenApply(Description::withoutRows);
@@ -168,8 +167,7 @@ public final class SqlEngine {
         ? queries.describe(context, query)
         : queries
             .describe(context, cancelling.ofIds())
-            .thenApply(ids ->
-                new Description(ids.parameters(), ids.arrays(), cancelling.columns(ids.columns())));
+            .thenApply(ids -> ids.with(cancelling.columns(ids.columns())));
   }
 
   private CompletableFuture<Result> run(Context context, Query query) {

@@ -2,7 +2,7 @@
 import asyncio
 import io
 import sys
-from datetime import datetime, timedelta, timezone
+from datetime import date, datetime, timedelta, timezone
 from typing import Any
 
 import asyncpg
@@ -42,9 +42,27 @@ async def check(pool: Any) -> None:
     expect(await pool.fetch("SHOW application_name"), [("",)])
 
 
+async def check_buckets(pool: Any) -> None:
+    """The third argument is a zone, an origin or an offset, and the driver sends it as it was described."""
+    source = " FROM (SELECT '2026-02-10 02:00Z'::timestamptz AS time) t"
+    local = "time AT TIME ZONE 'Europe/Berlin'"
+    six = datetime(2026, 2, 1, 6)
+    for query, value, expected in [
+        (f"SELECT time_bucket('1 day', {local}, $1) {source} WHERE {local} >= $1", six, six.replace(day=9)),
+        (f"SELECT time_bucket('1 day', {local}, $1) {source}", six, six.replace(day=9)),
+        (f"SELECT time_bucket('7 days', time::date, $1) {source} WHERE time::date >= $1", six.date(), date(2026, 2, 8)),
+        (f"SELECT time_bucket('7 days', time::date, $1) {source}", six.date(), date(2026, 2, 8)),
+        (f"SELECT time_bucket('1 day', time, $1) - $1::interval {source}", timedelta(hours=6), START.replace(day=9)),
+        (f"SELECT time_bucket('1 day', time, $1) {source} WHERE time >= $1", START, START.replace(day=10)),
+        (f"SELECT time_bucket('1 day', time, $1) {source}", "Europe/Berlin", START.replace(day=9, hour=23)),
+    ]:
+        expect(await pool.fetch(query, value), [(expected,)])
+
+
 async def main() -> None:
     async with asyncpg.create_pool(sys.argv[1], min_size=2, max_size=4) as pool:
         await check(pool)
+        await check_buckets(pool)
     print("all checks passed")
 
 

@@ -8,6 +8,7 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.sql.Load;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Description;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.syntax.CopyFormat;
@@ -282,14 +283,14 @@ final class Conversation implements Stage {
   }
 
   private CompletableFuture<?> describe(Prepared prepared) {
-    Session describing = session.forStatement(prepared.text());
-    return describing
-        .backend()
-        .step(() ->
-            prepared.statement() instanceof SessionCommand.Fetch fetch && !fetch.move()
-                ? cursors.describe(fetch)
-                : engine.describe(describing, prepared.statement(), prepared.declaredArguments()))
-        .whenComplete((_, _) -> describing.backend().close())
+    return descriptionOf(prepared)
+        .thenCompose(first -> {
+          if (first.settled().isEmpty()) {
+            return completedFuture(first);
+          }
+          prepared.settle(first);
+          return descriptionOf(prepared);
+        })
         .thenAccept(description -> {
           kept.add(
               KeptMemory.ofColumns(
@@ -297,6 +298,17 @@ final class Conversation implements Stage {
           replies.parameterDescription(prepared.adopt(description));
           replies.rowDescription(description.columns(), List.of());
         });
+  }
+
+  private CompletableFuture<Description> descriptionOf(Prepared prepared) {
+    Session describing = session.forStatement(prepared.text());
+    return describing
+        .backend()
+        .step(() ->
+            prepared.statement() instanceof SessionCommand.Fetch fetch && !fetch.move()
+                ? cursors.describe(fetch)
+                : engine.describe(describing, prepared.statement(), prepared.declaredArguments()))
+        .whenComplete((_, _) -> describing.backend().close());
   }
 
   private Portal portal(String name) {

@@ -73,7 +73,7 @@ final class Cursors implements Portal.Starter {
 
   CompletableFuture<Description> describe(SessionCommand.Fetch fetch) {
     return await(named(fetch.cursor()), Portal::columns)
-        .thenApply(columns -> new Description(Map.of(), Set.of(), columns));
+        .thenApply(columns -> new Description(Map.of(), Set.of(), Set.of(), columns));
   }
 
   void cancel() {

@@ -29,7 +29,7 @@ final class Prepared {
 
   private final Statement statement;
   private final String text;
-  private final List<Integer> declaredTypes;
+  private List<Integer> declaredTypes;
   private final int length;
   private List<Integer> agreedTypes;
   private @Nullable List<ResultColumn> shownColumns;
@@ -109,13 +109,29 @@ final class Prepared {
     int count = parameterCount(description);
     List<Integer> types = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      PgType implied = PgType.of(description.parameters().getOrDefault(i, ValueType.TEXT));
-      int impliedOid = description.arrays().contains(i) ? implied.arrayOid : implied.oid;
-      types.add(PgType.withOid(at(declaredTypes, i)) == null ? impliedOid : at(declaredTypes, i));
+      int declared = at(declaredTypes, i);
+      types.add(PgType.withOid(declared) == null ? impliedType(description, i) : declared);
     }
     agreedTypes = types;
     shown(description.columns());
     return types;
+  }
+
+  /** Takes the types that a description has settled as if the client had declared them. */
+  void settle(Description description) {
+    declaredTypes =
+        IntStream.range(0, parameterCount(description))
+            .mapToObj(i ->
+                description.settled().contains(i)
+                    ? impliedType(description, i)
+                    : at(declaredTypes, i))
+            .toList();
+    agreedTypes = declaredTypes;
+  }
+
+  private static int impliedType(Description description, int index) {
+    PgType implied = PgType.of(description.parameters().getOrDefault(index, ValueType.TEXT));
+    return description.arrays().contains(index) ? implied.arrayOid : implied.oid;
   }
 
   void shown(List<ResultColumn> columns) {

@@ -10,11 +10,20 @@ import java.util.Set;
  *
  * @param parameters the types that the statement implies, by index; others are text
  * @param arrays the indexes of the parameters that are arrays of their type
+ * @param settled the indexes of those that were used before their type was known. The statement
+ *     must be described again with these types, and then run with them.
  * @param columns empty when the statement returns no rows
  */
 public record Description(
-    Map<Integer, ValueType> parameters, Set<Integer> arrays, List<ResultColumn> columns) {
+    Map<Integer, ValueType> parameters,
+    Set<Integer> arrays,
+    Set<Integer> settled,
+    List<ResultColumn> columns) {
   public Description withoutRows() {
-    return new Description(parameters, arrays, List.of());
+    return with(List.of());
+  }
+
+  public Description with(List<ResultColumn> others) {
+    return new Description(parameters, arrays, settled, others);
   }
 }

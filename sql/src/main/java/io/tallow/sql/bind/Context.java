@@ -33,6 +33,7 @@ public final class Context {
   private final long now;
   private final Map<Integer, ValueType> parameterTypes = new HashMap<>();
   private final Set<Integer> usedParameters = new HashSet<>();
+  private final Map<Integer, ValueType> openParameters = new HashMap<>();
   private long work;
   private int steps;
   private int particularsRead;
@@ -70,14 +71,20 @@ public final class Context {
   public Description description(List<ResultColumn> columns) {
     Map<Integer, ValueType> elements = new HashMap<>();
     Set<Integer> arrays = new HashSet<>();
+    Set<Integer> settled = new HashSet<>();
     for (int index : usedParameters) {
-      ValueType type = parameterTypes.getOrDefault(index, ValueType.TEXT);
+      ValueType fallback = openParameters.getOrDefault(index, ValueType.TEXT);
+      ValueType type = parameterTypes.getOrDefault(index, fallback);
+      if (openParameters.containsKey(index)
+          && (parameterTypes.containsKey(index) || type != ValueType.TEXT)) {
+        settled.add(index);
+      }
       elements.put(index, type.element());
       if (type.isArray()) {
         arrays.add(index);
       }
     }
-    return new Description(elements, arrays, columns);
+    return new Description(elements, arrays, settled, columns);
   }
 
   /** How often the clock, the session or an argument was read. The zone does not count. */
@@ -157,6 +164,16 @@ public final class Context {
     }
     parameterTypes.put(index, type);
     return type;
+  }
+
+  /**
+   * For a use whose meaning depends on the parameter's type, while there is no value to tell it.
+   *
+   * @param fallback its type if no other use decides. Text leaves it to each run's value.
+   */
+  void leaveOpen(int index, ValueType fallback) {
+    usedParameters.add(index);
+    openParameters.putIfAbsent(index, fallback);
   }
 
   /** Counts a SELECT, a join or a window, those in views too. */

@@ -163,23 +163,31 @@ final class TimeFunctions {
   private Expression timeBucket() {
     int count = arguments.expect(2, 4).count();
     Interval width = width();
+    if (count == 3
+        && context.describing()
+        && arguments.call().argument(2) instanceof Syntax.Parameter parameter
+        && binder.isUntyped(parameter)) {
+      // It may be a zone, an origin or an offset. Local times and dates have no use for a zone.
+      Expression value = time(1, LOCAL_TIMESTAMP, DATE);
+      context.leaveOpen(parameter.index(), value.type() == TIMESTAMP ? TEXT : value.type());
+      return bucket(width, value, ZoneOffset.UTC, Calendar.DEFAULT_ORIGIN);
+    }
     boolean zoned = count == 4 || (count == 3 && isZone(2));
-    // A parameter that may yet turn out to be an origin takes its type from another use.
-    boolean undecided =
-        count == 3
-            && context.describing()
-            && binder.isUntyped(arguments.call().argument(2))
-            && binder.textOf(arguments.call().argument(2)) == null;
-    ZoneId zone = zoned && !undecided ? zone(2) : ZoneOffset.UTC;
+    ZoneId zone = zoned ? zone(2) : ZoneOffset.UTC;
     Expression value = zoned ? time(1) : time(1, LOCAL_TIMESTAMP, DATE);
-    Expression time = value.type() == DATE ? Calls.convert(value, LOCAL_TIMESTAMP) : value;
     long origin = Calendar.DEFAULT_ORIGIN;
     if (count == (zoned ? 4 : 3)) {
       if (width.months() != 0) {
         throw Errors.unsupported("an origin or an offset for buckets of months");
       }
-      origin = origin(count - 1, time.type(), zone, width);
+      origin =
+          origin(count - 1, value.type() == DATE ? LOCAL_TIMESTAMP : value.type(), zone, width);
     }
+    return bucket(width, value, zone, origin);
+  }
+
+  private static Expression bucket(Interval width, Expression value, ZoneId zone, long origin) {
+    Expression time = value.type() == DATE ? Calls.convert(value, LOCAL_TIMESTAMP) : value;
     return Calls.convert(Calendar.bucket(width, time, zone, origin), value.type());
   }
 

@@ -5,10 +5,17 @@
 **Cause.** Such a statement is parsed as `INSERT ... SELECT`, which stored the waiting batch and then ran alone.
 
 **Fix.** Its query runs first, and stores nothing. The one row that it gives joins the batch as plain values (`SqlEngine.asValues`).
+Any other INSERT with a query, such as one that reads a table which the batch writes, waits in the batch as it is. At the batch's end each is planned with its
+arguments, and its constant values are checked (`SqlEngine.check`). Only then do they run, in order, and get their counts of rows.
 
 **Test.** `BatchesTest`.
 
-**Left.** A subquery that reads a table which the batch writes must see the earlier rows, and queries see only stored rows. So those are still stored first, and
-`aBadValueStopsABatchThatReadsItsOwnRows` is expected to fail. Running it without them would store wrong values.
+**Left.** An error that only the query's run can show, or a row past its TTL, comes after the earlier rows are stored, since queries see only stored rows.
+`aBadValueThatComesFromTheBatchsOwnRowsStopsIt` is expected to fail.
 
-**Cost.** An INSERT without `FROM` that gives no row or several runs its query twice.
+| Not built | Why |
+|---|---|
+| A trial run without the earlier rows | It refuses good batches, such as one that divides by their count |
+| Merging the waiting rows into each scan, in the gateway | A waiting row can change a stored one, so no filter on a field and no aggregate could run on the storage nodes. Each INSERT would fetch the table. |
+
+**Cost.** An INSERT without `FROM` that gives no row or several runs its query twice. One with a query is planned once more if it is not alone in its batch.

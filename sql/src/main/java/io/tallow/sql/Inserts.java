@@ -57,20 +57,23 @@ public final class Inserts {
     }
     runs.getLast().inserts().add(new Added(context, insert));
     size++;
-    return "INSERT 0 " + insert.rows().size();
+    return tag(insert.rows().size());
+  }
+
+  public static String tag(long rows) {
+    return "INSERT 0 " + rows;
+  }
+
+  /** Fails as {@link #store} would for a bad value, and stores nothing. */
+  public CompletableFuture<?> check() {
+    return inTurn((_, values) -> completedFuture(values));
   }
 
   public CompletableFuture<?> store() {
-    CompletableFuture<?> checked =
-        runs.size() > 1 ? inTurn((_, values) -> completedFuture(values)) : completedFuture(this);
+    CompletableFuture<?> checked = runs.size() > 1 ? check() : completedFuture(this);
     return checked.thenCompose(_ ->
         inTurn(
             (table, values) -> confirmNames(table, values).thenCompose(_ -> write(table, values))));
-  }
-
-  /** Goes by the name alone, so it may also say so of another database's table. */
-  public boolean mayWrite(TableSchema table) {
-    return runs.stream().anyMatch(run -> run.table().name().text().equalsIgnoreCase(table.name()));
   }
 
   /** After a failure, the position of the statement to blame. */
@@ -78,9 +81,9 @@ public final class Inserts {
     return position;
   }
 
-  /** How many statements are known not to be stored. They are the last ones. */
-  public int notStored() {
-    return size - perhapsStored;
+  /** How many statements may be stored. They are the first ones. */
+  public int perhapsStored() {
+    return perhapsStored;
   }
 
   private CompletableFuture<?> inTurn(Step step) {

@@ -98,7 +98,21 @@ final class Queries {
                   context.session(), insert.into().table(), bound.targets(), bound.readsTarget())
               .addAll(rows);
         })
-        .thenApply(count -> Result.done("INSERT 0 " + count));
+        .thenApply(count -> Result.done(Inserts.tag(count)));
+  }
+
+  /** See {@link SqlEngine#check}. */
+  CompletableFuture<?> check(Context context, Statement.InsertQuery insert) {
+    return withPlan(
+        context,
+        planning(
+            insert,
+            bound -> {
+              if (insert.listsValuesAlways()) {
+                bound.checkConstants();
+              }
+            }),
+        CompletableFuture::completedFuture);
   }
 
   /** See {@link SqlEngine#asValues}. */

@@ -118,6 +118,12 @@ public final class SqlEngine {
     });
   }
 
+  /** Fails if the INSERT would fail whatever the tables hold. It reads and stores no row. */
+  public CompletableFuture<?> check(
+      Session session, Statement.InsertQuery insert, List<Argument> arguments) {
+    return guarded(() -> queries.check(Context.running(session, arguments), insert));
+  }
+
   /** Begins a COPY FROM, whose rows the connection then adds. */
   public CompletableFuture<Load> beginCopy(Session session, Statement.CopyIn copy) {
     Into into = copy.into();

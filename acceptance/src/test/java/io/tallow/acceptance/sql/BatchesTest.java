@@ -7,9 +7,11 @@ import java.sql.SQLException;
 import java.sql.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Batches of INSERTs whose values hold subqueries. */
+/** Batches of INSERTs that hold queries. */
 class BatchesTest extends InDatabase {
   private static final String RATED = "(SELECT rated FROM assets WHERE turbine = 't01')";
   private static final String COUNT = "(SELECT count(*) FROM readings)";
@@ -40,12 +42,75 @@ class BatchesTest extends InDatabase {
   }
 
   @Test
+  void aBadValueStopsABatchThatReadsItsOwnRows() throws SQLException {
+    assertThatThrownBy(() -> insert(COUNT, "1", "2", "bad"))
+        .hasMessageContainingAll("entry 2", "no INSERT");
+    expect("SELECT count(*) FROM readings", "[[0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES (NULL, 1, " + COUNT + ")",
+        "VALUES (to_timestamp(9), 1 / 0, " + COUNT + ")",
+        "VALUES (to_timestamp(9), 'bad', 1)",
+        "SELECT to_timestamp(9), 'bad', rated FROM assets"
+      })
+  void everyInsertIsCheckedBeforeAnyRuns(String bad) throws SQLException {
+    assertThatThrownBy(() ->
+            batch(
+                "SELECT to_timestamp(1), 1, rated FROM assets",
+                "VALUES (to_timestamp(2), 1, " + COUNT + ")",
+                bad))
+        .hasMessageContainingAll("entry 2", "no INSERT");
+    expect("SELECT count(*) FROM readings", "[[0]]");
+  }
+
+  @Test
+  void eachInsertSeesJustThoseBeforeItAndCountsItsRows() throws SQLException {
+    String ifEmpty = " WHERE NOT EXISTS (SELECT 1 FROM readings)";
+    assertThat(
+            batch(
+                "SELECT now(), 1, 0" + ifEmpty,
+                "SELECT NULL::timestamptz, 2, 0" + ifEmpty,
+                "VALUES (now(), 3, 6 / " + COUNT + ")",
+                "VALUES (now(), 4, 0)",
+                "SELECT to_timestamp(g), NULL, 0 FROM generate_series(1, 12) g",
+                "VALUES (now(), 5, " + COUNT + ")"))
+        .containsExactly(1, 0, 1, 1, 12, 1);
+    expect(
+        "SELECT power, n FROM readings WHERE power > 0 ORDER BY time",
+        "[[1.0, 0.0], [3.0, 6.0], [4.0, 0.0], [5.0, 15.0]]");
+  }
+
+  @Test
+  void aQueryThatFailsAsItRunsSaysWhatWasStored() throws SQLException {
+    assertThatThrownBy(() ->
+            batch(
+                "VALUES (to_timestamp(1), 1, 0)",
+                "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 1))",
+                "VALUES (to_timestamp(3), 1, 0)"))
+        .hasMessageContainingAll("entry 1", "division by zero", "the last 1 ");
+    expect("SELECT count(*) FROM readings", "[[1]]");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "rows are stored before a query can see them",
       withExceptions = AssertionError.class)
-  void aBadValueStopsABatchThatReadsItsOwnRows() throws SQLException {
-    assertThatThrownBy(() -> insert(COUNT, "1", "2", "bad")).isInstanceOf(SQLException.class);
+  void aBadValueThatComesFromTheBatchsOwnRowsStopsIt() throws SQLException {
+    assertThatThrownBy(() -> insert("1 / (" + COUNT + " - 2)", "1", "2", "3"))
+        .isInstanceOf(SQLException.class);
     expect("SELECT count(*) FROM readings", "[[0]]");
+  }
+
+  private int[] batch(String... sources) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      for (String source : sources) {
+        statement.addBatch("INSERT INTO readings " + source);
+      }
+      return statement.executeBatch();
+    }
   }
 
   private int[] insert(String subquery, String... powers) throws SQLException {

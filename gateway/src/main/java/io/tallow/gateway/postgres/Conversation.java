@@ -150,6 +150,9 @@ final class Conversation implements Stage {
       current.cancel();
     }
     cursors.cancel();
+    if (batch != null) {
+      batch.cancel();
+    }
     if (copy != null) {
       copy.cancel();
     }
@@ -330,10 +333,11 @@ final class Conversation implements Stage {
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
       return defer(portal, insert);
     }
+    if (!(portal.statement() instanceof Statement.InsertQuery insert) || !portal.isOpen()) {
+      return storeBatch().thenCompose(_ -> execute(portal, mostRows));
+    }
     CompletableFuture<Optional<Statement.Insert>> values =
-        portal.statement() instanceof Statement.InsertQuery insert
-                && insert.listsValues()
-                && portal.isOpen()
+        insert.listsValues()
             ? use(portal)
                 .ahead((own, arguments) ->
                     engine.asValues(
@@ -343,15 +347,19 @@ final class Conversation implements Stage {
       CompletableFuture<?> done =
           row.isPresent()
               ? defer(portal, row.get())
-              : storeBatch().thenCompose(_ -> execute(portal, mostRows));
+              : portal.executeIn(batchFor(portal.batchBytes()), insert);
       return done;
     });
   }
 
   private CompletableFuture<?> defer(Portal portal, Statement.Insert insert) {
-    batch = batch != null ? batch : new InsertBatch(session, replies, registry);
-    kept.add(KeptMemory.ofTree(portal.batchBytes(insert)));
-    return portal.executeIn(batch, insert);
+    return portal.executeIn(batchFor(portal.batchBytes(insert)), insert);
+  }
+
+  private InsertBatch batchFor(long moreBytes) {
+    batch = batch != null ? batch : new InsertBatch(engine, session, replies, registry);
+    kept.add(KeptMemory.ofTree(moreBytes));
+    return batch;
   }
 
   private CompletableFuture<?> copyIn(Statement.CopyIn statement, String text) {

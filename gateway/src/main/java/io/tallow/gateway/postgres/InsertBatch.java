@@ -1,37 +1,54 @@
 package io.tallow.gateway.postgres;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.TableSchema;
 import io.tallow.sql.Inserts;
+import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * INSERTs that a client sends without waiting for their replies. If one fails, drivers report them
- * all as failed, whatever the server said. So they are stored together, and all replies wait until
- * then.
+ * all as failed, whatever the server said. So all are checked before any is stored, and all replies
+ * wait until then. One with a query runs after those before it are stored, since it may read them.
  */
 final class InsertBatch {
   private static final int MOST_BYTES = 1 << 20;
 
-  /** How far the replies and the prepared statements had got when an INSERT was executed. */
-  private record Mark(int replyBytes, int prepared) {}
+  /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
+  private record Waiting(
+      Statement insert, String text, List<Argument> arguments, int replyBytes, int prepared) {}
 
-  private final Session session;
-  private final Inserts inserts;
+  private final SqlEngine engine;
+  private final Session connection;
   private final Replies replies;
   private final Registry registry;
-  private final List<Mark> marks = new ArrayList<>();
+  private final List<Waiting> waiting = new ArrayList<>();
+  private final Set<TableName> tables = new HashSet<>();
   private final List<String> prepared = new ArrayList<>();
+  private @Nullable Session running;
+  private @Nullable Inserts current;
   private long bytes;
+  private int blamed;
+  private int perhapsStored;
   private boolean storing;
+  private boolean hasQueries;
+  private boolean cancelled;
 
-  InsertBatch(Session connection, Replies replies, Registry registry) {
-    this.session = connection.forStatement("INSERT");
-    this.inserts = new Inserts(session);
+  InsertBatch(SqlEngine engine, Session connection, Replies replies, Registry registry) {
+    this.engine = engine;
+    this.connection = connection;
     this.replies = replies;
     this.registry = registry;
     replies.hold();
@@ -39,14 +56,28 @@ final class InsertBatch {
 
   /** Returns the command tag. The length is that of the statement and its arguments. */
   String add(Statement.Insert insert, List<Argument> arguments, long length) {
-    String tag = inserts.add(insert, arguments);
-    marks.add(new Mark(replies.heldBytes(), prepared.size()));
-    bytes += length;
-    return tag;
+    add(insert, insert.table(), "INSERT", arguments, length);
+    return Inserts.tag(insert.rows().size());
   }
 
+  /** Returns a command tag that stands until the query has run. */
+  String add(Statement.InsertQuery insert, String text, List<Argument> arguments, long length) {
+    add(insert, insert.into().table(), text, arguments, length);
+    hasQueries = true;
+    return Inserts.tag(0);
+  }
+
+  private void add(
+      Statement insert, TableName table, String text, List<Argument> arguments, long length) {
+    connection.transaction().admit(insert);
+    waiting.add(new Waiting(insert, text, arguments, replies.heldBytes(), prepared.size()));
+    tables.add(table);
+    bytes += length;
+  }
+
+  /** Goes by the name alone, so it may also say so of another database's table. */
   boolean mayWrite(TableSchema table) {
-    return inserts.mayWrite(table);
+    return tables.stream().anyMatch(each -> each.name().text().equalsIgnoreCase(table.name()));
   }
 
   void notePrepared(String name) {
@@ -64,33 +95,111 @@ final class InsertBatch {
   /** After a failure, the client is left as if its later messages had been skipped. */
   CompletableFuture<?> store() {
     storing = true;
-    return session
-        .backend()
-        .step(inserts::store)
+    CompletableFuture<?> checked =
+        hasQueries && waiting.size() > 1 ? inTurn(this::check) : completedFuture(this);
+    return checked
+        .thenCompose(_ -> inTurn(this::store))
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            Mark failed = marks.get(inserts.failedAt());
+            Waiting failed = waiting.get(blamed);
             replies.dropHeldFrom(failed.replyBytes());
             prepared.subList(failed.prepared(), prepared.size()).forEach(registry::closeStatement);
           }
         });
   }
 
+  /** Takes each INSERT with a query alone, and the others with their neighbours. */
+  private CompletableFuture<?> inTurn(
+      BiFunction<Session, List<Waiting>, CompletableFuture<?>> work) {
+    CompletableFuture<?> done = completedFuture(this);
+    int from = 0;
+    for (int to = 1; to <= waiting.size(); to++) {
+      if (to == waiting.size() || hasQuery(to - 1) || hasQuery(to)) {
+        int first = from;
+        List<Waiting> part = waiting.subList(from, to);
+        done = done.thenCompose(_ -> asStatement(first, own -> work.apply(own, part)));
+        from = to;
+      }
+    }
+    return done;
+  }
+
+  private boolean hasQuery(int position) {
+    return waiting.get(position).insert() instanceof Statement.InsertQuery;
+  }
+
+  private CompletableFuture<?> asStatement(
+      int first, Function<Session, CompletableFuture<?>> work) {
+    blamed = first;
+    if (cancelled) {
+      throw Session.cancelled();
+    }
+    Session own = connection.forStatement(waiting.get(first).text());
+    running = own;
+    return own.backend()
+        .step(() -> work.apply(own))
+        .whenComplete((_, _) -> {
+          own.backend().close();
+          // A step that is stopped fails before its work has ended.
+          if (current != null) {
+            blamed += current.failedAt();
+            perhapsStored += current.perhapsStored();
+            current = null;
+          }
+        });
+  }
+
+  private CompletableFuture<?> check(Session own, List<Waiting> part) {
+    if (part.getFirst().insert() instanceof Statement.InsertQuery insert) {
+      return engine.check(own, insert, part.getFirst().arguments());
+    }
+    return insertsOf(own, part).check();
+  }
+
+  private CompletableFuture<?> store(Session own, List<Waiting> part) {
+    Waiting first = part.getFirst();
+    if (first.insert() instanceof Statement.InsertQuery) {
+      // Its own error says what has become of its rows.
+      perhapsStored++;
+      return engine
+          .execute(own, first.insert(), first.arguments())
+          .thenAccept(result -> replies.replaceHeldTag(first.replyBytes(), result.command()));
+    }
+    return insertsOf(own, part).store();
+  }
+
+  private Inserts insertsOf(Session own, List<Waiting> part) {
+    Inserts inserts = new Inserts(own);
+    part.forEach(each -> inserts.add((Statement.Insert) each.insert(), each.arguments()));
+    current = inserts;
+    return inserts;
+  }
+
   /** Lets the replies go, and returns what an error must add about INSERTs that were left out. */
   String end() {
     replies.release();
-    session.backend().close();
-    int left = inserts.notStored();
-    if (left == 0 || (marks.size() == 1 && storing)) {
+    int left = waiting.size() - perhapsStored;
+    if (left == 0 || (waiting.size() == 1 && storing)) {
       return "";
     }
-    return left == marks.size()
+    return left == waiting.size()
         ? "; no INSERT that was waiting in this batch was stored"
         : "; the last " + left + " of the batch's INSERTs were not stored";
   }
 
+  /** Stops a query between two writes, and what follows it. */
+  void cancel() {
+    if (hasQueries && running != null) {
+      cancelled = true;
+      running.cancel();
+    }
+  }
+
   /** Drops the rows that have yet to reach a log. */
   void abandon() {
-    session.backend().close();
+    cancelled = true;
+    if (running != null) {
+      running.backend().close();
+    }
   }
 }

@@ -167,6 +167,10 @@ final class Portal {
     return finish(batch.add(insert, arguments, batchBytes(insert)));
   }
 
+  CompletableFuture<?> executeIn(InsertBatch batch, Statement.InsertQuery insert) {
+    return finish(batch.add(insert, prepared.text(), arguments, batchBytes()));
+  }
+
   /** Does some work ahead of the run, as a statement of its own that can be cancelled. */
   <T> CompletableFuture<T> ahead(BiFunction<Session, List<Argument>, CompletableFuture<T>> work) {
     Session own = connection.forStatement(prepared.text());
@@ -189,7 +193,11 @@ final class Portal {
         computed += constant.text().length();
       }
     }
-    return prepared.length() + argumentBytes() + computed;
+    return batchBytes() + computed;
+  }
+
+  long batchBytes() {
+    return prepared.length() + argumentBytes();
   }
 
   /** Without its statement, which it may share. */

@@ -17,6 +17,8 @@ import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.CopyFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,6 +38,7 @@ final class Replies {
   private static final int CLEARTEXT_PASSWORD = 3;
 
   private final Channel channel;
+  private final SortedMap<Integer, String> newTags = new TreeMap<>();
   private @Nullable ByteBuf held;
 
   Replies(Channel channel) {
@@ -180,9 +183,21 @@ final class Replies {
     Objects.requireNonNull(held).writerIndex(position);
   }
 
+  /** Gives the held CommandComplete at this position another tag. No position moves. */
+  void replaceHeldTag(int position, String tag) {
+    newTags.put(position, tag);
+  }
+
   void release() {
-    channel.write(Objects.requireNonNull(held));
+    ByteBuf all = Objects.requireNonNull(held);
     held = null;
+    newTags.forEach((position, tag) -> {
+      channel.write(all.readRetainedSlice(position - all.readerIndex()));
+      all.skipBytes(1 + all.getInt(position + 1));
+      commandComplete(tag);
+    });
+    newTags.clear();
+    channel.write(all);
   }
 
   void flush() {

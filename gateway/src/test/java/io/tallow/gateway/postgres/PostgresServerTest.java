@@ -142,7 +142,7 @@ class PostgresServerTest {
         parse("one", "INSERT INTO t VALUES (1)"),
         message('B', "p", "one", (short) 0, (short) 0, (short) 0),
         message('E', "p", 0));
-    assertThat(cluster.running).hasSize(2);
+    assertThat(cluster.running).as("a waiting INSERT is no statement yet").hasSize(1);
     channel.close();
     assertThat(cluster.running).isEmpty();
   }

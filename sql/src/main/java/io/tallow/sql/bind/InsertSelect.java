@@ -1,6 +1,7 @@
 package io.tallow.sql.bind;
 
 import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.catalog.Tables;
@@ -33,6 +34,15 @@ public record InsertSelect(Relation rows, Targets targets, List<TableSchema> rea
       values.add(Targets.assign(binder, column.syntax(), targets.columns().get(values.size())));
     }
     return new InsertSelect(Relation.of(given.node(), given.names(), values), targets, read);
+  }
+
+  /** Refuses what is wrong with the values that are known before the query runs. */
+  public void checkConstants() {
+    List<Boolean> nulls =
+        rows.values().stream()
+            .map(value -> value.columnIds().isEmpty() && !Evaluator.fold(value).hasValue())
+            .toList();
+    targets.check(nulls::get);
   }
 
   /** Whether the query could come upon the rows that it inserts. */

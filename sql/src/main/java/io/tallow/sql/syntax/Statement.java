@@ -25,6 +25,16 @@ public sealed interface Statement
     public boolean listsValues() {
       return query.body() instanceof Body.Select select && select.from() == null;
     }
+
+    /** Whether it lists values, and no clause can leave their row out. */
+    public boolean listsValuesAlways() {
+      return query.body() instanceof Body.Select select
+          && select.from() == null
+          && select.where() == null
+          && select.having() == null
+          && query.limit() == null
+          && query.offset() == null;
+    }
   }
 
   record CopyIn(Into into, CopyFormat format) implements Statement {}

@@ -11,6 +11,6 @@ That first left epochs out. A model-run outside test of the fix saw newly acknow
 so a new flush used a lost flush's names, and the disk nodes kept the bytes that they had. Each region's next epoch now skips as well.
 The skip is added to the region's own epoch, since a restored region's may be above any common floor.
 
-**Cost.** A new record and a new component of `Tenure`, so the skip needs cluster version 4.
+**Cost.** A new record and a new component of `Tenure`, so the skip needs cluster version 4, [which it turns on](an-accepted-loss-in-mid-upgrade.md).
 
 **Test.** `AcceptedLossTest`.

@@ -158,6 +158,25 @@ public record TableSchema(
     return numbered(version + 1, version + 1, readsAlikeSince());
   }
 
+  /**
+   * Returns a version far ahead, which no earlier plan suits and whose new columns get later ids.
+   */
+  public TableSchema skipping(long versions, int columnIds) {
+    return new TableSchema(
+        id,
+        databaseId,
+        name,
+        version + versions,
+        version + versions,
+        columns,
+        firstTagId,
+        view == null ? nextColumnId + columnIds : nextColumnId,
+        ttlNanos,
+        expiredBefore,
+        view,
+        0);
+  }
+
   /** Since this version, only columns were added and the database's limits changed. */
   public long readsAlikeSince() {
     return rowsSince == 0 ? additiveSince : rowsSince;

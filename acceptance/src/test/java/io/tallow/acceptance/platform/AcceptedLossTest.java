@@ -8,6 +8,7 @@ import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
+import io.tallow.model.version.VersionRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,17 +24,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(400)
 class AcceptedLossTest {
   private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final Path THIS_BUILD = Path.of(System.getProperty("tallow.launcher"));
 
   @TempDir Path top;
   private LocalCluster cluster;
   private TallowClient client;
 
   @BeforeEach
-  void start() throws IOException {
+  void attach() {
     cluster = LocalCluster.attach(top.resolve("cluster"));
-    String port = "--port=" + Ports.freeRange(8);
-    cluster.run("up", "--memory=3g", port, "--coordinators=1", "--disk=1", "--storage=1");
-    client = cluster.client();
   }
 
   @AfterEach
@@ -43,6 +42,7 @@ class AcceptedLossTest {
 
   @Test
   void aNewDatabaseHasItsOwnRowsAndNoneOfALostOne() throws Exception {
+    found(THIS_BUILD);
     copyTheFolder();
     client.execute(null, "CREATE DATABASE north");
     client.store("north", "t,k=north v=1 1");
@@ -57,15 +57,68 @@ class AcceptedLossTest {
 
   @Test
   void aNewFlushIsNotTakenForALostOne() throws Exception {
+    found(THIS_BUILD);
+    assertANewFlushOutlivesLostOnes(1);
+  }
+
+  @Test
+  void norIsItInTheMiddleOfAnUpgrade() throws Exception {
+    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
+    cluster.down();
+    cluster.run("up");
+    assertThat(cluster.run("version"))
+        .contains("runs at version " + (VersionRange.OF_THIS_BUILD.newest() - 1));
+
+    // Leases whose ids are used again get fenced, which by itself uses up an epoch or two.
+    assertANewFlushOutlivesLostOnes(4);
+  }
+
+  @Test
+  void aNewColumnShowsNoCellsOfALostOne() throws Exception {
+    found(THIS_BUILD);
+    client.execute(null, "CREATE DATABASE north");
+    client.store("north", "t,k=a v=1 1");
+    copyTheFolder();
+    client.store("north", "t,k=a lost=7 1");
+    goOnFromTheCopy();
+
+    client.store("north", "t,k=b added=2 2");
+    String cells = "SELECT k, added FROM t ORDER BY k";
+    assertThat(client.execute("north", cells).rows()).hasToString("[[a, null], [b, 2.0]]");
+    TallowClient.retrying(() -> client.post("/admin/compact?db=north", new byte[0])).orThrow();
+    cluster.down();
+    cluster.run("up");
+    assertThat(client.execute("north", cells).rows()).hasToString("[[a, null], [b, 2.0]]");
+  }
+
+  private void found(Path launcher) throws IOException {
+    String port = "--port=" + Ports.freeRange(8);
+    Programs.run(
+        List.of(
+            launcher.toString(),
+            "cluster",
+            "up",
+            "--dir=" + cluster.folder(),
+            "--memory=3g",
+            port,
+            "--coordinators=1",
+            "--disk=1",
+            "--storage=1"));
+    client = cluster.client();
+  }
+
+  private void assertANewFlushOutlivesLostOnes(int epochs) throws Exception {
     client.execute(null, "CREATE DATABASE north");
     client.execute(
         "north",
         "CREATE TABLE t (time TIMESTAMP, k TEXT, v DOUBLE, PRIMARY KEY (k, time))"
             + " WITH (regions = 1)");
     copyTheFolder();
-    cluster.down();
-    cluster.run("up");
-    storeAndFlush("t,k=old v=1 1");
+    for (int i = 0; i < epochs; i++) {
+      cluster.down();
+      cluster.run("up");
+      storeAndFlush("t,k=old v=1 1");
+    }
     goOnFromTheCopy();
 
     storeAndFlush("t,k=new v=2 2");

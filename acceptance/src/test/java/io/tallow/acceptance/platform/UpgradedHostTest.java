@@ -33,7 +33,7 @@ class UpgradedHostTest {
   private static final String SERVICE_FLAG = "-Dgiven.to=service";
 
   @TempDir static Path installations;
-  private static String archive;
+  private static Releases releases;
   private static Path current;
   private static Path next;
 
@@ -43,14 +43,9 @@ class UpgradedHostTest {
 
   @BeforeAll
   static void installTwo() throws IOException {
-    Path packager = Path.of(System.getProperty("tallow.launcher")).resolveSibling("package");
-    archive =
-        Programs.run(List.of(packager.toString(), installations.toString()))
-            .lines()
-            .toList()
-            .getLast();
-    current = install("current");
-    next = install("next one");
+    releases = new Releases(installations);
+    current = releases.install("current");
+    next = releases.install("next one");
     try (var jar = FileSystems.newFileSystem(next.resolve("tallow.jar"))) {
       Path manifest = jar.getPath("META-INF/MANIFEST.MF");
       Files.writeString(
@@ -110,7 +105,7 @@ class UpgradedHostTest {
 
   @Test
   void aNodeThatCannotRunANewReleaseReturnsToItsOld() throws IOException {
-    Path broken = install("broken");
+    Path broken = releases.install("broken");
     // Commands run, but nodes do not: only they are given a collector.
     Path options = broken.resolve("bin/jvm.options");
     Files.writeString(options, Files.readString(options) + "\n-XX:+UseParallelGC\n");
@@ -124,7 +119,7 @@ class UpgradedHostTest {
 
   @Test
   void aNodeDoesNotStayOnAReleaseThatCannotRunInTheCluster() throws IOException {
-    Path old = installOneThatSpeaksLess();
+    Path old = releases.installOneThatSpeaksLess();
     supervise(current);
     long replaced = ClusterFile.read(folder).node(STORAGE).pid();
 
@@ -235,27 +230,6 @@ class UpgradedHostTest {
         .append("java,@%s/bin/jvm.options,-jar,%s\n".formatted(recorded, jar(recorded)))
         .flush();
     return supervisor.inputReader().readLine();
-  }
-
-  private static Path install(String name) throws IOException {
-    Path home = Files.createDirectory(installations.resolve(name)).toRealPath();
-    Programs.run(List.of("tar", "-xzf", archive, "-C", home.toString(), "--strip-components=1"));
-    return home;
-  }
-
-  private Path installOneThatSpeaksLess() throws IOException {
-    Path home = install("old");
-    String name = "io/tallow/model/version/VersionRange";
-    Path checkout = Path.of(System.getProperty("tallow.launcher")).resolveSibling("..");
-    String text = Files.readString(checkout.resolve("model/src/main/java/" + name + ".java"));
-    Path source =
-        Files.writeString(
-            folder.resolve("VersionRange.java"),
-            text.replaceFirst("(new VersionRange\\(\\d+, \\d+)", "$1 - 1"));
-    Path jdk = Path.of(System.getProperty("java.home"), "bin");
-    Programs.run(List.of(jdk + "/javac", "-d", folder.toString(), source.toString()));
-    Programs.run(List.of(jdk + "/jar", "uf", jar(home), "-C", folder.toString(), name + ".class"));
-    return home;
   }
 
   private void supervise(Path release) throws IOException {

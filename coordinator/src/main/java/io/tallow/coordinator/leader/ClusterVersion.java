@@ -11,14 +11,21 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a cluster within its version, so that any node can go back to the release before. The
  * version rises only when every node has the new one, and an operator asks or the cluster is new.
  */
 final class ClusterVersion {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterVersion.class);
+
+  private final Set<Long> refusedLives = new HashSet<>();
   private final Workspace workspace;
   private final VersionRange own;
 
@@ -81,10 +88,14 @@ final class ClusterVersion {
   private void admit(NodeIdentity node, VersionRange versions, long heapBytes) {
     ClusterState state = workspace.state();
     if (!versions.contains(state.version())) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED,
+      String reason =
           "%s speaks %s, and the cluster runs at version %d"
-              .formatted(node.name(), versions, state.version()));
+              .formatted(node.name(), versions, state.version());
+      // The node itself asks again and again, in silence.
+      if (refusedLives.add(node.bootId())) {
+        LOG.warn("{}; restart it from a release that has that version", reason);
+      }
+      throw new TallowException(ErrorCode.NOT_SUPPORTED, reason);
     }
     if (state.versionsOf(node) == null) {
       workspace.change(

@@ -159,6 +159,13 @@ public final class Leader {
     return true;
   }
 
+  /** Call it before this request is handled, which is then answered once the skip has committed. */
+  public void skipLostHistory(CoordinatorRequest.FetchDuties disk) {
+    if (!term.isOver() && started) {
+      lostHistory.skipPast(disk);
+    }
+  }
+
   public CompletableFuture<?> handle(CoordinatorRequest<?> request) {
     if (term.isOver() || !started) {
       return CompletableFuture.failedFuture(notLeader());
@@ -193,11 +200,9 @@ public final class Leader {
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
-      case CoordinatorRequest.FetchDuties r -> {
-        lostHistory.skipIfShownBy(r);
-        yield workspace.answerAtLeisure(
-            () -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
-      }
+      case CoordinatorRequest.FetchDuties r ->
+          workspace.answerAtLeisure(
+              () -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case AdminRequest<?> r -> admin.handle(r);
     };

@@ -10,24 +10,27 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a lone coordinator go on from an older folder, once an operator has accepted the loss. Other
- * nodes still remember what was lost, so its ids, indexes and epochs must never be used again.
+ * nodes still remember what was lost, so its ids, indexes, epochs and versions must never be used
+ * again.
  */
 public final class LostHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
+
   /** Far more changes than fit between two of a disk node's stamps. */
   private static final long MARGIN = 1_000_000;
 
   private final Workspace workspace;
   private final Membership membership;
-  private final long indexAtStart;
-  private boolean skipped;
+  private long skippedTo;
 
   LostHistory(Workspace workspace, Membership membership) {
     this.workspace = workspace;
     this.membership = membership;
-    indexAtStart = workspace.state().index();
   }
 
   /** Ids are used only once they are committed (S1), which shows changes since the last stamp. */
@@ -37,24 +40,25 @@ public final class LostHistory {
         || ids(disk).anyMatch(id -> id >= nextId);
   }
 
-  /** Without the operator's acceptance, no request that shows a loss gets this far. */
-  void skipIfShownBy(FetchDuties disk) {
+  /** No one disk node need show the loss, so the first to ask causes a skip whatever it shows. */
+  void skipPast(FetchDuties disk) {
     ClusterState state = workspace.state();
+    CatalogStamp stamp = disk.stamp();
     long bootId = workspace.config().self().bootId();
-    if (skipped
-        || workspace.config().coordinators().size() > 1
-        || !isShownBy(disk, bootId, indexAtStart, state.nextId())) {
+    long shown =
+        ids(disk)
+            .filter(id -> id >= state.nextId())
+            .reduce(stamp == null || stamp.bootId() == bootId ? 0 : stamp.index(), Math::max);
+    if (skippedTo != 0 && shown < skippedTo - MARGIN / 2) {
       return;
     }
-    skipped = true;
-    if (state.version() >= Change.HistorySkipped.SINCE) {
-      CatalogStamp stamp = disk.stamp();
-      long highest =
-          LongStream.concat(
-                  ids(disk), LongStream.of(state.nextId(), stamp == null ? 0 : stamp.index()))
-              .reduce(state.index(), Math::max);
-      workspace.change(new Change.HistorySkipped(highest + MARGIN));
+    // An earlier version cannot record a skip, and its builds would not keep to one.
+    if (state.version() < Change.HistorySkipped.SINCE) {
+      LOG.warn("turning on cluster version {}", Change.HistorySkipped.SINCE);
+      workspace.change(new Change.VersionRaised(Change.HistorySkipped.SINCE));
     }
+    skippedTo = Math.max(shown, Math.max(state.nextId(), state.index())) + MARGIN;
+    workspace.change(new Change.HistorySkipped(skippedTo));
     for (Node owner : List.copyOf(state.nodes(Role.STORAGE))) {
       membership.revoke(owner.lease(), "the coordinator has lost changes");
     }

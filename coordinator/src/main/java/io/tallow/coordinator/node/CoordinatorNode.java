@@ -246,7 +246,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       Leader current = leader;
       return loneGuard == null
           ? current.handle(forLeader)
-          : loneGuard.pass(forLeader, () -> current.handle(forLeader));
+          : loneGuard.pass(forLeader, () -> current.handle(forLeader), current::skipLostHistory);
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
       CatalogDelta later = pages.laterPage(fetch);

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.node;
 
 import io.tallow.coordinator.leader.LostHistory;
+import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -11,10 +12,10 @@ import io.tallow.wire.DiskDuties;
 import io.tallow.wire.Done;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Environment;
-import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +42,7 @@ final class LoneGuard {
   private Standing standing = Standing.UNREAD;
   private long indexAtStart = -1;
   private boolean awaitsDisk;
+  private boolean acceptanceUsed;
 
   LoneGuard(Environment environment, long bootId, Supplier<ClusterState> committed) {
     this.environment = environment;
@@ -76,8 +78,15 @@ final class LoneGuard {
     }
   }
 
-  /** Lets the leader answer, unless a disk node or a new owner could then destroy newer data. */
-  CompletableFuture<?> pass(CoordinatorRequest<?> request, Supplier<CompletableFuture<?>> leader) {
+  /**
+   * Lets the leader answer, unless a disk node or a new owner could then destroy newer data.
+   *
+   * @param skip hears each disk node first, if the operator has accepted a loss
+   */
+  CompletableFuture<?> pass(
+      CoordinatorRequest<?> request,
+      Supplier<CompletableFuture<?>> leader,
+      Consumer<FetchDuties> skip) {
     if (request instanceof FetchDuties fetch && standing == Standing.UNPROVEN && knowsMore(fetch)) {
       standing = Standing.OUTDATED;
       environment
@@ -89,7 +98,7 @@ final class LoneGuard {
         switch (request) {
           case FetchDuties _ -> standing == Standing.UNREAD;
           case CoordinatorRequest.AcquireLease _, CoordinatorRequest.CommitManifest _ -> awaitsDisk;
-          case CoordinatorRequest.ChangeSchema _ -> awaitsDisk && standing == Standing.ACCEPTED;
+          case CoordinatorRequest.ChangeSchema _ -> awaitsDisk && standing != Standing.UNPROVEN;
           default -> false;
         };
     if (held || standing == Standing.OUTDATED) {
@@ -98,31 +107,51 @@ final class LoneGuard {
               ErrorCode.NOT_LEADER,
               "no disk node has confirmed that the coordinator's folder is current"));
     }
-    if (!(request instanceof FetchDuties)) {
+    if (!(request instanceof FetchDuties disk)) {
       return leader.get();
     }
-    awaitsDisk = false;
+    if (standing == Standing.ACCEPTED) {
+      skip.accept(disk);
+    } else {
+      awaitsDisk = false;
+    }
     var stamp = new CatalogStamp(bootId, committed.get().index());
-    return leader.get().thenApply(duties -> ((DiskDuties) duties).stamped(stamp));
+    return leader
+        .get()
+        .thenApply(duties -> {
+          diskAnswered();
+          return ((DiskDuties) duties).stamped(stamp);
+        });
+  }
+
+  /** An acceptance lasts until the skip has committed. One that outlasts it only causes another. */
+  private void diskAnswered() {
+    awaitsDisk = false;
+    if (standing == Standing.ACCEPTED && !acceptanceUsed) {
+      acceptanceUsed = true;
+      environment
+          .loop()
+          .offload(this::removeAcceptance)
+          .whenComplete((_, failed) -> acceptanceUsed = failed == null);
+    }
   }
 
   private boolean knowsMore(FetchDuties disk) {
     return LostHistory.isShownBy(disk, bootId, indexAtStart, committed.get().nextId());
   }
 
-  /** An operator's acceptance holds for one start. */
   private Standing readStanding() throws IOException {
-    Volume volume = environment.volume();
-    List<String> names = volume.list("");
+    List<String> names = environment.volume().list("");
     if (names.contains(OUTDATED)) {
       return Standing.OUTDATED;
     }
-    if (!names.contains(ACCEPTED)) {
-      return Standing.UNPROVEN;
-    }
-    volume.delete(ACCEPTED);
-    volume.syncFolder("");
-    return Standing.ACCEPTED;
+    return names.contains(ACCEPTED) ? Standing.ACCEPTED : Standing.UNPROVEN;
+  }
+
+  private Done removeAcceptance() throws IOException {
+    environment.volume().delete(ACCEPTED);
+    environment.volume().syncFolder("");
+    return Done.DONE;
   }
 
   private Done noteOutdated() throws IOException {
@@ -135,6 +164,8 @@ final class LoneGuard {
     return new IOException(
         "this coordinator's folder is older than what the disk nodes hold; put the latest one back. "
             + "To go on and lose all that is newer, rename its file \"%s\" to \"%s\""
-                .formatted(OUTDATED, ACCEPTED));
+                .formatted(OUTDATED, ACCEPTED)
+            + ". That turns on cluster version %d, so first restart any node of an earlier release from this one"
+                .formatted(Change.HistorySkipped.SINCE));
   }
 }

@@ -38,7 +38,7 @@ public sealed interface Change {
     }
   }
 
-  /** Ids and indexes go on from here, and epochs leave out as many: lower ones may be lost ones. */
+  /** Ids and indexes go on from here. Epochs, versions and column ids skip too, past lost ones. */
   @Since(HistorySkipped.SINCE)
   record HistorySkipped(long to) implements Change {
     public static final int SINCE = 4;

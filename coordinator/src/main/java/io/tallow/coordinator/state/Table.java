@@ -36,6 +36,10 @@ public record Table(
     return schema.id();
   }
 
+  Table with(TableSchema newSchema) {
+    return new Table(newSchema, mark, visible, truncations, dropped, pending);
+  }
+
   Table with(TableSchema newSchema, RegionSpec.Mark newMark, @Nullable FieldChange newPending) {
     return new Table(newSchema, newMark, true, truncations, null, newPending);
   }

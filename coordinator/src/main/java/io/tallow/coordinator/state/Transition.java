@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one change. It reads nothing but the state, so every replica does the same. */
 final class Transition {
+  /** Column ids are scarcer than indexes. The smallest skip leaves out 15 full tables' worth. */
+  private static final int CHANGES_A_COLUMN = 16;
+
   private final ClusterState state;
   private final Catalog catalog;
   private final Leases leases;
@@ -140,9 +143,17 @@ final class Transition {
     }
   }
 
-  /** Objects are named by epoch. The present epoch stays, since the owner's log is filed by it. */
+  /**
+   * Objects are named by epoch. The present epoch stays, since the owner's log is filed by it. Logs
+   * and objects may also hold cells of lost columns.
+   */
   private void skip(long to) {
+    long gap = to - state.index();
     state.skipTo(to);
+    for (Table table : List.copyOf(catalog.tables())) {
+      catalog.put(
+          table.with(table.schema().skipping(gap, Math.toIntExact(gap / CHANGES_A_COLUMN))));
+    }
     List.copyOf(regions.all()).forEach(region -> put(region.with(region.tenure().skipping(to))));
   }
 

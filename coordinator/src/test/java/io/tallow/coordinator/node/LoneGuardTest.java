@@ -2,6 +2,7 @@ package io.tallow.coordinator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
@@ -16,6 +17,7 @@ import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ class LoneGuardTest {
 
   private final World world = new World(1);
   private final Machine machine = world.machine("coordinator");
+  private final List<FetchDuties> skips = new ArrayList<>();
   private ClusterState state;
   private LoneGuard guard;
 
@@ -75,8 +78,29 @@ class LoneGuardTest {
     machine.volume().rename(LoneGuard.OUTDATED, LoneGuard.ACCEPTED);
     startWith(9);
     assertThat(ask(duties(stamp))).isCompleted();
+    world.runFor(Duration.ofSeconds(1));
     startWith(9);
     assertThat(ask(duties(stamp))).isCompletedExceptionally();
+  }
+
+  @Test
+  void anAcceptanceOutlastsAStartThatSkippedNothing() throws IOException {
+    CatalogStamp stamp = stampAfter(10);
+    machine.volume().create(LoneGuard.ACCEPTED).close();
+    startWith(9);
+
+    startWith(12);
+    assertThat(ask(duties(stamp))).isCompleted();
+    assertThat(skips).hasSize(1);
+  }
+
+  @Test
+  void afterAnAcceptanceLeasesWaitUntilTheLeaderHasAnsweredADisk() throws IOException {
+    machine.volume().create(LoneGuard.ACCEPTED).close();
+    startWith(9);
+    guard.pass(duties(null), () -> CompletableFuture.failedFuture(Leader.notLeader()), skips::add);
+
+    assertThat(ask(new CoordinatorRequest.AcquireLease(DISK, 0))).isCompletedExceptionally();
   }
 
   private CatalogStamp stampAfter(int changes) {
@@ -106,6 +130,7 @@ class LoneGuardTest {
   private CompletableFuture<?> ask(CoordinatorRequest<?> request) {
     return guard.pass(
         request,
-        () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())));
+        () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())),
+        skips::add);
   }
 }

@@ -66,6 +66,24 @@ class TakenAddressTest {
   }
 
   @Test
+  void theOnlyCopyKeepsItsNameThroughAStallAndAnElection() {
+    Stage stage = new Stage(1, null, cluster -> cluster.copies = 1);
+    stage.stopLoad();
+    String name = stage.region().contents().disks().getFirst();
+    Machine holder = stage.world.machine(name);
+    stage.cluster.replaceNode(stage.world.machine("clone"), name, Role.DISK, "host-9");
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    holder.pause();
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+    stage.world.runFor(Duration.ofSeconds(10));
+    holder.resume();
+
+    assertThat(stage.state().node(name).identity().address()).isEqualTo(holder.address());
+    stage.awaitService();
+  }
+
+  @Test
   void aNodeThatRestartsUnderAnotherLabelIsNeverTakenForOneOfItsOldHost() {
     Stage stage = new Stage(1);
     stage.stopLoad();

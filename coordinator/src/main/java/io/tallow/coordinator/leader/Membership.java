@@ -23,8 +23,10 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,10 @@ import org.slf4j.LoggerFactory;
 final class Membership implements Prober.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration FIRST_ANSWERS = Duration.ofMillis(10);
+
+  /** Longer than a process that has ended counts as answering. */
+  private static final Duration SIDE_BY_SIDE = Duration.ofSeconds(2);
+
   private static final String GONE = "its process is gone";
 
   private final Workspace workspace;
@@ -44,7 +50,9 @@ final class Membership implements Prober.Listener {
   private final Prober prober;
   private final Watchdog watchdog;
   private final Set<Long> fencing = new HashSet<>();
-  private final Set<Long> refusedLives = new HashSet<>();
+
+  /** When each process that wanted a name in use first asked, by its boot id. */
+  private final Map<Long, Long> refusedSince = new HashMap<>();
 
   Membership(Workspace workspace, FailoverHistory failovers) {
     this.failovers = failovers;
@@ -84,12 +92,23 @@ final class Membership implements Prober.Listener {
       String reason =
           "%s runs at %s, so the process at %s needs another name and an empty folder"
               .formatted(holder.name(), holder.address(), newcomer.address());
-      if (refusedLives.add(newcomer.bootId())) {
+      long now = workspace.term().environment().loop().nanoTime();
+      Long since = refusedSince.putIfAbsent(newcomer.bootId(), now);
+      if (since == null) {
         LOG.warn("{}", reason);
+      } else if (now - since > SIDE_BY_SIDE.toNanos() && answersWithOnlyCopies(holder)) {
+        throw new TallowException(ErrorCode.DUPLICATE_OBJECT, reason);
       }
       // This code is retried at once, so a node that has really moved hardly waits.
       throw new TallowException(ErrorCode.NOT_LEADER, reason);
     }
+  }
+
+  /** A process that runs beside such a node lacks its latest rows, and has nowhere to get them. */
+  private boolean answersWithOnlyCopies(NodeIdentity holder) {
+    return holder.role() == Role.DISK
+        && workspace.config().copies() == 1
+        && !workspace.liveness().isUnheard(holder.name());
   }
 
   /** A new leader, or one that was paused, has not heard it but does not know that it is gone. */
@@ -224,7 +243,7 @@ final class Membership implements Prober.Listener {
     Node known = state.findNode(identity.name());
     if (known != null && known.role() != identity.role()) {
       throw new TallowException(
-          ErrorCode.DUPLICATE_OBJECT,
+          ErrorCode.WRONG_OBJECT_TYPE,
           "the name " + identity.name() + " belongs to a node with the role " + known.role());
     }
     boolean isNews =

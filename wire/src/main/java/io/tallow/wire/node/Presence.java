@@ -1,5 +1,7 @@
 package io.tallow.wire.node;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -10,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Answers the leader's probes, and registers the node again whenever they stop coming. */
 public final class Presence {
@@ -40,7 +43,15 @@ public final class Presence {
     reportRackLater(node);
     coordinator
         .call(new CoordinatorRequest.Register(node), SILENCE)
-        .whenComplete((_, failure) -> watch(node, failure == null));
+        .whenComplete((_, failure) -> {
+          TallowException refusal = failure == null ? null : TallowException.of(failure);
+          if (refusal != null && refusal.code() == ErrorCode.DUPLICATE_OBJECT) {
+            // To ask again would get it the name as soon as its holder stalls.
+            LoggerFactory.getLogger(Presence.class).warn("not joining: {}", refusal.getMessage());
+          } else {
+            watch(node, failure == null);
+          }
+        });
   }
 
   /** The leader stores no rack before their version is on, so the node then registers once more. */

@@ -3,12 +3,10 @@ package io.tallow.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.ClusterShape;
-import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,34 +16,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
 /** The editor's results are exact, and are those of the statement that they stand under. */
-class ConsoleEditorTest {
+class ConsoleEditorTest extends ConsoleOnCluster {
   private static final String SLOW = "SELECT 'tardy' AS answer";
   private static final String CHANGE = "INSERT INTO copies SELECT time, v FROM masts -- tardy";
 
-  private static ConsolePage page;
-  private static SecuredCluster cluster;
-  private static TallowClient root;
-
   @BeforeAll
-  static void start(@TempDir Path folder) throws Exception {
-    page = new ConsolePage(folder);
-    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 1, 1), folder);
-    root = cluster.root();
+  void startAndFill(@TempDir Path folder) throws Exception {
+    start(new ClusterShape(1, 1, 1, 1, 1), folder);
     root.execute(null, "CREATE DATABASE north WITH (regions = 1)");
     root.store("north", "masts v=7.5\ncopies v=1");
   }
 
-  @AfterAll
-  static void stop() throws IOException {
-    try (var _ = cluster;
-        var _ = page) {
-      // Both are closed, even if one fails.
-    }
-  }
-
   @BeforeEach
   void openTheEditor() {
-    page.signIn(root.url(), cluster.rootToken());
+    signIn(cluster.rootToken());
     page.open("SQL");
     page.awaitText("#database", "north");
     page.holdReplies("tardy");

@@ -3,50 +3,34 @@ package io.tallow.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.ClusterShape;
-import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the console knows only in part, or not at all, it never shows as well, empty or small. */
-class ConsolePartialViewsTest {
-  private static ConsolePage page;
-  private static SecuredCluster cluster;
-  private static TallowClient root;
-
+class ConsolePartialViewsTest extends ConsoleOnCluster {
   @BeforeAll
-  static void start(@TempDir Path folder) throws Exception {
-    page = new ConsolePage(folder);
-    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 2, 1), folder);
-    root = cluster.root();
+  void startAndFill(@TempDir Path folder) throws Exception {
+    start(new ClusterShape(1, 1, 1, 2, 1), folder);
     root.execute(null, "CREATE DATABASE north WITH (regions = 3)");
     root.execute(null, "CREATE DATABASE bare");
     root.store("north", "masts v=7.5");
   }
 
-  @AfterAll
-  static void stop() throws IOException {
-    try (var _ = cluster;
-        var _ = page) {
-      // Both are closed, even if one fails.
-    }
-  }
-
   @BeforeEach
   void watchAWholeCluster() {
-    page.signIn(root.url(), cluster.rootToken());
+    signIn(cluster.rootToken());
     page.awaitText("#summary", "3 of 3");
     page.awaitText("#summary", "5 of 5");
   }
 
   @Test
   void aWriteTokenIsToldThatItSeesNothing() throws IOException {
-    page.signIn(root.url(), cluster.createToken("collector", "north", "write"));
+    signIn(cluster.createToken("collector", "north", "write"));
     for (String view : List.of("Overview", "Failovers", "Queries", "Tenants", "Procedures")) {
       page.open(view);
       page.awaitText("#out-of-date", "may only write");
@@ -57,7 +41,7 @@ class ConsolePartialViewsTest {
 
   @Test
   void aTenantWithoutRegionsIsNotToldThatAllIsWell() throws IOException {
-    page.signIn(root.url(), cluster.createToken("newcomer", "bare", "read"));
+    signIn(cluster.createToken("newcomer", "bare", "read"));
     page.awaitText("#summary", "0 of 0");
     assertThat(page.greenElements()).isZero();
     page.open("Failovers");

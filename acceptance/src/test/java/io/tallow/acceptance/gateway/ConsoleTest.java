@@ -18,7 +18,6 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.InstanceOfAssertFactories;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What users do in the console while the cluster is well. */
-class ConsoleTest {
+class ConsoleTest extends ConsoleOnCluster {
   private static final String MARKUP = "<img src=x onerror=window.hacked=1>";
 
   /** It would run for the better part of a minute. */
@@ -40,15 +39,9 @@ class ConsoleTest {
   private static final String SLOW_ONES =
       "SELECT id FROM system.queries WHERE statement LIKE 'SELECT count%'";
 
-  private static ConsolePage page;
-  private static SecuredCluster cluster;
-  private static TallowClient root;
-
   @BeforeAll
-  static void start(@TempDir Path folder) throws Exception {
-    page = new ConsolePage(folder);
-    cluster = SecuredCluster.start(new ClusterShape(1, 1, 1, 1, 1), folder);
-    root = cluster.root();
+  void startAndFill(@TempDir Path folder) throws Exception {
+    start(new ClusterShape(1, 1, 1, 1, 1), folder);
     root.execute(null, "CREATE DATABASE north");
     root.execute(null, "CREATE DATABASE south");
     root.store("north", lastHourOfTurbines());
@@ -60,14 +53,6 @@ class ConsoleTest {
         IntStream.range(0, 300_000)
             .mapToObj(i -> "big v=" + i + "i " + i)
             .collect(Collectors.joining("\n")));
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    try (var _ = cluster;
-        var _ = page) {
-      // Both are closed, even if one fails.
-    }
   }
 
   @Test
@@ -543,13 +528,13 @@ class ConsoleTest {
     assertThat(page.text("body")).doesNotContain("north", "storage-1", "Hosts");
   }
 
-  private static void openLarge() throws IOException {
+  private void openLarge() throws IOException {
     signIn(cluster.rootToken());
     page.open("SQL");
     page.choose("large");
   }
 
-  private static boolean fits(String selector) {
+  private boolean fits(String selector) {
     return (Boolean)
         page.script(
             "return [...document.querySelectorAll(arguments[0])].every(each => each.scrollWidth <= each.clientWidth)",
@@ -557,7 +542,7 @@ class ConsoleTest {
   }
 
   /** The values in the legend, with the pointer at a minute of the chart. */
-  private static List<String> hover(int minute) {
+  private List<String> hover(int minute) {
     Object values =
         page.script(
             """
@@ -569,28 +554,24 @@ class ConsoleTest {
     return List.of(String.valueOf(values).split(",", -1));
   }
 
-  private static List<String> axisLabels() {
+  private List<String> axisLabels() {
     return List.of(
         String.valueOf(page.script("return chart.plot.axes[1]._values.join(' ')")).split(" ", -1));
   }
 
-  private static String allThatTheTabHolds() {
+  private String allThatTheTabHolds() {
     return String.valueOf(
         page.script(
             "return document.body.innerHTML + document.getElementById('statement').value"
                 + " + JSON.stringify(sessionStorage) + JSON.stringify(localStorage)"));
   }
 
-  private static void openEditor(String offeredDatabase) throws IOException {
+  private void openEditor(String offeredDatabase) throws IOException {
     page.open("SQL");
     page.awaitText("#database", offeredDatabase);
   }
 
-  private static void signIn(String token) {
-    page.signIn(root.url(), token);
-  }
-
-  private static void alterIgnoringTheReply(String statement) {
+  private void alterIgnoringTheReply(String statement) {
     try {
       root.sql("north", statement);
     } catch (IOException failure) {

@@ -10,43 +10,28 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the console says while nodes fail. Each test leaves the cluster whole. */
-class ConsoleUnderFaultsTest {
+class ConsoleUnderFaultsTest extends ConsoleOnCluster {
   private static final String[] STORAGE = {"storage-1", "storage-2", "storage-3"};
   private static final String[] COORDINATORS = {"coordinator-1", "coordinator-2", "coordinator-3"};
 
-  private static ConsolePage page;
-  private static SecuredCluster cluster;
-  private static TallowClient root;
-
   @BeforeAll
-  static void start(@TempDir Path folder) throws Exception {
-    page = new ConsolePage(folder);
-    cluster = SecuredCluster.start(new ClusterShape(3, 3, 3, 1, 3), folder);
-    root = cluster.root();
+  void startAndFill(@TempDir Path folder) throws Exception {
+    start(new ClusterShape(3, 3, 3, 1, 3), folder);
     root.execute(null, "CREATE DATABASE north WITH (regions = 24)");
     root.store(
         "north",
         "turbines,farm=marge power=817.6\nmasts,farm=marge wind=7.5\nalarms,farm=marge code=17i");
   }
 
-  @AfterAll
-  static void stop() throws IOException {
-    try (var _ = cluster;
-        var _ = page) {
-      // Both are closed, even if one fails.
-    }
-  }
-
   @BeforeEach
   void watchAWholeCluster() {
-    page.signIn(root.url(), cluster.rootToken());
+    signIn(cluster.rootToken());
     page.awaitText("#summary", "72 of 72");
     page.awaitText("#summary", "10 of 10");
   }
@@ -108,7 +93,7 @@ class ConsoleUnderFaultsTest {
       assertThat(page.count(".region.good")).isZero();
       page.screenshot("outage");
 
-      page.signIn(root.url(), tenant);
+      signIn(tenant);
       page.awaitText("#summary .bad", "0 of 72");
       assertThat(page.greenElements()).isZero();
       assertThat(root.execute(null, "SELECT count(bytes), count(*) FROM system.tables").rows())

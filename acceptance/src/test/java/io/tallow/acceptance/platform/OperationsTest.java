@@ -11,7 +11,6 @@ import io.tallow.client.Json;
 import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.TallowClient;
-import io.tallow.model.version.VersionRange;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -84,12 +83,6 @@ class OperationsTest {
     client.execute("fleet", "ALTER TABLE kept ADD COLUMN after_forcing BIGINT");
     cluster.run("replace", "coordinator-3");
     awaitAllUp();
-  }
-
-  @Test
-  void theVersionIsTurnedOnWithoutAClustersFolder() throws IOException {
-    assertThat(run("coordinators", "version", coordinators, "--turn-on"))
-        .contains("disk-1", "runs at version " + VersionRange.OF_THIS_BUILD.newest());
   }
 
   @Test

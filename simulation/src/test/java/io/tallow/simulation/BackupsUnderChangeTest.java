@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.SchemaChange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
+import io.tallow.wire.Token;
+import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -227,6 +230,52 @@ final class BackupsUnderChangeTest {
   }
 
   @Test
+  void aDatabaseThatIsDroppedInTheLastPassIsInTheBackupWithItsTokens() {
+    Scene scene = new Scene(-2);
+    Stage stage = scene.stage;
+    stage.await(
+        stage.ask(new AdminRequest.CreateToken("meters", "east", Token.Right.WRITE, "hash")));
+    scene.holdInSecondPass(null);
+
+    scene.sql("DROP DATABASE east");
+    scene.finish();
+
+    stage.await(stage.change(new SchemaChange.DropDatabase(Stage.DATABASE, false)));
+    var all = new Operation.RestoreAll(List.of(Stage.DATABASE, "east"), scene.folder, 1, null);
+    assertThat(stage.run(all).failure()).isNull();
+    assertThat(scene.sql("SELECT count(*) FROM t3")).isEqualTo("[[8]]");
+    assertThat(stage.state().catalog().tokens())
+        .extracting(Token::databaseId)
+        .containsExactly(scene.eastId());
+  }
+
+  /** If the pass were given up, the next one would lack the table. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPassOutlastsAFailoverOfATableThatAChangeWaitsFor(boolean ownerIsSilent) {
+    Scene scene = new Scene(-2);
+    Stage stage = scene.stage;
+    scene.holdInSecondPass("east");
+    long table = stage.state().catalog().findTable(scene.eastId(), "t3").id();
+    stage.hold("commit", true);
+    var dropped = stage.change(new SchemaChange.DropTable("east", "t3", false, true, false));
+    stage.until("the marks", () -> stage.isAt("drop_table", "commit"));
+
+    Machine owner = stage.owner(stage.state().regions().ofTable(table).getFirst());
+    if (ownerIsSilent) {
+      owner.pause();
+    } else {
+      owner.kill();
+    }
+    stage.hold("commit", false);
+    stage.until("the drop", () -> stage.state().catalog().findTable(scene.eastId(), "t3") == null);
+    scene.finish();
+
+    assertThat(dropped).isDone();
+    scene.assertRestoresWhole();
+  }
+
+  @Test
   void aBackupEndsThoughTablesNeverStopChanging() {
     Scene scene = new Scene(-3);
     scene.begin("east");
@@ -354,6 +403,26 @@ final class BackupsUnderChangeTest {
       while (!String.valueOf(stage.await(stage.ask(show)).waitingFor()).contains(text)) {
         assertThat(isCopying()).isTrue();
       }
+    }
+
+    /** Stops a backup in a pass that no drop repeats, and that has yet to copy t3. */
+    void holdInSecondPass(String database) {
+      sql("CREATE TABLE spare " + COLUMNS + " WITH (regions = 40)");
+      sql("CREATE TABLE lost " + COLUMNS);
+      sql("ALTER TABLE t3 RENAME TO old");
+      sql("CREATE TABLE t3 " + COLUMNS);
+      sql("INSERT INTO t3 SELECT * FROM old");
+      sql("CREATE OR REPLACE VIEW t3_view AS SELECT k, v FROM t3");
+      begin(database);
+      sql("DROP TABLE old PURGE");
+      stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofMillis(100)));
+      suspend(false);
+      awaitProgress("last pass");
+      Object first = stage.running("backup").step();
+      sql("DROP TABLE lost PURGE");
+      stage.until("that pass ends", () -> !stage.running("backup").step().equals(first));
+      awaitProgress("last pass");
+      suspend(true);
     }
 
     long eastId() {

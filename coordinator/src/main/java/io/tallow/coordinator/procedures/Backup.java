@@ -372,6 +372,7 @@ public sealed interface Backup extends Task {
       return complete(
           context,
           schemas,
+          List.copyOf(context.catalog().tokens()),
           (index, tableId) -> index.readParts(job, contents.latestCopy(tableId)),
           () -> contents.hasRegained(schemas));
     }
@@ -382,6 +383,7 @@ public sealed interface Backup extends Task {
         return complete(
             context,
             cut.schemas(),
+            cut.tokens(),
             (_, tableId) -> completedFuture(cut.partsOf(tableId)),
             () -> context.cuts().replaces(cut));
       }
@@ -401,18 +403,13 @@ public sealed interface Backup extends Task {
     private Outcome<Task, Change> complete(
         Context context,
         SequencedMap<Database, List<TableSchema>> schemas,
+        List<Token> tokens,
         BiFunction<BackupIndex, Long, CompletableFuture<List<BackupIndex.Part>>> parts,
         BooleanSupplier isOvertaken) {
       Task again = new WriteSchemas(job.catchingUp());
       if (isOvertaken.getAsBoolean()) {
         return context.next(again);
       }
-      Set<Long> ids = schemas.keySet().stream().map(Database::id).collect(Collectors.toSet());
-      List<Token> tokens =
-          context.catalog().tokens().stream()
-              .filter(token ->
-                  token.databaseId() == Token.ALL_DATABASES || ids.contains(token.databaseId()))
-              .toList();
       String clusterId = context.config().clusterId();
       FolderCalls calls = context.folders();
       return calls.call(

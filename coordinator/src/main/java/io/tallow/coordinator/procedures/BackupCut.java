@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,9 +21,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The tables and views of one moment, for a backup that the catalog does not wait for. Each table
- * is copied after that moment, and before it next changes other than by growing. So the cut has
- * every row that any table had then, wherever the rows move later.
+ * The tables, views and tokens of one moment, for a backup that the catalog does not wait for. Each
+ * table is copied after that moment, and before it next changes other than by growing. So the cut
+ * has every row that any table had then, wherever the rows move later.
  */
 final class BackupCut {
   private final Context context;
@@ -31,6 +32,7 @@ final class BackupCut {
   private final long id;
   private final long versions;
   private final List<Database> databases;
+  private final List<Token> tokens;
   private final Map<Long, Table> tables = new LinkedHashMap<>();
   private final Map<Long, List<Part>> parts = new HashMap<>();
   private final Set<Long> lacking = new LinkedHashSet<>();
@@ -45,6 +47,7 @@ final class BackupCut {
     this.number = number;
     id = context.random().nextLong();
     databases = job.databases(context);
+    tokens = List.copyOf(context.catalog().tokens());
     versions = BackupContents.versions(visibleTables());
     databases.forEach(database ->
         context.catalog().droppedOf(database.id()).forEach(kept -> dropped.add(kept.id())));
@@ -122,6 +125,10 @@ final class BackupCut {
 
   SequencedMap<Database, List<TableSchema>> schemas() {
     return job.schemas(databases, tables.values().stream());
+  }
+
+  List<Token> tokens() {
+    return tokens;
   }
 
   String progress() {

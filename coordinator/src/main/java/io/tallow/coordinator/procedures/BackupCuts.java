@@ -27,6 +27,11 @@ final class BackupCuts {
   /** A folder that is slow or away must not hold up a DROP that would free a full disk. */
   private static final Duration LONGEST_DELAY = Duration.ofSeconds(10);
 
+  /** Short, so that an owner that has fallen silent does not use that time up. */
+  private static final Duration LONGEST_TRY = Duration.ofSeconds(1);
+
+  private static final Duration SHORTEST_FAILED_TRY = Duration.ofMillis(200);
+
   private final Context context;
   private final Map<String, BackupCut> cuts = new LinkedHashMap<>();
 
@@ -84,15 +89,29 @@ final class BackupCuts {
    */
   Outcome<Task, Change> beforeChanging(
       List<Long> tableIds, Supplier<Outcome<Task, Change>> commit) {
+    return beforeChanging(tableIds, now() + LONGEST_DELAY.toNanos(), commit);
+  }
+
+  private Outcome<Task, Change> beforeChanging(
+      List<Long> tableIds, long deadline, Supplier<Outcome<Task, Change>> commit) {
     for (BackupCut cut : cuts.values()) {
       List<Region> regions = tableIds.stream().flatMap(cut::lackingRegionsOf).toList();
-      if (!regions.isEmpty()) {
-        return copy(cut, regions, () -> beforeChanging(tableIds, commit));
+      if (regions.isEmpty()) {
+        continue;
       }
+      if (now() - deadline < 0) {
+        return copy(cut, regions, () -> beforeChanging(tableIds, deadline, commit));
+      }
+      cut.giveUp();
     }
     return commit.get();
   }
 
+  private long now() {
+    return context.environment().loop().nanoTime();
+  }
+
+  /** Asks each region's present owner once. One that is asked again joins the copy it has begun. */
   private Outcome<Task, Change> copy(
       BackupCut cut, List<Region> regions, Supplier<Outcome<Task, Change>> then) {
     List<Function<Environment, CompletableFuture<Optional<BackupIndex.Part>>>> calls =
@@ -100,11 +119,13 @@ final class BackupCuts {
     for (Region region : regions) {
       Address owner = context.state().leases().get(region.lease()).node().address();
       RegionRequest.Export request = cut.export(region);
-      calls.add(io ->
-          io.network()
-              .call(owner, request, LONGEST_DELAY)
-              .thenApply(copy -> BackupIndex.Part.of(region, request, copy))
-              .handle((part, _) -> Optional.ofNullable(part)));
+      calls.add(io -> {
+        CompletableFuture<?> pause = io.loop().sleep(SHORTEST_FAILED_TRY);
+        return io.network()
+            .call(owner, request, LONGEST_TRY)
+            .thenApply(copy -> Optional.of(BackupIndex.Part.of(region, request, copy)))
+            .exceptionallyCompose(_ -> pause.thenApply(_ -> Optional.empty()));
+      });
     }
     return context.callAll(
         "a backup's copy of " + regions.size() + " regions",
@@ -113,10 +134,6 @@ final class BackupCuts {
           for (int i = 0; i < regions.size(); i++) {
             Region region = regions.get(i);
             parts.get(i).ifPresent(part -> cut.add(region, part));
-          }
-          boolean failed = parts.stream().anyMatch(Optional::isEmpty);
-          if (failed && regions.stream().map(Region::tableId).anyMatch(cut::lacks)) {
-            cut.giveUp();
           }
           return then.get();
         });

@@ -24,6 +24,22 @@ final class KnownWaitsTest {
       value = "only a leader can name the next owner",
       withExceptions = AssertionError.class)
   void aRegionThatIsBeingMovedServesWhileTheCoordinatorsAreAway() {
+    loseCoordinatorsAtTheRelease(new Operation.MoveRegion(region.id(), stage.bystander));
+
+    assertThat(answersWithinTheLimit()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a leader can name the children's owners",
+      withExceptions = AssertionError.class)
+  void aRegionThatIsBeingSplitServesWhileTheCoordinatorsAreAway() {
+    loseCoordinatorsAtTheRelease(new Operation.SplitRegion(region.id()));
+
+    assertThat(answersWithinTheLimit()).isTrue();
+  }
+
+  private void loseCoordinatorsAtTheRelease(Operation operation) {
     stage
         .world
         .links()
@@ -34,10 +50,8 @@ final class KnownWaitsTest {
             stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
           }
         });
-    stage.start(new Operation.MoveRegion(region.id(), stage.bystander));
+    stage.start(operation);
     stage.world.runFor(Duration.ofSeconds(5));
-
-    assertThat(answersWithinTheLimit()).isTrue();
   }
 
   @Test
@@ -55,9 +69,6 @@ final class KnownWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a marked region cannot tell whether the change has committed",
-      withExceptions = AssertionError.class)
   void aDatabaseThatIsBeingAlteredServesWhileTheCoordinatorsAreAway() {
     stage.hold("commit", true);
     new TextClient(stage.world, stage.cluster)

@@ -41,10 +41,16 @@ final class VersionCheck {
   }
 
   CompletableFuture<Outcome> forWrite(Region region, long version, @Nullable ColumnUse use) {
+    boolean mustAsk =
+        switch (region.spec().mark()) {
+          case NONE, ADDITIVE -> false;
+          case LIMITS -> version <= region.spec().schema().version();
+          case FULL -> true;
+        };
     return check(
         region,
         version,
-        region.spec().mark() == Mark.FULL && !FieldChange.spares(region.spec().pending(), use),
+        mustAsk && !FieldChange.spares(region.spec().pending(), use),
         () -> version >= region.schema().additiveSince() || region.suits(version, use));
   }
 
@@ -56,7 +62,7 @@ final class VersionCheck {
       Region region, long version, @Nullable ColumnUse use, boolean vouched) {
     boolean mustAsk =
         switch (region.spec().mark()) {
-          case NONE -> false;
+          case NONE, LIMITS -> false;
           case ADDITIVE -> !vouched;
           case FULL -> !vouched || region.schema().ttlNanos() != 0;
         };
@@ -72,7 +78,7 @@ final class VersionCheck {
     if (!suits.getAsBoolean()) {
       return STALE;
     }
-    if (!marked && version <= region.schema().version()) {
+    if (!marked && version <= latestUnderstood(region)) {
       return CURRENT;
     }
     long tableId = region.schema().id();
@@ -91,6 +97,17 @@ final class VersionCheck {
           region.learn(current);
           return suits.getAsBoolean() ? Outcome.DONE : Outcome.STALE_SCHEMA;
         });
+  }
+
+  /**
+   * New limits leave the table as it is. A request under them shows that they have committed, and
+   * no further version can commit until this region has confirmed another mark (S7).
+   */
+  private static long latestUnderstood(Region region) {
+    long known = region.schema().version();
+    return region.spec().mark() == Mark.LIMITS
+        ? Math.max(known, region.spec().schema().version() + 1)
+        : known;
   }
 
   /** Joins the next question, never one already sent, whose answer may predate the request. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replay what earlier owners logged after that manifest, oldest first. It and the manifest
  *     are read only while the region opens.
  * @param heir the node that the owner keeps ready to take the region over
- * @param pending all that the marked change does, if it only concerns fields
+ * @param pending all that the marked change does, if it only concerns fields or limits
  * @param lastStep the same for the change that led to {@code schema}, while the region opens
  */
 public record RegionSpec(
@@ -69,6 +69,9 @@ public record RegionSpec(
     NONE,
     /** The change only adds columns: queries ask, writes do not. */
     ADDITIVE,
-    FULL
+    FULL,
+    /** Only the database's limits change: writes ask unless they are spared, and queries do not. */
+    @Since(4)
+    LIMITS
   }
 }

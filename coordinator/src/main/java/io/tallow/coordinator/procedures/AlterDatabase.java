@@ -3,6 +3,8 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.model.FieldChange;
+import io.tallow.model.LimitUse;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
@@ -11,6 +13,7 @@ import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes some of a database's options. If gateways judge requests by one of them, every table gets
@@ -31,9 +34,12 @@ sealed interface AlterDatabase extends Task {
       if (options.limitsRequestsLike(old.options())) {
         return context.done(new Change.DatabaseSet(altered));
       }
-      return context.state().version() < MARKS_SINCE
-          ? context.done(commit(context, altered))
-          : context.next(new AwaitMarks(altered), markAll(context, old.id(), RegionSpec.Mark.FULL));
+      if (context.state().version() < MARKS_SINCE) {
+        return context.done(commit(context, altered));
+      }
+      FieldChange pending = LimitUse.between(old.options(), options);
+      return context.next(
+          new AwaitMarks(altered), markAll(context, old.id(), RegionSpec.Mark.LIMITS, pending));
     }
   }
 
@@ -79,7 +85,7 @@ sealed interface AlterDatabase extends Task {
   record Rollback(long databaseId) implements AlterDatabase, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(markAll(context, databaseId, RegionSpec.Mark.NONE));
+      return context.done(markAll(context, databaseId, RegionSpec.Mark.NONE, null));
     }
   }
 
@@ -95,9 +101,10 @@ sealed interface AlterDatabase extends Task {
     return changes;
   }
 
-  private static List<Change> markAll(Context context, long databaseId, RegionSpec.Mark mark) {
+  private static List<Change> markAll(
+      Context context, long databaseId, RegionSpec.Mark mark, @Nullable FieldChange pending) {
     return tablesOf(context, databaseId).stream()
-        .<Change>map(table -> new Change.TableMarked(table.id(), mark))
+        .<Change>map(table -> new Change.TableMarked(table.id(), mark, pending))
         .toList();
   }
 

@@ -205,6 +205,7 @@ public final class TablePlan {
     }
     int before = writer.size();
     writer.append(row, time);
+    plan.countRow(time);
     plan.encoded(writer.size() - before);
     if (writer.weight() >= Rounds.MOST_WEIGHT) {
       endPiece(region);
@@ -261,8 +262,8 @@ public final class TablePlan {
   }
 
   /** Closes the batches. Those of one region are in the order of their rows. */
-  void drainTo(List<RegionBatch> batches) {
-    ColumnUse use = ColumnUse.ofIds(foundIds);
+  void drainTo(List<RegionBatch> batches, ColumnUse ofLimits) {
+    ColumnUse use = ColumnUse.ofIds(foundIds).plusNames(ofLimits);
     for (int region = 0; region < writers.length; region++) {
       endPiece(region);
     }

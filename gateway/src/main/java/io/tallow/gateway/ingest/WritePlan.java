@@ -7,7 +7,9 @@ import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
+import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
+import io.tallow.model.LimitUse;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.bytes.ByteSink;
@@ -54,6 +56,8 @@ public final class WritePlan {
   private int wantedColumns;
   private long censuses;
   private boolean refusedByOption;
+  private long latestRow = Long.MIN_VALUE;
+  private long rows;
 
   /** {@code unalterable} says, by table, why the coordinator would not make or extend it. */
   public WritePlan(DatabaseView database, long nowNanos, Map<String, String> unalterable) {
@@ -147,6 +151,11 @@ public final class WritePlan {
     return ahead == 0 || ahead > Long.MAX_VALUE - nowNanos ? Long.MAX_VALUE : nowNanos + ahead;
   }
 
+  void countRow(long time) {
+    latestRow = Math.max(latestRow, time);
+    rows++;
+  }
+
   /** Makes the error for a row that the database's options rule out. */
   BadLine refuseByOption(String cause) {
     refusedByOption = true;
@@ -196,8 +205,10 @@ public final class WritePlan {
   /** Encodes the rows and closes their batches. */
   public WritePlan fill(RowSource source) {
     source.encode(this);
+    long ahead = Math.max(latestRow, nowNanos) - nowNanos;
+    ColumnUse ofLimits = new LimitUse(refusedByOption, ahead, rows).asNames();
     for (TablePlan table : tables.values()) {
-      table.drainTo(batches);
+      table.drainTo(batches, ofLimits);
       samples += table.samples();
     }
     sinks.forEach(SpareSinks.ofThisThread()::giveBack);

@@ -8,4 +8,7 @@
 
 **Test.** `LimitsTest.aTagMayHaveMoreValuesThanFitInMemory`.
 
-**Cost.** The time of passes grows with the square of the rows, and a correction of rows already given ends them with an error.
+**Cost.** The time of passes grows with the square of the rows.
+
+**A second find.** Another such test saw the query fail whenever collectors wrote the current tick, with "rows changed". The passes checked every order, though no write can move a row
+in one of tags and the time. They now check only the others. `LimitsTest.aSortInPassesByTagsOutlastsNewRowsCorrectionsAndExpiry` failed before that.

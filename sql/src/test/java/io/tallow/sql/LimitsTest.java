@@ -113,6 +113,20 @@ class LimitsTest {
   }
 
   @Test
+  void aSortInPassesByTagsOutlastsNewRowsCorrectionsAndExpiry() {
+    client.backend.rows.clear();
+    for (int row = 1000; row < 5000; row++) {
+      client.backend.add(row, "marge", "t" + row, 1.0);
+    }
+    Result result = client.start("SELECT turbine, power FROM fleet ORDER BY turbine, time");
+    client.backend.rows.subList(0, 2).clear();
+    client.backend.add(1001, "marge", "t1001", 2.0);
+    client.backend.add(2000, "marge", "t0", 1.0);
+
+    assertThat(Client.rows(result)).hasSize(4000).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
   void aSortInPartsStaysInOrderWhileRowsArrive() {
     client.backend.rows.clear();
     for (int row = 0; row < 4000; row++) {

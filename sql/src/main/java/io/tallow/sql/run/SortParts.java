@@ -57,7 +57,7 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
         position < sort.keys().size()
             ? sourceOf(sort.input(), sort.keys().get(position).column())
             : null;
-    if (whole == null || !(whole.isTime() || whole.isTag())) {
+    if (whole == null || !isFixed(whole)) {
       return narrowed == null ? completedFuture(List.of()) : untilNewestRow(narrowed);
     }
     Source source = narrowed == null ? whole : new Source(narrowed, whole.column);
@@ -75,6 +75,15 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
               : completedFuture(found);
         })
         .thenCompose(parts -> parts);
+  }
+
+  /** Whether a key is anything but the time or a tag. */
+  static boolean canWritesReorder(Plan.Sort sort) {
+    return !sort.keys().stream().allMatch(key -> isFixed(sourceOf(sort.input(), key.column())));
+  }
+
+  private static boolean isFixed(@Nullable Source source) {
+    return source != null && (source.isTime() || source.isTag());
   }
 
   /** A tag may have more values than can be listed. Passes need no list. */

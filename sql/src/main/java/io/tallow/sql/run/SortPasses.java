@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * several times, and each pass gives the next stretch of the order. Rows that tie at the start of a
  * stretch are in order as they come, so there can be any number of them.
  *
- * <p>A write between two passes could move a row across a boundary, so that it came twice or never.
- * Each pass therefore checks that what lies before its stretch is just what has been given.
+ * <p>If a key is a field, a write between two passes could move a row across a boundary, so that it
+ * came twice or never. Each pass then checks that what lies before its stretch is just what has
+ * been given.
  */
 final class SortPasses implements Pages {
   /** A stretch that outgrows the first share of the memory is cut back to the second. */
@@ -96,7 +97,7 @@ final class SortPasses implements Pages {
   }
 
   private Page endPass() {
-    if (digestUnmet != 0) {
+    if (digestUnmet != 0 && SortParts.canWritesReorder(sort)) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE,
           "rows changed while they were sorted in several passes; run the query again, or"

@@ -14,11 +14,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole table in order of time, in pages that each cover a stretch of it. */
 final class TableReader {
   private static final int CELLS_A_PAGE = 200_000;
+  private static final int TEXT_BYTES_A_PAGE = 4 << 20;
   private static final int MOST_PARTS = 64;
   private static final long HASHES = 1L << 32;
 
@@ -60,7 +62,7 @@ final class TableReader {
       start.apply(filter);
     } else {
       total = table.select("count(*)", filter).integer(0, 0);
-      cutBySeries(filter, pagesFor(total), start);
+      cutBySeries(filter, pagesFor(filter, total), start);
     }
     pages.finish();
     table.requireSameTags();
@@ -78,7 +80,11 @@ final class TableReader {
     }
     Instant first = extent.time(0, 1);
     Duration span = Duration.between(first, extent.time(0, 2));
-    long pageCount = pagesFor(count);
+    // Texts are measured only in small stretches, since that reads them.
+    long pageCount =
+        pagesForCells(count) > 1 && !span.isZero()
+            ? pagesForCells(count)
+            : pagesFor(condition, count);
     if (pageCount == 1 || span.isZero()) {
       cutBySeries(condition, pageCount, pages);
       return;
@@ -94,7 +100,27 @@ final class TableReader {
     }
   }
 
-  private long pagesFor(long rows) {
+  private long pagesFor(String condition, long rows) throws IOException {
+    long forTexts = Math.ceilDiv(textBytes(condition), TEXT_BYTES_A_PAGE);
+    return Math.min(rows, Math.max(pagesForCells(rows), forTexts));
+  }
+
+  private long textBytes(String condition) throws IOException {
+    List<String> sums =
+        shape.textColumns().stream()
+            .map(name -> "sum(octet_length(" + Sql.name(name) + "))")
+            .toList();
+    if (sums.isEmpty()) {
+      return 0;
+    }
+    Rows found = table.select(String.join(", ", sums), condition);
+    return IntStream.range(0, sums.size())
+        .filter(column -> found.rows().getFirst().get(column) != null)
+        .mapToLong(column -> found.integer(0, column))
+        .sum();
+  }
+
+  private long pagesForCells(long rows) {
     return Math.ceilDiv(rows * shape.columnNames().size(), CELLS_A_PAGE);
   }
 

@@ -60,6 +60,11 @@ record TableShape(
     return names;
   }
 
+  List<String> textColumns() {
+    Stream<Field> texts = fields.stream().filter(field -> field.type() == ValueType.TEXT);
+    return Stream.concat(tags.stream(), texts.map(Field::name)).toList();
+  }
+
   /** The tag or field that a heading stands for: the one of its name, or else of another case. */
   Optional<String> columnFor(String heading) throws TransferException {
     List<String> alike =

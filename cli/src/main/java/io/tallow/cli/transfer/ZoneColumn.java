@@ -17,7 +17,7 @@ final class ZoneColumn {
   private enum Heading {
     /** Every cell is a zone. */
     TIME_ZONE,
-    /** Every word is a zone, but numbers may be measurements, as under "Tz (s)". */
+    /** Numbers may be measurements. Every word is a zone, unless it has a unit, as "Tz (s)". */
     TZ,
     /** It may as well hold the zones of a market or a building. */
     ZONE_OR_OFFSET,
@@ -99,10 +99,14 @@ final class ZoneColumn {
   private boolean isSurelyAZone(String cell) {
     return switch (heading) {
       case TIME_ZONE -> true;
-      case TZ -> !NumberStyle.isNumber(cell);
-      case ZONE_OR_OFFSET -> ZoneNames.isZone(cell) || ZoneNames.isAbbreviation(cell);
+      case TZ -> mayHoldHours ? !NumberStyle.isNumber(cell) : isNamed(cell);
+      case ZONE_OR_OFFSET -> isNamed(cell);
       case OTHER -> false;
     };
+  }
+
+  private static boolean isNamed(String cell) {
+    return ZoneNames.isZone(cell) || ZoneNames.isAbbreviation(cell);
   }
 
   /** Whether the cell is one, provided that all others in the column may be. */

@@ -108,6 +108,12 @@ class CsvUnclearTest {
   }
 
   @Test
+  void aBadCellAmongWavePeriodsIsNamedAsSuch() {
+    assertThatThrownBy(() -> CsvText.lines(beside("Tz (s)", "#DIV/0!;4.2")))
+        .hasMessageContaining("is not a number");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "prose is searched, not understood",
       withExceptions = AssertionError.class)

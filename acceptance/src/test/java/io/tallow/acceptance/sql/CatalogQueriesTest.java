@@ -9,6 +9,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The kinds of query by which Grafana, DBeaver and Metabase find tables. PostgreSQL has the right
@@ -54,6 +57,28 @@ class CatalogQueriesTest extends WithSampleTables {
         "[[plant, null], [readings, 1000 days]]");
     refuse("SELECT 'assets'::regclass", "42P01", "does not exist");
     refuse("INSERT INTO pg_catalog.pg_class VALUES (1)", "0A000", "system table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT oid::regclass FROM pg_class WHERE relname = 'assets')",
+        "coalesce(to_regclass('none'), 'assets'::regclass)",
+        "CASE WHEN now() > '2020-01-01' THEN 'assets'::regclass END",
+        "x FROM (SELECT 'assets'::regclass UNION SELECT 'assets'::regclass) s (x)",
+        "x FROM (VALUES (NULL), ('assets'::regclass)) s (x) WHERE x IS NOT NULL"
+      })
+  void aRegclassStaysANameOnItsWayToAText(String source) throws SQLException {
+    run("CREATE TABLE names (name TEXT PRIMARY KEY)");
+    run("INSERT INTO names SELECT " + source);
+    expect("SELECT name FROM names", "[[assets]]");
+    expect("SELECT " + source, "[[assets]]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a single oid has a name", withExceptions = AssertionError.class)
+  void anArrayOfRegclassShowsNames() throws SQLException {
+    expect("SELECT ARRAY['assets'::regclass]::text", "[[{assets}]]");
   }
 
   @Test

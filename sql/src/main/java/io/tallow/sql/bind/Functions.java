@@ -59,7 +59,8 @@ final class Functions {
       case "coalesce", "greatest", "least" -> {
         arguments.expect(1, ANY_NUMBER);
         List<Expression> values = binder.unify(call.arguments(), arguments.function());
-        yield Calls.call(operationNamed(name), values.getFirst().type(), values);
+        yield Label.carry(
+            values, Calls.call(operationNamed(name), values.getFirst().type(), values));
       }
       case "nullif" -> nullIf();
       case "mod" ->

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,5 +41,17 @@ enum Label {
   static Expression carry(Expression original, Expression replacement) {
     Label label = of(original);
     return label == null ? replacement : label.on(replacement);
+  }
+
+  /** Gives a value the label, if any, that all which it may stand for share. A NULL needs none. */
+  static Expression carry(List<Expression> originals, Expression replacement) {
+    List<Expression> telling =
+        originals.stream()
+            .filter(each -> !(each instanceof Expression.Constant constant) || constant.hasValue())
+            .toList();
+    return !telling.isEmpty()
+            && telling.stream().allMatch(each -> of(each) == of(telling.getFirst()))
+        ? carry(telling.getFirst(), replacement)
+        : replacement;
   }
 }

@@ -150,7 +150,7 @@ final class Operators {
       arguments.add(values.get(i));
     }
     arguments.add(values.getLast());
-    return Calls.call(Operation.CASE, values.getLast().type(), arguments);
+    return Label.carry(values, Calls.call(Operation.CASE, values.getLast().type(), arguments));
   }
 
   private Expression like(List<Syntax> operands, boolean ignoreCase) {

@@ -51,15 +51,16 @@ record SetOperations(Scope scope) {
     var first = new Projection(left.node(), sides.getFirst());
     var second = new Projection(right.node(), sides.getLast());
     List<Column> columns = scope.ids().like(first.outputs());
+    List<Expression> shown = labelled(columns, sides);
     if (operation.operator() != Body.SetOperator.UNION) {
-      return Relation.of(counted(operation, first, second, columns), left.names(), columns);
+      return Relation.of(counted(operation, first, second, columns), left.names(), shown);
     }
     if (operation.all()) {
-      return Relation.of(new Node.Union(columns, List.of(first, second)), left.names(), columns);
+      return Relation.of(new Node.Union(columns, List.of(first, second)), left.names(), shown);
     }
     Node union =
         new Node.Union(columns, List.of(distinctIfStored(first), distinctIfStored(second)));
-    return Relation.of(Node.Group.distinct(union, columns), left.names(), columns);
+    return Relation.of(Node.Group.distinct(union, columns), left.names(), shown);
   }
 
   private Projection distinctIfStored(Projection side) {
@@ -122,7 +123,9 @@ record SetOperations(Scope scope) {
         vectors.add(vector.build());
       }
       return Relation.of(
-          new Node.Values(columns, new Page(vectors, rows.size(), true)), names, columns);
+          new Node.Values(columns, new Page(vectors, rows.size(), true)),
+          names,
+          labelled(columns, rows));
     }
     if (rows.size() > MOST_COMPUTED_ROWS) {
       throw Errors.pastLimit(
@@ -132,7 +135,13 @@ record SetOperations(Scope scope) {
         rows.stream()
             .map(row -> new Projection(clause.subqueries().attach(Node.ONE_ROW, row), row))
             .toList();
-    return Relation.of(new Node.Union(columns, branches), names, columns);
+    return Relation.of(new Node.Union(columns, branches), names, labelled(columns, rows));
+  }
+
+  private static List<Expression> labelled(List<Column> columns, List<List<Expression>> rows) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(i -> Label.carry(rows.stream().map(row -> row.get(i)).toList(), columns.get(i)))
+        .toList();
   }
 
   /** Binds rows so that each column has one type. */

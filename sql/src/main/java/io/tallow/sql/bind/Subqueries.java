@@ -78,7 +78,7 @@ final class Subqueries {
     Column result = scope.ids().next(value.type());
     Node right = new Node.Compute(rows.node(), Map.of(result, value));
     waiting.put(result, Node.Join.of(Node.Kind.SINGLE, Node.ONE_ROW, right, List.of()));
-    return result;
+    return Label.carry(value, result);
   }
 
   /** {@code SELECT coalesce(array_agg(x), '{}') FROM (query) rows (x)}. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -101,6 +102,22 @@ class CopyTest extends InDatabase {
             () -> copyIn("COPY t (time, v) FROM STDIN CSV", "2026-01-01Z,1\n" + line + "\n"))
         .hasMessageContaining(message);
     expect("SELECT count(*) FROM t", "[[0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\\.\n", "a\\.b\n", "\\.b\n", "a\nb\rc\n", "a\rb\n"})
+  void aStrayEndMarkerOrCarriageReturnIsRefused(String data) throws SQLException {
+    run("CREATE TABLE words (word TEXT PRIMARY KEY)");
+    assertThatThrownBy(() -> copyIn("COPY words FROM STDIN", data))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22P04"));
+    expect("SELECT count(*) FROM words", "[[0]]");
+  }
+
+  @Test
+  void aBackslashAtTheEndOfTheDataIsDropped() throws IOException, SQLException {
+    copyIn("COPY t (time, note) FROM STDIN", "2026-01-01Z\ta\\\\.\r2026-01-02Z\tb\\");
+    expect("SELECT note FROM t ORDER BY time", "[[a\\.], [b]]");
   }
 
   @Test

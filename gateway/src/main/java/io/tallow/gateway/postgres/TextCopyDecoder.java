@@ -24,6 +24,8 @@ final class TextCopyDecoder extends CopyDecoder {
   private boolean inQuotes;
   private boolean escaped;
   private boolean afterReturn;
+  private boolean hasLoneReturn;
+  private boolean hasLineFeed;
 
   TextCopyDecoder(CopyFormat format, List<String> names) {
     this.format = format;
@@ -38,11 +40,19 @@ final class TextCopyDecoder extends CopyDecoder {
   void add(byte[] bytes, Consumer<List<@Nullable String>> taker) {
     for (byte next : bytes) {
       boolean secondHalf = afterReturn && next == '\n';
+      boolean endsLine = (next == '\n' || next == '\r') && !inQuotes && !escaped;
+      hasLoneReturn |= afterReturn && !secondHalf;
+      hasLineFeed |= endsLine && next == '\n';
+      if (hasLoneReturn && hasLineFeed) {
+        throw malformed(
+            "some lines end in a carriage return and others in a line feed; in a value, "
+                + (csv ? "put them in quotes" : "write \\r and \\n"));
+      }
       afterReturn = false;
       if (secondHalf) {
         continue;
       }
-      if ((next == '\n' || next == '\r') && !inQuotes && !escaped) {
+      if (endsLine) {
         afterReturn = next == '\r';
         endLine(taker);
         continue;
@@ -137,8 +147,12 @@ final class TextCopyDecoder extends CopyDecoder {
     int at = start;
     while (at < pending.size() && line[at] != format.delimiter()) {
       byte next = line[at++];
-      if (next != '\\' || at == pending.size()) {
+      if (next != '\\') {
         cell.putByte(next);
+      } else if (at == pending.size()) {
+        break;
+      } else if (line[at] == '.') {
+        throw malformed("the end-of-copy marker \\. is not alone on its line");
       } else if (digitAt(at, 8) >= 0) {
         at = readCode(at, 8, 3);
       } else if (line[at] == 'x' && digitAt(at + 1, 16) >= 0) {

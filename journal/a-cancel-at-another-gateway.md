@@ -9,3 +9,17 @@
 **Wrong guess.** The first test passed without the fix, since a time-out has the same code as a cancel.
 
 **Test.** `RunningQueriesTest.aDriversCancelMayReachAnotherGateway`.
+
+## While the coordinators are away
+
+**Found** by a model-run outside test of that fix. With the coordinators paused, a gateway that had never listed the others dropped the cancel.
+
+**Cause.** The list was fetched only when it was needed.
+
+**Fix.** The leader's probes name the gateways, 16 at a time (`Probe.Gateways`). A cancel goes to those at once, and to newer ones if the leader can list them.
+
+**Rejected.** Listing on a timer, or at each change: every gateway would fetch every node. Gateways that greet each other: a connection for each pair.
+
+**Test.** `CancelWithoutCoordinatorsTest`.
+
+**Cost.** Up to 16 addresses in each probe of a gateway. A new gateway is known to the others after half a second for each 16 gateways, so one that joins just before the coordinators go away can still be missed.

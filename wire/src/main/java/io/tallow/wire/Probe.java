@@ -42,19 +42,33 @@ public record Probe(
    * @param relays more nodes to try, for a peer that none of those it knows can reach
    * @param sharesHost a gateway is on the leader's host, so a probe shows no path to any other
    * @param crowded a gateway is much busier than the others, and should let some clients go
+   * @param gateways whom a gateway can pass a cancel to, even once the coordinators are away
    */
   public record Advice(
       boolean standAside,
       List<Address> watch,
       List<Address> relays,
       @Since(value = 3, hint = true) boolean sharesHost,
-      @Since(value = 3, hint = true) boolean crowded) {
+      @Since(value = 3, hint = true) boolean crowded,
+      @Since(value = 4, hint = true) @Nullable Gateways gateways) {
     public static final Advice NONE = new Advice(false, List.of(), List.of());
 
     public Advice(boolean standAside, List<Address> watch, List<Address> relays) {
       this(standAside, watch, relays, false, false);
     }
+
+    public Advice(
+        boolean standAside,
+        List<Address> watch,
+        List<Address> relays,
+        boolean sharesHost,
+        boolean crowded) {
+      this(standAside, watch, relays, sharesHost, crowded, null);
+    }
   }
+
+  /** One page of the cluster's gateways, counted from 0. Probes bring each page in turn. */
+  public record Gateways(int page, int pages, List<Address> addresses) {}
 
   /** A peer that the witness reaches only through another node, or else finds slower than most. */
   public record Complaint(Address peer, boolean cut) {}

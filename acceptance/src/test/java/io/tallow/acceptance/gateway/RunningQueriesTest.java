@@ -1,5 +1,9 @@
 package io.tallow.acceptance.gateway;
 
+import static io.tallow.acceptance.gateway.PostgresMessages.cancelAt;
+import static io.tallow.acceptance.gateway.PostgresMessages.postgresPortOf;
+import static io.tallow.acceptance.gateway.PostgresMessages.readUntil;
+import static io.tallow.acceptance.gateway.PostgresMessages.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +13,6 @@ import io.tallow.client.Pause;
 import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Finds and stops a query through another gateway than the one that runs it. */
 class RunningQueriesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
 
   /** It would run for the better part of a minute. */
@@ -105,10 +106,7 @@ class RunningQueriesTest {
       send(session, "Q", (SLOW + "\0").getBytes(UTF_8));
       awaitSlowQuery();
 
-      try (Socket other = postgresPortOf(gateways.getLast())) {
-        send(other, "", ByteBuffer.allocate(12).putInt(CANCEL_REQUEST).put(key).array());
-        assertThat(other.getInputStream().read()).isNegative();
-      }
+      cancelAt(gateways.getLast(), key);
 
       assertThat(readUntil(session, "EC"))
           .asString(UTF_8)
@@ -154,29 +152,6 @@ class RunningQueriesTest {
         "the query to run",
         PATIENCE,
         () -> cluster.root().execute(null, "SELECT id " + SLOW_ONES).size() == 1);
-  }
-
-  private static Socket postgresPortOf(TallowClient gateway) throws IOException {
-    return new Socket(gateway.url().getHost(), gateway.url().getPort() + 1);
-  }
-
-  private static void send(Socket socket, String type, byte[] body) throws IOException {
-    var out = new DataOutputStream(socket.getOutputStream());
-    out.writeBytes(type);
-    out.writeInt(Integer.BYTES + body.length);
-    out.write(body);
-  }
-
-  /** Gives the next message that has one of these types. */
-  private static byte[] readUntil(Socket socket, String types) throws IOException {
-    var in = new DataInputStream(socket.getInputStream());
-    while (true) {
-      int type = in.readByte();
-      byte[] body = in.readNBytes(in.readInt() - Integer.BYTES);
-      if (types.indexOf(type) >= 0) {
-        return body;
-      }
-    }
   }
 
   private static TallowClient throughOtherGateway(String token) throws IOException {

@@ -9,6 +9,7 @@ import io.tallow.wire.Role;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells nodes, with each probe, whether to stand aside and which others to keep an eye on. */
 final class Advisor {
@@ -16,6 +17,7 @@ final class Advisor {
   private static final int MOST_EXAMINED = 2;
   private static final int YARDSTICKS = 3;
   private static final int RELAYS_AT_ONCE = 3;
+  private static final int GATEWAYS_AT_ONCE = 16;
 
   /**
    * Clients that a fault drove to one gateway would stay there. It lets some go while its loop has
@@ -29,6 +31,7 @@ final class Advisor {
   private List<Address> forGateways = List.of();
   private List<Address> forFollowers = List.of();
   private List<Address> relays = List.of();
+  private Probe.@Nullable Gateways gateways;
   private long relaysSuggested;
   private double crowdedFrom = Double.MAX_VALUE;
 
@@ -49,7 +52,8 @@ final class Advisor {
               forGateways,
               relays,
               node.host().equals(self.host()) && liveness.health.hosts().size() > 2,
-              liveness.load(name) > crowdedFrom);
+              liveness.load(name) > crowdedFrom,
+              gateways);
       case COORDINATOR ->
           name.equals(self.name())
               ? Probe.Advice.NONE
@@ -69,6 +73,20 @@ final class Advisor {
         .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
         .map(disk -> disk.identity().address())
         .toList();
+  }
+
+  private Probe.Gateways nextGateways() {
+    List<Node> all = state.nodes(Role.GATEWAY);
+    int pages = Math.max(1, Math.ceilDiv(all.size(), GATEWAYS_AT_ONCE));
+    int page = gateways == null ? 0 : (gateways.page() + 1) % pages;
+    return new Probe.Gateways(
+        page,
+        pages,
+        all.stream()
+            .skip((long) page * GATEWAYS_AT_ONCE)
+            .limit(GATEWAYS_AT_ONCE)
+            .map(gateway -> gateway.identity().address())
+            .toList());
   }
 
   /** A gateway's cold code would get its whole share of clients while its host is still full. */
@@ -103,6 +121,7 @@ final class Advisor {
    */
   void refresh() {
     relays = nextRelays();
+    gateways = nextGateways();
     double usualLoad =
         state.nodes(Role.GATEWAY).stream()
             .filter(gateway -> liveness.isUp(gateway.name()))

@@ -1,6 +1,7 @@
 package io.tallow.gateway.query;
 
 import io.tallow.gateway.routing.Router;
+import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.GatewayRequest;
@@ -9,6 +10,8 @@ import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +57,34 @@ final class OtherGateways {
     return list().thenCompose(_ -> askKnown(request));
   }
 
-  /** However often it is called, the leader is asked for the list only once in a while. */
-  <R> CompletableFuture<Answers<R>> askLatelyListed(GatewayRequest<R> request) {
+  /**
+   * Tells those that the leader has named at once, and any newer ones once it has listed them.
+   * However often it is called, the leader is asked for the list only once in a while.
+   */
+  CompletableFuture<?> tell(GatewayRequest<?> request) {
+    Set<Address> named = router.namedGateways();
+    CompletableFuture<?> told = tell(named.stream(), request);
     long now = router.loop().nanoTime();
-    if (now >= nextListingAt) {
+    if (now >= nextListingAt && (named.isEmpty() || router.isProbed())) {
       nextListingAt = now + LISTING_PERIOD.toNanos();
       sharedListing = list();
     }
-    return sharedListing.thenCompose(_ -> askKnown(request));
+    return CompletableFuture.allOf(
+        told,
+        sharedListing.thenCompose(_ ->
+            tell(
+                Objects.requireNonNullElse(known, List.<Reports.Node>of()).stream()
+                    .map(Reports.Node::address)
+                    .filter(address -> !named.contains(address)),
+                request)));
+  }
+
+  private CompletableFuture<?> tell(Stream<Address> gateways, GatewayRequest<?> request) {
+    return CompletableFuture.allOf(
+            gateways
+                .map(gateway -> router.call(gateway, request, LIMIT))
+                .toArray(CompletableFuture[]::new))
+        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<?> list() {

@@ -80,9 +80,7 @@ public final class Statements {
   }
 
   private CompletableFuture<?> passOnCancel(long key) {
-    return router.isVersionOn(4)
-        ? others.askLatelyListed(new CancelSession(key))
-        : completedFuture(Done.DONE);
+    return router.isVersionOn(4) ? others.tell(new CancelSession(key)) : completedFuture(Done.DONE);
   }
 
   public Metric refusals() {

@@ -111,7 +111,7 @@ final class Fitness {
     });
   }
 
-  private boolean isProbed() {
+  boolean isProbed() {
     return loop.nanoTime() - probedAt < UNPROBED_NANOS;
   }
 

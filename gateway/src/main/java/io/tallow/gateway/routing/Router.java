@@ -64,6 +64,7 @@ public final class Router {
   private final Window listings;
   private final Presence presence;
   private final Fitness fitness;
+  private final NamedGateways namedGateways = new NamedGateways();
   private final TryReports tryReports;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
@@ -98,6 +99,7 @@ public final class Router {
     if (request instanceof Probe probe) {
       clock.witness(probe.wallNanos());
       fitness.probed(probe);
+      namedGateways.hear(probe.advice().gateways());
       return presence.answer(probe);
     }
     if (request instanceof GatewayRequest<?> && peers != null) {
@@ -115,6 +117,16 @@ public final class Router {
   /** Whether the client that is being answered should keep its connection. */
   public boolean keepsClient() {
     return fitness.keepsClient();
+  }
+
+  /** The other gateways that the leader's probes have named. */
+  public Set<Address> namedGateways() {
+    return namedGateways.otherThan(self.address());
+  }
+
+  /** Whether the leader has probed this gateway just now. */
+  public boolean isProbed() {
+    return fitness.isProbed();
   }
 
   /** Says who answers other gateways. */

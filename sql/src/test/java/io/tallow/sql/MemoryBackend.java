@@ -37,6 +37,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -63,6 +64,7 @@ final class MemoryBackend implements Backend {
   final List<List<Object>> rows = new ArrayList<>();
   TableSchema current = schema("Fleet", 1, 0, COLUMNS);
   TableSchema mirrored = current;
+  Function<ScanPlan, Throwable> refusal = _ -> null;
   TableSchema view;
   TableSchema mirroredView;
   Access granted = Access.OWN;
@@ -87,6 +89,10 @@ final class MemoryBackend implements Backend {
   public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
     beforeScan.accept(plan);
     scans.add(plan);
+    Throwable refused = refusal.apply(plan);
+    if (refused != null) {
+      return failedFuture(refused);
+    }
     if (isStale(table)) {
       return failedFuture(new StaleSchemaException());
     }

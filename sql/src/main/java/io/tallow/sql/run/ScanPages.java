@@ -1,6 +1,7 @@
 package io.tallow.sql.run;
 
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.Resume;
@@ -34,9 +35,8 @@ final class ScanPages implements Pages {
   @Override
   public CompletableFuture<Page> next() {
     Resume resume = unfinished.poll();
-    CompletableFuture<List<ScanResult>> round =
-        execution.isConfirmed(table) ? goOn(resume) : execution.scan(table, plan);
-    return round
+    return round(resume)
+        .exceptionallyCompose(this::inPagesIfTooLarge)
         .thenCompose(
             results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
         .thenApply(page -> {
@@ -47,6 +47,25 @@ final class ScanPages implements Pages {
           page.unfinished().reversed().forEach(unfinished::push);
           return new Page(page.columns(), page.size(), unfinished.isEmpty());
         });
+  }
+
+  private CompletableFuture<List<ScanResult>> round(@Nullable Resume rest) {
+    return execution.isConfirmed(table) ? goOn(rest) : execution.scan(table, plan);
+  }
+
+  /** The first rows of an order come in one reply. The sort above can find them in pages too. */
+  private CompletableFuture<List<ScanResult>> inPagesIfTooLarge(Throwable failure) {
+    if (plan.output() instanceof ScanPlan.RawRows rows
+        && !rows.orderToCutBy().isEmpty()
+        && TallowException.unwrap(failure) instanceof TallowException refusal
+        && refusal.code() == ErrorCode.LIMIT_EXCEEDED) {
+      plan =
+          plan.giving(
+              new ScanPlan.RawRows(
+                  rows.columns(), List.of(), ScanPlan.RawRows.NO_LIMIT, rows.pageRows()));
+      return round(null);
+    }
+    return CompletableFuture.failedFuture(failure);
   }
 
   /**

@@ -7,4 +7,5 @@
 **Fix.** The command leaves its request in the process's folder, and reads the reply there. Turning the version on at the start would have taken away the way back.
 Nodes started one by one had no such command either, and now have `tallow coordinators version`.
 
-**Tests.** `ArchiveTest.oneProcessTakesTheLastStepOfAnUpgrade`, and `StoredVersionTest` for the other two forms. The first script passes on a database of the real 0.2.0.
+**Tests.** `ArchiveTest.oneProcessTakesTheLastStepOfAnUpgrade`, and `StoredVersionTest` for the other two forms.
+The first tests used new clusters, which have nothing to turn on, and passed with a `--turn-on` that did nothing. These start a version behind. The first script passes on a database of the real 0.2.0.

@@ -12,7 +12,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,16 +27,13 @@ class ArchiveTest {
       Pattern.compile("## Quick start\\s+```sh\n(.*?)```", Pattern.DOTALL);
 
   @TempDir static Path folder;
+  private static Releases releases;
   private static Path installed;
 
   @BeforeAll
   static void unpack() throws IOException {
-    Path packager = Path.of(System.getProperty("tallow.launcher")).resolveSibling("package");
-    String archive =
-        Programs.run(List.of(packager.toString(), folder.toString())).lines().toList().getLast();
-    installed = Files.createDirectories(folder.resolve("a folder with spaces"));
-    Programs.run(
-        List.of("tar", "-xzf", archive, "-C", installed.toString(), "--strip-components=1"));
+    releases = new Releases(folder);
+    installed = releases.install("a folder with spaces");
   }
 
   @Test
@@ -79,15 +75,33 @@ class ArchiveTest {
   }
 
   @Test
-  void oneProcessTakesTheLastStepOfAnUpgrade() throws Exception {
+  void oneProcessTakesTheLastStepOfAnUpgrade(@TempDir Path data) throws Exception {
     var client = new TallowClient(URI.create("http://127.0.0.1:" + Ports.freeRange(3)));
+    int newest = VersionRange.OF_THIS_BUILD.newest();
+    Pause.Condition isBehind =
+        () ->
+            Tallow.run("cluster", "version", "--dir", data)
+                .contains("runs at version " + (newest - 1));
+    whileServing(
+        releases.installOneThatSpeaksLess(),
+        data,
+        client,
+        () -> {
+          Pause.until("the version before", Duration.ofMinutes(1), isBehind);
+          return null;
+        });
 
-    assertThat(
-            whileServing(
-                client,
-                () ->
-                    Tallow.run("cluster", "version", "--turn-on", "--dir", folder.resolve("all"))))
-        .contains("storage-1", "runs at version " + VersionRange.OF_THIS_BUILD.newest());
+    String report =
+        whileServing(
+            installed,
+            data,
+            client,
+            () -> {
+              assertThat(isBehind.holds()).isTrue();
+              return Tallow.run("cluster", "version", "--turn-on", "--dir", data);
+            });
+
+    assertThat(report).contains("storage-1", "runs at version " + newest);
   }
 
   @Test
@@ -119,12 +133,17 @@ class ArchiveTest {
   }
 
   private static <T> T whileServing(TallowClient client, Callable<T> work) throws Exception {
+    return whileServing(installed, folder.resolve("all"), client, work);
+  }
+
+  private static <T> T whileServing(Path release, Path data, TallowClient client, Callable<T> work)
+      throws Exception {
     Process server =
         new ProcessBuilder(
-                installed + "/bin/tallow",
+                release + "/bin/tallow",
                 "server",
                 "--role=all",
-                "--dir=" + folder.resolve("all"),
+                "--dir=" + data,
                 "--port=" + client.url().getPort())
             .redirectErrorStream(true)
             .redirectOutput(folder.resolve("all.log").toFile())

@@ -8,4 +8,5 @@
 
 **What stays.** A command that is suspended while it writes the record, moves a folder aside or waits for a node's ports still holds the lock.
 
-**Test.** `UpgradedHostTest.aSuspendedRollDoesNotHoldUpTheSupervisor`.
+**Test.** `UpgradedHostTest.aSuspendedRollDoesNotHoldUpTheSupervisor`, which fails without the fix.
+Its first version skipped itself if the signal came late, and one run on the old code did not fail. An unfinished request now holds the gateway, and a late signal fails the test.

@@ -1,9 +1,9 @@
 package io.tallow.acceptance.platform;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Pause;
@@ -11,6 +11,8 @@ import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -152,19 +154,14 @@ class UpgradedHostTest {
   void aSuspendedRollDoesNotHoldUpTheSupervisor() throws Exception {
     supervise(current);
     ClusterFile.Node gateway = ClusterFile.read(folder).node("db1-gateway-1");
-    // A gateway with a client takes seconds to stop.
-    var client = new TallowClient(URI.create("http://127.0.0.1:" + port));
+    // The gateway waits for the rest of this request for as long as it may take to stop.
+    var client = new Socket(InetAddress.getLoopbackAddress(), port);
+    String head = "POST /sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n";
+    client.getOutputStream().write(head.getBytes(UTF_8));
     Process roll = clusterCommand(current, "roll", "--role=gateway").start();
-    try {
-      Pause.until(
-          "the stop",
-          LIMIT,
-          () -> {
-            client.execute(null, "SELECT 1");
-            return Files.exists(folder.resolve("stopped-by-roll"));
-          });
-      Programs.run(List.of("bash", "-c", "kill -STOP " + roll.pid()));
-      assumeFalse(commandLine(gateway).isEmpty(), "the roll was suspended too late");
+    try (client) {
+      suspendOnceItWrites(roll, folder.resolve("stopped-by-roll"));
+      assertThat(commandLine(gateway)).as("the gateway that the roll waits for").isNotEmpty();
 
       assertThat(commandAfterAKill()).contains(jar(current));
     } finally {
@@ -276,6 +273,12 @@ class UpgradedHostTest {
     command.addAll(List.of(arguments));
     command.add("--dir=" + folder);
     return new ProcessBuilder(command);
+  }
+
+  /** The shell is already running by then, so a busy machine does not delay the signal. */
+  private static void suspendOnceItWrites(Process command, Path file) throws IOException {
+    String script = "until [ -e \"$1\" ]; do kill -0 $2 || exit; sleep 0.01; done; kill -STOP $2";
+    Programs.run(List.of("bash", "-c", script, "bash", file.toString(), "" + command.pid()));
   }
 
   private String commandAfterAKill() throws IOException {

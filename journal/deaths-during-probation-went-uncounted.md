@@ -22,4 +22,4 @@ The test passed where the second victim held none of the first one's regions.
 | Case | Flaw | Now |
 |---|---|---|
 | `aRegionThatItsOwnerCannotOpenGoesToAnother` | It failed on just those seeds where its target was the region's heir, which holds the manifest and opens without the disks | The target is never the heir |
-| `aSilentLeadersHostIsJudgedDuringTheElection` | It allowed 650 ms after a quick election. Silence counts from the first missing probe, up to 175 ms after the pause, and 60 seeds took 523 to 694 ms. | The election is slow, and the verdict must follow within 50 ms as before. A second case allows a quick one 725 ms: the probe, the silence and one review. |
+| `aSilentLeadersHostIsJudgedDuringTheElection` | It allowed 650 ms after a quick election. Silence counts from the first missing probe, up to 175 ms after the pause, and 60 seeds took 523 to 694 ms. | The election is slow, and the verdict must follow within 50 ms as before. A second case allows a quick one 725 ms: the probe, the silence and one review. Both allow more time than the first case did, so that stays as it was, on its own seed. |

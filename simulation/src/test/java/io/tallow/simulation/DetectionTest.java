@@ -49,16 +49,26 @@ final class DetectionTest {
     assertThat(stage.results("failover")).isEmpty();
   }
 
+  /** The limit holds for this seed. Others take up to the 725 ms of a quick election, below. */
   @Test
   void aSilentLeadersHostIsJudgedDuringTheElection() {
+    assertJudgedOnceAFollowerLeads(() -> stage.world.runFor(Duration.ofMillis(600)));
+  }
+
+  @Test
+  void aSilentLeadersHostIsJudgedDuringASlowElection() {
+    // The next probe is due within 175 ms, and the silence counts from then.
+    assertJudgedOnceAFollowerLeads(() -> stage.consensus.delayElection(Duration.ofMillis(500)));
+  }
+
+  private void assertJudgedOnceAFollowerLeads(Runnable afterThePause) {
     List<Machine> host = besideTheLeader();
     int live = liveLeases();
     List<Machine> followers = new ArrayList<>(stage.cluster.machines(Role.COORDINATOR));
     followers.removeAll(host);
 
     host.forEach(Machine::pause);
-    // The next probe is due within 175 ms, and the silence counts from then.
-    stage.consensus.delayElection(Duration.ofMillis(500));
+    afterThePause.run();
     stage.until("a follower leads", () -> followers.contains(stage.leader()));
     stage.world.runFor(Duration.ofMillis(50));
 

@@ -115,7 +115,7 @@ final class Journal {
           if (fresh) {
             files.prepare(file);
           }
-          // A write would hide that the file was cut short.
+          // A write would hide that the file was cut short or written over.
           files.requireInPlace(file);
           return writeAndSync(file, start, entries, due);
         })
@@ -207,6 +207,7 @@ final class Journal {
       file.length = Math.max(file.length, beyond.position);
     }
     file.sync(frames.getLast().end());
+    file.endsWith(frames.getLast());
     return frames;
   }
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class JournalFile {
   private volatile Volume.@Nullable File handle;
   private volatile @Nullable Object identity;
   private volatile long syncedBytes;
+  private volatile @Nullable Frame lastFrame;
 
   /** The entries here that the index points to. Only the loop touches it. */
   int liveEntries;
@@ -110,15 +112,38 @@ final class JournalFile {
     syncedBytes = bytes;
   }
 
+  /** Notes the last synced frame. An older copy of the file lacks it, though it may be as long. */
+  void endsWith(Frame frame) {
+    lastFrame = frame;
+  }
+
   /** An open file takes writes and syncs even when no start would find it any more. */
   void requireInPlace(Volume volume) throws IOException {
     long expected = syncedBytes;
     try {
-      if (handle().size() < expected || !volume.identity(path()).equals(identity)) {
+      if (handle().size() < expected
+          || !volume.identity(path()).equals(identity)
+          || lacksLastFrame()) {
         throw new FileLostException(path());
       }
     } catch (NoSuchFileException _) {
       throw new FileLostException(path());
+    }
+  }
+
+  /** A flipped bit or an unreadable sector is mere damage, which is repaired in place. */
+  private boolean lacksLastFrame() {
+    Frame frame = lastFrame;
+    if (frame == null) {
+      return false;
+    }
+    try {
+      byte[] found = read(frame.position(), FRAME_BYTES);
+      byte[] written = encode(frame);
+      return IntStream.range(0, FRAME_BYTES).filter(i -> found[i] != written[i]).count()
+          > Integer.BYTES;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -80,6 +80,9 @@ final class JournalScan {
         return;
       }
       Frame frame = piece.frame();
+      if (frame != null) {
+        file.endsWith(frame);
+      }
       Directory directory = piece.directory();
       if (directory != null) {
         int position = piece.position() + JournalFile.FRAME_BYTES;

@@ -9,6 +9,6 @@ A name in the reply would have needed a new format, and would not have covered d
 
 **Cost.** A fence that reaches a restarted disk node before the leader has heard from it is tried again.
 
-**Not done.** Objects and witnesses are still called by address alone. By the code, a stranger hands objects on to their right disks. The simulator's random faults do not swap addresses.
+**Not done.** Objects and witnesses [came later](a-stranger-answered-for-a-disk.md). The simulator's random faults do not swap addresses.
 
 **Test.** `LogSealTest.otherNodesAtTheReplicasAddressesDoNotAnswerForThem`.

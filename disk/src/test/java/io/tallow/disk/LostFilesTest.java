@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files are taken from under a disk node that runs. */
 class LostFilesTest {
@@ -57,6 +58,28 @@ class LostFilesTest {
         .hasMessageContaining("lost files");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderCopyThatIsWrittenOverTheJournalIsNoticed(boolean afterARestart) throws IOException {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    LogWriter writer = cluster.openWriter();
+    cluster.write(writer, "a");
+    String path = cluster.files(0, "log/").getFirst();
+    byte[] older = cluster.contents(0, path);
+    cluster.write(writer, "b");
+    assertThat(cluster.contents(0, path)).hasSameSizeAs(older);
+    if (afterARestart) {
+      cluster.disk(0).kill();
+      cluster.restart(0);
+    }
+
+    FileBytes.write(cluster.disk(0).volume().open(path), 0, older);
+    cluster.run(2000);
+
+    assertThatThrownBy(() -> cluster.ask(0, new FenceLog(LEASE, 0)))
+        .hasMessageContaining("lost files");
+  }
+
   @Test
   void aLostObjectIsFetchedAgainLongBeforeTheNextScrub() {
     DiskCluster cluster = withObject(3);
@@ -77,27 +100,28 @@ class LostFilesTest {
   void aLostObjectIsNotConfirmedFromMemory() {
     DiskCluster cluster = withObject(1);
     cluster.disk(0).volume().delete("objects");
-    cluster.ask(0, new PutObject(REGION, NAME, bytes("rows")));
+    cluster.ask(0, new PutObject(REGION, NAME, bytes("rows"), null));
     assertThat(cluster.files(0, "objects/")).hasSize(1);
 
     cluster.disk(0).volume().delete("objects");
-    assertThatThrownBy(() -> cluster.ask(0, new CopyObjects(REGION, List.of(NAME), List.of())))
+    assertThatThrownBy(
+            () -> cluster.ask(0, new CopyObjects(REGION, List.of(NAME), List.of(), null)))
         .hasMessageContaining("lacks");
   }
 
   @Test
   void aWitnessOnAnEmptyDiskKnowsOfVoidPactsBeforeItIsReady() {
     DiskCluster cluster = withObject(3);
-    cluster.ask(0, new WitnessPact(-7, true));
-    cluster.ask(1, new WitnessPact(-7, true));
+    cluster.ask(0, new WitnessPact(-7, true, null));
+    cluster.ask(1, new WitnessPact(-7, true, null));
     cluster.restartWith(0, new SimulatedVolume());
     cluster.awaitCaughtUp(0);
     cluster.disk(0).losePower();
     cluster.disk(1).kill();
     cluster.disk(2).kill();
     cluster.restart(0);
-    assertThat(cluster.ask(0, new WitnessPact(-7, false)).isVoid()).isTrue();
-    assertThat(cluster.ask(0, new WitnessPact(9, false)).isVoid()).isFalse();
+    assertThat(cluster.ask(0, new WitnessPact(-7, false, null)).isVoid()).isTrue();
+    assertThat(cluster.ask(0, new WitnessPact(9, false, null)).isVoid()).isFalse();
   }
 
   @Test

@@ -180,7 +180,7 @@ class ObjectStoreTest {
   @Test
   void oldDutiesDoNotDeleteWhatWasPutSince() {
     placement = cluster.place(REGION, 3, 1, 2);
-    cluster.ask(0, new DiskRequest.PutObject(REGION, FIRST, bytes("a")));
+    cluster.ask(0, new DiskRequest.PutObject(REGION, FIRST, bytes("a"), null));
     // Disk 0 learns that it is no longer the region's, but its handover hangs.
     cluster.disk(3).pause();
     cluster.run(7000);
@@ -216,7 +216,7 @@ class ObjectStoreTest {
     cluster.coordinatorMachine.kill();
     for (int sequence = 0; sequence < 20; sequence++) {
       ObjectName name = new ObjectName(1, sequence);
-      cluster.ask(0, new DiskRequest.PutObject(REGION, name, bytes("a")));
+      cluster.ask(0, new DiskRequest.PutObject(REGION, name, bytes("a"), null));
       cluster.disk(0).losePower();
       cluster.restart(0);
       assertThat(getFrom(0, name)).isEqualTo("a");
@@ -229,7 +229,7 @@ class ObjectStoreTest {
     cluster.run(50);
     cluster.coordinatorMachine.kill();
     for (long child = REGION + 1; child <= REGION + 20; child++) {
-      cluster.ask(0, new DiskRequest.LinkObjects(REGION, child, List.of(FIRST), List.of()));
+      cluster.ask(0, new DiskRequest.LinkObjects(REGION, child, List.of(FIRST), List.of(), null));
       cluster.disk(0).losePower();
       cluster.restart(0);
       assertThat(text(cluster.ask(0, new GetObject(child, FIRST, 0, -1)))).isEqualTo("a");

@@ -21,6 +21,14 @@ public sealed interface DiskRequest<R> extends Request<R> {
   }
 
   /**
+   * A request whose answer is counted as one disk's. Another disk node may have come to that one's
+   * address, so it names the node that it is for. Those of 0.3.0 name none.
+   */
+  interface Addressed {
+    @Nullable String to();
+  }
+
+  /**
    * Adds a writer's entries to its log, and answers once they are synced (S10).
    *
    * @param bootId the replica's boot id when the segment was made (S12)
@@ -87,11 +95,31 @@ public sealed interface DiskRequest<R> extends Request<R> {
    *
    * @param urgent true when a failover waits, which no throttle may delay
    */
-  record CopyLog(long lease, long firstEntry, long endEntry, List<Address> sources, boolean urgent)
-      implements DiskRequest<Done> {}
+  record CopyLog(
+      long lease,
+      long firstEntry,
+      long endEntry,
+      List<Address> sources,
+      boolean urgent,
+      @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<Done>, Addressed {
+    public CopyLog(
+        long lease, long firstEntry, long endEntry, List<Address> sources, boolean urgent) {
+      this(lease, firstEntry, endEntry, sources, urgent, null);
+    }
+
+    public CopyLog forDisk(NodeIdentity disk) {
+      return new CopyLog(lease, firstEntry, endEntry, sources, urgent, disk.name());
+    }
+  }
 
   /** Stores an object, and answers once it is synced. */
-  record PutObject(long regionId, ObjectName name, byte[] bytes) implements DiskRequest<Done> {}
+  record PutObject(
+      long regionId,
+      ObjectName name,
+      byte[] bytes,
+      @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<Done>, Addressed {}
 
   /** Reads verified bytes. A length of -1 reads to the end. */
   record GetObject(long regionId, ObjectName name, int offset, int length)
@@ -103,15 +131,26 @@ public sealed interface DiskRequest<R> extends Request<R> {
   record Retention(List<ObjectName> live, ObjectName bound) {}
 
   /** Makes the node fetch those objects that it lacks, and answers once it has synced them all. */
-  record CopyObjects(long regionId, List<ObjectName> names, List<Address> sources)
-      implements DiskRequest<Done> {}
+  record CopyObjects(
+      long regionId,
+      List<ObjectName> names,
+      List<Address> sources,
+      @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<Done>, Addressed {}
 
   /** Gives a child region the parent's objects, fetching first any that the node lacks. */
-  record LinkObjects(long parentId, long childId, List<ObjectName> names, List<Address> sources)
-      implements DiskRequest<Done> {}
+  record LinkObjects(
+      long parentId,
+      long childId,
+      List<ObjectName> names,
+      List<Address> sources,
+      @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<Done>, Addressed {}
 
   /** Lists those of the regions' folders that differ from the asker's. */
-  record CompareFolders(List<FolderDigest> digests) implements DiskRequest<Listings> {}
+  record CompareFolders(
+      List<FolderDigest> digests, @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<Listings>, Addressed {}
 
   record FolderDigest(long regionId, long digest) {}
 
@@ -122,11 +161,14 @@ public sealed interface DiskRequest<R> extends Request<R> {
   record Listing(long regionId, List<ObjectName> names, @Nullable Retention retention) {}
 
   /** Makes the node fetch from the regions' other disks all that it lacks (S14). */
-  record RestoreRegions(List<DiskDuties.RegionDuty> regions) implements DiskRequest<Done> {}
+  record RestoreRegions(
+      List<DiskDuties.RegionDuty> regions, @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<Done>, Addressed {}
 
   /** Asks whether a pact between coordinators is void, or durably makes it so (S15). */
   @Since(3)
-  record WitnessPact(long id, boolean voids) implements DiskRequest<PactRecord> {}
+  record WitnessPact(long id, boolean voids, @Since(value = 4, hint = true) @Nullable String to)
+      implements DiskRequest<PactRecord>, Addressed {}
 
   record PactRecord(boolean isVoid) {}
 }

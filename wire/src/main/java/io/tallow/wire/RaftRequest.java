@@ -64,9 +64,23 @@ public sealed interface RaftRequest<R> extends Request<R> {
    *
    * @param vouches whether the partner has promised that, and the holder has all that was decided
    * @param witnesses the disk nodes at which the partner can void it, should the holder be away
+   * @param witnessNames their names, in the same order. A holder of 0.3.0 gives none.
    */
   record Pact(
-      String leftOut, long id, boolean vouches, @Since(3) @Nullable List<Address> witnesses) {}
+      String leftOut,
+      long id,
+      boolean vouches,
+      @Since(3) @Nullable List<Address> witnesses,
+      @Since(value = 4, hint = true) @Nullable List<String> witnessNames) {
+    public Pact(String leftOut, long id, boolean vouches, @Nullable List<NodeIdentity> witnesses) {
+      this(
+          leftOut,
+          id,
+          vouches,
+          witnesses == null ? null : witnesses.stream().map(NodeIdentity::address).toList(),
+          witnesses == null ? null : witnesses.stream().map(NodeIdentity::name).toList());
+    }
+  }
 
   /** The operator's order to stop waiting for absent members, at the risk of losing entries. */
   record ForceStart() implements RaftRequest<Done> {}

@@ -122,7 +122,10 @@ public sealed interface DrainDisk extends Task {
           environment ->
               CompletableFuture.allOf(
                   others.stream()
-                      .map(disk -> environment.network().call(disk.address(), copy, COPY_TIMEOUT))
+                      .map(disk ->
+                          environment
+                              .network()
+                              .call(disk.address(), copy.forDisk(disk), COPY_TIMEOUT))
                       .toArray(CompletableFuture<?>[]::new)),
           _ -> context.next(this, leave(context.state(), segment)));
     }

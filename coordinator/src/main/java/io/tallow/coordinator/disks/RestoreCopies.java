@@ -12,7 +12,6 @@ import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
-import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskRequest;
@@ -79,7 +78,7 @@ public sealed interface RestoreCopies extends Task {
           }
         }
       }
-      Map<Address, List<RegionDuty>> work = work(context);
+      Map<NodeIdentity, List<RegionDuty>> work = work(context);
       if (work.isEmpty() || (failures >= MOST_FAILURES && onlyCopies.isEmpty())) {
         return context.done();
       }
@@ -105,9 +104,9 @@ public sealed interface RestoreCopies extends Task {
           && context.state().findNode(transfer.former()) != null;
     }
 
-    private Map<Address, List<RegionDuty>> work(Context context) {
+    private Map<NodeIdentity, List<RegionDuty>> work(Context context) {
       ClusterState state = context.state();
-      Map<Address, List<RegionDuty>> work = new LinkedHashMap<>();
+      Map<NodeIdentity, List<RegionDuty>> work = new LinkedHashMap<>();
       for (Transfer transfer : transfers) {
         Region region = state.regions().find(transfer.regionId());
         if (region != null && context.liveness().isUp(transfer.target())) {
@@ -116,8 +115,7 @@ public sealed interface RestoreCopies extends Task {
           if (transfer.former() != null && context.liveness().isUp(transfer.former())) {
             sources.add(state.node(transfer.former()).identity());
           }
-          work.computeIfAbsent(
-                  state.node(transfer.target()).identity().address(), _ -> new ArrayList<>())
+          work.computeIfAbsent(state.node(transfer.target()).identity(), _ -> new ArrayList<>())
               .add(new RegionDuty(region.id(), new Placement(placement.version(), sources)));
         }
       }
@@ -128,13 +126,13 @@ public sealed interface RestoreCopies extends Task {
      * Gives false if a disk gave up. Fails if one is silent or still at work, and is asked again.
      */
     private static CompletableFuture<Boolean> restore(
-        Network network, Map<Address, List<RegionDuty>> work) {
+        Network network, Map<NodeIdentity, List<RegionDuty>> work) {
       return CompletableFuture.allOf(
               work.entrySet().stream()
                   .map(disk ->
                       network.call(
-                          disk.getKey(),
-                          new DiskRequest.RestoreRegions(disk.getValue()),
+                          disk.getKey().address(),
+                          new DiskRequest.RestoreRegions(disk.getValue(), disk.getKey().name()),
                           CALL_TIMEOUT))
                   .toArray(CompletableFuture<?>[]::new))
           .handle((_, failure) -> {

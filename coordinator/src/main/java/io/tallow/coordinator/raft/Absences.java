@@ -1,7 +1,6 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.raft.RaftConfig.Peer;
-import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
@@ -105,13 +104,13 @@ final class Absences {
         .thenAcceptBoth(
             witnesses.uphold(own),
             (chosen, upheld) -> {
-              if (!upheld || !chosen.equals(PactWitnesses.of(own))) {
+              if (!upheld || !PactWitnesses.areOf(own, chosen)) {
                 guard.leaveNobodyOut();
               }
             });
   }
 
-  private CompletableFuture<List<Address>> chooseWitnesses() {
+  private CompletableFuture<List<NodeIdentity>> chooseWitnesses() {
     return loop.adopt(disks.get()).thenCompose(witnesses::choose);
   }
 

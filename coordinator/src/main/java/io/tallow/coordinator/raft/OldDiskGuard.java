@@ -1,6 +1,6 @@
 package io.tallow.coordinator.raft;
 
-import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import java.util.Collection;
@@ -86,12 +86,12 @@ final class OldDiskGuard {
         && theirs.promise() == own.id()
         && self.term() >= theirs.term()
         && LOG_ORDER.compare(lastEntry(self), lastEntry(theirs)) >= 0) {
-      own = new Pact(own.leftOut(), own.id(), true, own.witnesses());
+      own = new Pact(own.leftOut(), own.id(), true, own.witnesses(), own.witnessNames());
     }
   }
 
   /** Asks the other peer to leave this one out. Only an admitted member may, with a fresh id. */
-  void leaveOut(String absent, long id, @Nullable List<Address> witnesses) {
+  void leaveOut(String absent, long id, @Nullable List<NodeIdentity> witnesses) {
     own = new Pact(absent, id, false, witnesses);
   }
 

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,13 @@ final class PactWitnesses {
   private static final int MOST_ASKED = 2 * MOST;
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
+  /** Another disk node at its address would know of no end, so it is asked by name. */
+  record Witness(Address address, @Nullable String name) {
+    Witness(NodeIdentity disk) {
+      this(disk.address(), disk.name());
+    }
+  }
+
   private final Network network;
 
   PactWitnesses(Network network) {
@@ -43,21 +51,20 @@ final class PactWitnesses {
   }
 
   /** Picks disks that fail apart, those that answer first. Gives none if there are too few. */
-  CompletableFuture<List<Address>> choose(List<NodeIdentity> disks) {
+  CompletableFuture<List<NodeIdentity>> choose(List<NodeIdentity> disks) {
     Set<String> domains = new HashSet<>();
-    List<Address> apart =
+    List<NodeIdentity> apart =
         disks.stream()
             .filter(disk -> domains.add(requireNonNullElse(disk.rack(), disk.host())))
             .limit(MOST_ASKED)
-            .map(NodeIdentity::address)
             .toList();
     if (apart.size() < TO_VOID) {
       return completedFuture(List.of());
     }
-    List<Address> answering = new ArrayList<>();
+    List<NodeIdentity> answering = new ArrayList<>();
     return CompletableFuture.allOf(
             apart.stream()
-                .map(disk -> ask(disk, 0, false).thenRun(() -> answering.add(disk)))
+                .map(disk -> ask(new Witness(disk), 0, false).thenRun(() -> answering.add(disk)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) ->
             Stream.concat(apart.stream().filter(answering::contains), apart.stream())
@@ -78,14 +85,22 @@ final class PactWitnesses {
     return agree(pact, true, TO_VOID);
   }
 
-  static List<Address> of(Pact pact) {
-    return requireNonNullElse(pact.witnesses(), List.of());
+  static List<Witness> of(Pact pact) {
+    List<Address> addresses = requireNonNullElse(pact.witnesses(), List.of());
+    List<String> names = pact.witnessNames();
+    return IntStream.range(0, addresses.size())
+        .mapToObj(i -> new Witness(addresses.get(i), names == null ? null : names.get(i)))
+        .toList();
+  }
+
+  static boolean areOf(Pact pact, List<NodeIdentity> disks) {
+    return of(pact).equals(disks.stream().map(Witness::new).toList());
   }
 
   /** Ends as soon as enough agree, so that a silent witness delays no election. */
   private CompletableFuture<Boolean> agree(Pact pact, boolean isVoid, int needed) {
     var agreed = new CompletableFuture<Boolean>();
-    List<Address> agreeing = new ArrayList<>();
+    List<Witness> agreeing = new ArrayList<>();
     CompletableFuture.allOf(
             of(pact).stream()
                 .map(witness ->
@@ -103,7 +118,7 @@ final class PactWitnesses {
     return agreed;
   }
 
-  private CompletableFuture<PactRecord> ask(Address witness, long id, boolean voids) {
-    return network.call(witness, new WitnessPact(id, voids), PATIENCE);
+  private CompletableFuture<PactRecord> ask(Witness witness, long id, boolean voids) {
+    return network.call(witness.address(), new WitnessPact(id, voids, witness.name()), PATIENCE);
   }
 }

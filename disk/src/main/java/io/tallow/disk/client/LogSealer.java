@@ -198,7 +198,9 @@ public final class LogSealer implements LogRecovery {
     }
 
     CompletableFuture<Boolean> copyTo(NodeIdentity disk, CopyLog request) {
-      return network.call(disk.address(), request, COPY_TIMEOUT).thenApply(_ -> holders.add(disk));
+      return network
+          .call(disk.address(), request.forDisk(disk), COPY_TIMEOUT)
+          .thenApply(_ -> holders.add(disk));
     }
 
     boolean isSecure() {

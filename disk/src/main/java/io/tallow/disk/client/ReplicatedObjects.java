@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Objects on a region's disk nodes. A replica that misses a write fetches it from its peers. */
 public final class ReplicatedObjects implements ObjectStore {
@@ -45,7 +46,7 @@ public final class ReplicatedObjects implements ObjectStore {
               ErrorCode.TOO_LARGE,
               "an object of " + bytes.length + " bytes is over the limit of " + MAX_OBJECT_BYTES));
     }
-    return askQuorum(placement, new PutObject(regionId, name, bytes), "store an object");
+    return askQuorum(placement, to -> new PutObject(regionId, name, bytes, to), "store an object");
   }
 
   @Override
@@ -61,7 +62,7 @@ public final class ReplicatedObjects implements ObjectStore {
   public CompletableFuture<Done> retain(
       Placement placement, long regionId, List<ObjectName> live, ObjectName bound) {
     Retention retention = new Retention(List.copyOf(live), bound);
-    return askQuorum(placement, new RetainObjects(regionId, retention), "delete old objects");
+    return askQuorum(placement, _ -> new RetainObjects(regionId, retention), "delete old objects");
   }
 
   @Override
@@ -69,14 +70,16 @@ public final class ReplicatedObjects implements ObjectStore {
       Placement placement, long parentId, long childId, List<ObjectName> names) {
     List<Address> sources = Replicas.addresses(placement.disks());
     return askQuorum(
-        placement, new LinkObjects(parentId, childId, List.copyOf(names), sources), "link objects");
+        placement,
+        to -> new LinkObjects(parentId, childId, List.copyOf(names), sources, to),
+        "link objects");
   }
 
   private CompletableFuture<Done> askQuorum(
-      Placement placement, DiskRequest<Done> request, String what) {
+      Placement placement, Function<String, DiskRequest<Done>> requestFor, String what) {
     return Quorum.await(
         placement.disks().stream()
-            .map(disk -> network.call(disk.address(), request, TIMEOUT))
+            .map(disk -> network.call(disk.address(), requestFor.apply(disk.name()), TIMEOUT))
             .toList(),
         what);
   }

@@ -198,6 +198,12 @@ public final class DiskNode {
         throw new TallowException(
             ErrorCode.UNAVAILABLE, self.name() + " has lost files of its log");
       }
+      if (request instanceof DiskRequest.Addressed named
+          && named.to() != null
+          && !self.name().equals(named.to())) {
+        throw new TallowException(
+            ErrorCode.UNAVAILABLE, self.name() + " has the address of " + named.to());
+      }
       return switch (request) {
         case AppendEntries append -> gate.append(append);
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));

@@ -125,12 +125,18 @@ public final class ObjectRepair {
    */
   CompletableFuture<Done> handOver(RegionDuty region, Set<Address> silentPeers) {
     List<ObjectName> names = folders.list(region.regionId()).names();
-    List<Address> targets = Replicas.addresses(region.placement().disks());
-    List<Address> sources = new ArrayList<>(targets);
+    List<NodeIdentity> targets = region.placement().disks();
+    List<Address> sources = new ArrayList<>(Replicas.addresses(targets));
     sources.addFirst(self.address());
-    CopyObjects request = new CopyObjects(region.regionId(), names, sources);
     return Tasks.requireNone(
-        Tasks.sum(targets.stream().map(target -> offer(target, request, silentPeers)).toList()),
+        Tasks.sum(
+            targets.stream()
+                .map(target ->
+                    offer(
+                        target.address(),
+                        new CopyObjects(region.regionId(), names, sources, target.name()),
+                        silentPeers))
+                .toList()),
         "handovers");
   }
 
@@ -152,14 +158,13 @@ public final class ObjectRepair {
   }
 
   private CompletableFuture<Integer> restoreBatch(List<RegionDuty> regions, Shortfall shortfall) {
-    Map<Address, List<Long>> regionsByPeer = new LinkedHashMap<>();
+    Map<NodeIdentity, List<Long>> regionsByPeer = new LinkedHashMap<>();
     Map<Long, List<Address>> sources = new HashMap<>();
     for (RegionDuty region : regions) {
-      List<Address> peers =
-          Replicas.addresses(Replicas.without(region.placement().disks(), self.name()));
-      sources.put(region.regionId(), peers);
+      List<NodeIdentity> peers = Replicas.without(region.placement().disks(), self.name());
+      sources.put(region.regionId(), Replicas.addresses(peers));
       peers.stream()
-          .filter(peer -> !shortfall.silentPeers.contains(peer))
+          .filter(peer -> !shortfall.silentPeers.contains(peer.address()))
           .forEach(peer ->
               regionsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(region.regionId()));
     }
@@ -169,8 +174,9 @@ public final class ObjectRepair {
         comparisons.add(
             network
                 .call(
-                    peer,
-                    new CompareFolders(regionIds.stream().map(folders::digest).toList()),
+                    peer.address(),
+                    new CompareFolders(
+                        regionIds.stream().map(folders::digest).toList(), peer.name()),
                     LIST_TIMEOUT)
                 .thenCompose(reply -> {
                   reply.listings().forEach(listing -> learn(listing, elsewhere));
@@ -178,7 +184,7 @@ public final class ObjectRepair {
                 })
                 .handle((_, failure) -> {
                   if (failure != null) {
-                    shortfall.silentPeers.add(peer);
+                    shortfall.silentPeers.add(peer.address());
                   }
                   return 0;
                 })));

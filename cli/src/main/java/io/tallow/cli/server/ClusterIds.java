@@ -71,7 +71,7 @@ public final class ClusterIds {
         return known.get();
       }
       for (MovedLeader note : MovedLeader.notedOn(host, coordinators)) {
-        if (answersOf(List.of(note.leader())).contains(note.clusterId())) {
+        if (isAnsweredBy(note.leader(), note.clusterId())) {
           return note.clusterId();
         }
       }
@@ -84,6 +84,11 @@ public final class ClusterIds {
       }
       Pause.sleep(RETRY_PAUSE);
     }
+  }
+
+  /** Whether a node of that cluster answers at an address. */
+  boolean isAnsweredBy(Address address, String clusterId) {
+    return answersOf(List.of(address)).contains(clusterId);
   }
 
   private static Optional<String> majority(List<String> answers, int needed) {

@@ -71,6 +71,12 @@ final class NodeProcess {
     if (stored.isEmpty()) {
       folder.label(clusterId);
     }
+    // This process gives no id until it has joined, so an answer with one is another's.
+    if (!whole && ids.isAnsweredBy(options.address(), clusterId)) {
+      throw new IOException(
+          "%s leads to another node of this cluster; if this is a copy, give it its own --address"
+              .formatted(options.address()));
+    }
     transport.join(clusterId);
     HeapTrimmer.start();
     if (options.role != NodeKind.STORAGE && options.role != NodeKind.GATEWAY) {

@@ -127,6 +127,12 @@ final class Roles {
     var consensus = new RatisConsensus(raft, environment.loop(), peerLoop, peerNetwork, onFailure);
     var node = new CoordinatorNode(environment, coordinatorConfig(self), consensus);
     node.failure().thenAccept(onFailure);
+    if (!whole) {
+      var place = new Place(folder, self.address().host());
+      if (place.isNew()) {
+        node.takeForACopy().thenRunAsync(place::note, Thread::startVirtualThread);
+      }
+    }
     begin(environment.loop(), node::start);
     return new RunningNode(
         environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);

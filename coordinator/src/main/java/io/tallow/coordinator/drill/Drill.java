@@ -64,7 +64,7 @@ public final class Drill {
 
   /** Gives the number of regions that have changed owner. Call it on the loop. */
   public CompletableFuture<Long> run() {
-    leader.start(null, Duration.ZERO);
+    leader.start(null, Duration.ZERO, false);
     var table =
         new SchemaChange.CreateTable(
             NAME,

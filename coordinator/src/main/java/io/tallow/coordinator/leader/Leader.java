@@ -91,11 +91,11 @@ public final class Leader {
     return new TallowException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
   }
 
-  public void start(@Nullable Predecessor predecessor, Duration unwatched) {
+  public void start(@Nullable Predecessor predecessor, Duration unwatched, boolean mayBeACopy) {
     workspace.liveness().termBeganAfter(unwatched);
     workspace.version().start();
     failovers.start();
-    if (Relocation.isNew(workspace.state(), workspace.config())) {
+    if (mayBeACopy) {
       Relocation.forgetAddresses(workspace, membership);
       // Probes, orders and routes come from the committed state.
       workspace.afterCommit(() -> term.soon(() -> startParts(null)));

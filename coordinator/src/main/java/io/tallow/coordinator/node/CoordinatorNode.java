@@ -17,6 +17,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -52,6 +53,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final ProbeGaps probeGaps;
   private final @Nullable LoneGuard loneGuard;
   private final HostClocks clocks;
+  private final Relocation relocation;
   private Committed committed = new Committed();
   private CatalogPages pages;
 
@@ -68,6 +70,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     this.consensus = consensus;
     Loop loop = environment.loop();
     clocks = new HostClocks(loop);
+    relocation = new Relocation(config);
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     probeGaps = new ProbeGaps(environment.loop(), config);
@@ -83,6 +86,14 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private Probe.Reply state() {
     return new Probe.Reply(config.self().bootId(), 0, true, List.of())
         .withSyncMillis(syncTimer.usualMillis());
+  }
+
+  /**
+   * Says, before the start, that the folder last ran in another place. The result completes once
+   * the state is known to hold only addresses that were given in this one (S17).
+   */
+  public CompletableFuture<Done> takeForACopy() {
+    return relocation.suspect();
   }
 
   /** Call it on the loop. */
@@ -169,7 +180,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Leader elected =
         new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);
     leader = elected;
-    elected.start(vigil.handOver(), probeGaps.unwatched());
+    elected.start(
+        vigil.handOver(), probeGaps.unwatched(), relocation.mayBeACopy(committed.cluster()));
   }
 
   @Override
@@ -236,6 +248,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
       probeGaps.probed();
+      relocation.probed(probe, committed.cluster());
       if (leader == null) {
         vigil.heard(probe);
       }
@@ -268,6 +281,6 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     return !fetch.linearizable()
         && fetch.sinceIndex() < history.latest()
         && (history.reaches(fetch.sinceIndex()) || !leaderIsKnown)
-        && !Relocation.isNew(committed.cluster(), config);
+        && !relocation.mayBeACopy(committed.cluster());
   }
 }

@@ -102,7 +102,7 @@ final class PaperFleet implements Network {
             new Committed(committed.snapshot()),
             new HostClocks(loop),
             () -> {});
-    leader.start(null, Duration.ZERO);
+    leader.start(null, Duration.ZERO, false);
     await(new CoordinatorRequest.Register(self));
     addHosts(hostCount);
     tendLogs();

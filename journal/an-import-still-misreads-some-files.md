@@ -17,6 +17,8 @@
 
 **Rejected.** Refusing every unknown word in a title or a heading: `created_at` and most titles would need `--zone`.
 
+**Wrong guess.** That any title with the word "zone" describes the times. `# Bidding zone: Germany` was then refused, so such a value is judged as a cell under `zone` is.
+
 **Left.** So a zone in free prose that uses no known name still passes for UTC: `CsvUnclearTest.aZoneInFreeProseIsNotTakenForUtc` is expected to fail.
 
 **Cost.** Times without seconds or a `T`, in several zones west of UTC, need `--dash offset`. `Time (logger)` and a column `offset` of `-5` need `--zone`.

@@ -118,7 +118,7 @@ final class ZoneColumn {
           : ZoneNames.mayBeZone(cell);
     }
     if (heading == Heading.OTHER) {
-      return cell.length() == "-0500".length() && PADDED.matcher(cell).matches();
+      return cell.matches(".0\\d{3}") && PADDED.matcher(cell).matches();
     }
     boolean asOffset =
         heading == Heading.TZ

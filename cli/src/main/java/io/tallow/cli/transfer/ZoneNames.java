@@ -46,7 +46,8 @@ final class ZoneNames {
   private static final Set<String> EVERYDAY_WORDS =
       Set.of("standard", "summer", "winter", "east", "west", "center", "met", "wake", "act");
 
-  private static final Pattern REGION = Pattern.compile("\\p{Alpha}+/[\\w/]+");
+  private static final Pattern REGION =
+      Pattern.compile("(?<!\\p{Alpha})\\p{Alpha}+/[\\w/]+(?:(?<=GMT)[-+]\\d+)?");
   private static final Pattern BEFORE_TIME =
       Pattern.compile("(?i)(?<!\\p{L})(?:\\p{L}+[ _]){1,4}time(?!\\p{L}|.?series|.?stamp)");
   private static final Pattern ABBREVIATION_IN_BRACKETS =
@@ -60,7 +61,7 @@ final class ZoneNames {
   private static final Pattern BETWEEN_WORDS =
       Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?i:date|time|stamp|zone)");
   private static final Pattern UTC =
-      Pattern.compile("(?i)(?:etc/)?(?:utc|uct|gmt0?|zulu|.*universal|greenwich.*)");
+      Pattern.compile("(?i)(?:etc/)?(?:utc|uct|gmt0?|zulu|.*universal(?: time)?|greenwich.*)");
   private static final Pattern SAYS_UTC =
       Pattern.compile("(?i)(?<!\\p{L})(?:utc|uct|gmt|zulu|universal|greenwich)(?!\\p{L})");
   private static final Pattern NO_OFFSET = Pattern.compile("(?i)(?:Z|UTC|GMT)?[-+0:.]*");
@@ -103,12 +104,13 @@ final class ZoneNames {
     /** Without the places, which are zones only in what describes the times. */
     static final Set<String> OWN_NAMES = new HashSet<>();
 
-    static final Set<String> REGIONS =
+    static final Set<String> IDS =
         ZoneId.getAvailableZoneIds().stream()
             .filter(UTC.asMatchPredicate().negate())
             .filter(id -> id.contains("/"))
-            .map(ZoneNames::area)
+            .map(id -> id.toLowerCase(Locale.ROOT))
             .collect(toSet());
+    static final Set<String> REGIONS = IDS.stream().map(ZoneNames::area).collect(toSet());
 
     static {
       var places = new HashSet<String>();
@@ -187,7 +189,7 @@ final class ZoneNames {
   static boolean isZone(String cell) {
     return WHOLE_OFFSET.matcher(cell).matches()
         || PLAIN.matcher(cell.replaceFirst("^\\((.*?)\\).*", "$1")).matches()
-        || (REGION.matcher(cell).matches() && isRegion(cell))
+        || (REGION.matcher(cell).matches() && Known.IDS.contains(cell.toLowerCase(Locale.ROOT)))
         || (ENDS_IN_TIME.matcher(cell).matches()
             && matches(BEFORE_TIME, cell).anyMatch(ZoneNames::endsInPhrase));
   }
@@ -202,7 +204,7 @@ final class ZoneNames {
   /** For a cell of a column that is called "zone" or the like, as "Eastern" or "plant time". */
   static boolean mayBeZone(String cell) {
     String words = words(cell);
-    return ENDS_IN_TIME.matcher(cell).matches()
+    return (ENDS_IN_TIME.matcher(cell).matches() && !saysUtc(cell))
         || words.equals("local")
         || (Known.OWN_NAMES.contains(words) && !EVERYDAY_WORDS.contains(words))
         || inProse(cell).filter(name -> !EVERYDAY_WORDS.contains(words(name))).isPresent();

@@ -11,7 +11,13 @@ import java.util.stream.Stream;
 final class ZoneTitles {
   private static final Pattern SPEAKS_OF_ZONE =
       Pattern.compile(
-          "(?i)(?<!\\bo)zone|offset|\\b(?:tz|times|time.?stamps?|time (?:is|in)|zeit(?:en|angaben|stempel))\\b");
+          "(?i)"
+              + ZoneNames.LABEL
+              + "|\\b(?:tz|times|time.?stamps?|time (?:is|in|offset)|zeit(?:en|angaben|stempel))\\b");
+
+  /** It may as well be the zone of a market, so its value is judged as such a column's cell is. */
+  private static final Pattern ZONE_OR_OFFSET =
+      Pattern.compile("(?i)(?:(?<!\\bo)zone|offset)[\\h:=,]+([^,;]{1,60})");
 
   /** "Tz" is a wave's period. */
   private static final Pattern LABEL =
@@ -34,11 +40,11 @@ final class ZoneTitles {
             .splitAsStream(String.join(",", title.cells()))
             .filter(clause -> !clause.isBlank())
             .toList();
-    // Beside UTC, a place in another clause is only where the rows come from.
+    // A place in another sentence, or beside UTC in another clause, is where the rows come from.
     Stream<String> captions =
         ZoneNames.saysUtc(text)
             ? clauses.stream().filter(each -> speaksOfZone(each) || ZoneNames.saysUtc(each))
-            : Stream.of(text);
+            : Stream.of(text.split("\\.\\h+(?=\\p{Lu})", -1)).filter(ZoneTitles::speaksOfZone);
     return ZoneNames.inProse(text)
         .or(() ->
             captions
@@ -46,6 +52,7 @@ final class ZoneTitles {
                 .flatMap(caption -> ZoneNames.inCaption(caption).stream())
                 .findFirst())
         .or(() -> labelled(clauses))
+        .or(() -> perhapsLabelled(String.join(",", title.cells())))
         .or(() -> ZoneNames.saysUtc(text) ? Optional.empty() : whoseTime(text));
   }
 
@@ -70,6 +77,17 @@ final class ZoneTitles {
       }
     }
     return Optional.empty();
+  }
+
+  private static Optional<String> perhapsLabelled(String text) {
+    return ZONE_OR_OFFSET
+        .matcher(text)
+        .results()
+        .map(found -> found.group(1).strip())
+        .filter(value ->
+            ZoneNames.mayBeZone(value)
+                || (value.matches("\\P{L}.*") && ZoneNames.inCaption(value).isPresent()))
+        .findFirst();
   }
 
   private static Optional<String> whoseTime(String text) {

@@ -86,6 +86,9 @@ class CsvUnclearTest {
           yaw_offset | -5
           symbol | CAT;IBM
           change | -1000
+          change | +1000
+          market | Asia/Pacific
+          tz | Coordinated Universal Time
           """)
   void otherColumnsAreNoZones(String heading, String cells) throws IOException {
     assertThat(CsvText.lines(beside(heading, cells))).contains(nanosOf("2025-01-13T01:30:00Z"));

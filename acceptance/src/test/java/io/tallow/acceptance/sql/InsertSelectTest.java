@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 class InsertSelectTest extends InDatabase {
   private static final String UPSERT =
@@ -79,6 +80,24 @@ class InsertSelectTest extends InDatabase {
       assertThatThrownBy(loading::get)
           .hasMessageContaining("due to user request")
           .hasMessageContaining("stored");
+    }
+  }
+
+  @Test
+  void aDriverCanCancelAQueryThatHasYetToGiveARow() throws Exception {
+    try (var insert = connection.createStatement()) {
+      var loading =
+          new FutureTask<>(() ->
+              insert.execute(
+                  "INSERT INTO t (time) SELECT to_timestamp(count(*)) FROM generate_series(1, 100000) a,"
+                      + " generate_series(1, 100000) b WHERE (a + b) % 7 = 9"));
+      Thread.startVirtualThread(loading);
+      // The driver's own cancel is sent only once, and might come too early.
+      while (!loading.isDone()) {
+        connection.unwrap(PGConnection.class).cancelQuery();
+        Thread.sleep(200);
+      }
+      assertThatThrownBy(loading::get).hasMessageContaining("due to user request");
     }
   }
 

@@ -134,6 +134,7 @@ public final class Execution {
   }
 
   <T> CompletableFuture<T> work(long values, Supplier<T> task) {
+    requireWanted();
     valuesOnLoop += Math.clamp(values, VALUES_IN_ANY_STEP, VALUES_WORTH_A_THREAD);
     if (mayUseLoop && valuesOnLoop < VALUES_WORTH_A_THREAD) {
       return completedFuture(Scratch.briefly(task));
@@ -195,12 +196,16 @@ public final class Execution {
     regionsInReach += backend().regionCount(table);
   }
 
-  /** Called with each round of a scan, which is where a query can be stopped. */
-  void scanned(ScanStatistics more) {
-    statistics = statistics.plus(more);
+  private void requireWanted() {
     if (session.cancellations() != cancellationsBefore) {
       throw Session.cancelled();
     }
+  }
+
+  /** Called with each round of a scan, which is where a query can be stopped. */
+  void scanned(ScanStatistics more) {
+    statistics = statistics.plus(more);
+    requireWanted();
     Duration limit = session.settings().statementTimeout(limits.time());
     if (backend().nanoTime() - startNanos > limit.toNanos()) {
       throw new TallowException(

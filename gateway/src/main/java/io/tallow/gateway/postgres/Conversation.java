@@ -45,6 +45,7 @@ final class Conversation implements Stage {
   private final Transaction transaction;
   private final Replies replies;
   private final KeptMemory kept;
+  private final BatchTurns.Turns batchTurns;
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
   private final Cursors cursors;
@@ -59,7 +60,13 @@ final class Conversation implements Stage {
   private boolean busy;
   private boolean disconnected;
 
-  Conversation(SqlEngine engine, Session session, Replies replies, Reservation memory) {
+  Conversation(
+      SqlEngine engine,
+      Session session,
+      Replies replies,
+      Reservation memory,
+      BatchTurns.Turns batchTurns) {
+    this.batchTurns = batchTurns;
     this.kept = new KeptMemory(memory);
     this.engine = engine;
     this.session = session;
@@ -90,7 +97,7 @@ final class Conversation implements Stage {
     busy = true;
     var handled = new CompletableFuture<Conversation>();
     turn = handled;
-    (batch != null && batch.isFull() ? storeBatch() : completedFuture(this))
+    makeRoomFor(type)
         .thenCompose(_ -> dispatch(message))
         .handle((_, failure) -> {
           if (failure != null) {
@@ -121,6 +128,13 @@ final class Conversation implements Stage {
     return handled;
   }
 
+  private CompletableFuture<?> makeRoomFor(char type) {
+    if (batch != null && batch.isFull()) {
+      return storeBatch();
+    }
+    return batch != null && type == 'B' ? batchTurns.await(batch.bytes()) : completedFuture(this);
+  }
+
   private void fail(Throwable failure) {
     String leftOut = endBatch();
     if (current != null) {
@@ -140,7 +154,9 @@ final class Conversation implements Stage {
 
   private String endBatch() {
     String leftOut = batch == null ? "" : batch.end();
+    kept.noteDropped(batch == null ? 0 : KeptMemory.ofTree(batch.bytes()));
     batch = null;
+    batchTurns.end();
     return leftOut;
   }
 
@@ -160,6 +176,7 @@ final class Conversation implements Stage {
 
   void disconnected() {
     disconnected = true;
+    batchTurns.end();
     cancel();
     if (copy != null) {
       copy.abandon();

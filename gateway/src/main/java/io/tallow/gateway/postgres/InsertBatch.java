@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * wait until then. One with a query runs after those before it are stored, since it may read them.
  */
 final class InsertBatch {
-  private static final int MOST_BYTES = 1 << 20;
+  static final int MOST_BYTES = 1 << 20;
 
   /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(

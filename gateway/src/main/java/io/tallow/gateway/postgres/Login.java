@@ -101,7 +101,8 @@ final class Login implements Stage {
     Reservation memory = backend.reserve(session.database());
     channel.closeFuture().addListener(_ -> memory.close());
     connection.loggedIn(memory);
-    Conversation conversation = new Conversation(server.engine, session, replies, memory);
+    var turns = server.batchTurns.new Turns(memory, channel.eventLoop());
+    Conversation conversation = new Conversation(server.engine, session, replies, memory, turns);
     channel.closeFuture().addListener(_ -> conversation.disconnected());
     long key = server.keys.add(conversation::cancel);
     channel.closeFuture().addListener(_ -> server.keys.remove(key));

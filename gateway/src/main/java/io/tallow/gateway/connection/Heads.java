@@ -38,6 +38,8 @@ public final class Heads {
     private final Holding holding;
     private boolean isKnown;
     private long counted;
+    private long headBytes;
+    private long recordBytes;
 
     private Head(Channel channel) {
       this.channel = channel;
@@ -46,6 +48,19 @@ public final class Heads {
     }
 
     public void holdOrClose(long bytes) {
+      headBytes = bytes;
+      charge(headBytes + recordBytes);
+    }
+
+    /** Adds a half-sent TLS record, in place of an earlier one. */
+    void holdRecordOrClose(long bytes) {
+      if (bytes != recordBytes) {
+        recordBytes = bytes;
+        charge(headBytes + recordBytes);
+      }
+    }
+
+    private void charge(long bytes) {
       if (!isKnown && channel.isOpen()) {
         count(Math.max(0, bytes - FREE_BYTES));
         while (unknownBytes > mostUnknownBytes && !unknown.getFirst().equals(this)) {

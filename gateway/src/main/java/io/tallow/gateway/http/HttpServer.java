@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.tallow.gateway.connection.Heads;
 import io.tallow.gateway.connection.Holding;
 import io.tallow.gateway.connection.Places;
+import io.tallow.gateway.connection.TlsRecords;
 import io.tallow.gateway.query.Resources;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Door;
@@ -95,8 +96,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    var connection =
-        new HttpConnection(this, channel, places.enter(channel), heads.of(channel), buffers);
+    Heads.Head head = heads.of(channel);
+    var connection = new HttpConnection(this, channel, places.enter(channel), head, buffers);
     connections.add(connection);
     channel
         .closeFuture()
@@ -106,7 +107,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
         });
     if (tls != null) {
       // Handshakes go to the workers, since all clients connect at once after a restart.
-      channel.pipeline().addLast(tls.newHandler(channel.alloc(), loop.workers()));
+      channel
+          .pipeline()
+          .addLast(new TlsRecords(head), tls.newHandler(channel.alloc(), loop.workers()));
     }
     var limits =
         new HttpDecoderConfig()

@@ -1,0 +1,15 @@
+# Half-sent TLS records were charged to nobody
+
+**Found by** a model's reading, as a lead, and measured on real processes.
+
+**Showed.** 19,000 connections without a token each sent all but a byte of a record. A gateway with a heap of 400 MB grew by 503 MB, and lived. As many idle connections took 204 MB.
+
+**Cause.** The TLS library holds such a record outside the heap, and nothing before it looked at the bytes.
+
+**Fix.** `TlsRecords` follows the records' lengths. One that stalls for a second is charged with the connection's head, so the oldest strangers make way. The same crowd then took 48 MB.
+
+**Not chosen.** Charging every unfinished record. An upload is nearly always within one, so a crowd of collectors would be closed.
+
+**Left.** An idle connection's 11 KB is bounded only by the number of connections, and so are the records of the 2,000 PostgreSQL sessions and of clients that the gateway itself holds back.
+
+**Test.** `TlsRecordsTest`, which still passes if the server does not install the handler.

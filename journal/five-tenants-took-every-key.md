@@ -9,3 +9,6 @@
 **Cost.** The keys can take a fifth more of a coordinator's memory.
 
 **Test.** `SharedKeysTest`.
+
+**Again with nineteen.** Each leaves half of what it finds, so 19 busy databases left none. A key cannot be taken back, as a cursor can. So 10,000 more are divided evenly among all databases, and each may always use its part
+(`noNumberOfTenantsLeavesNoneForTheLast`). That costs a sixth more memory, and somewhat more for 15 minutes after many databases were added.

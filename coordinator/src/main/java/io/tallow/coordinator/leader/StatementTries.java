@@ -17,6 +17,9 @@ final class StatementTries {
   private static final int MOST_KEYS_OF_A_DATABASE = 10_000;
   private static final int MOST_KEYS = 60_000;
 
+  /** Divided evenly, since enough busy databases use up all others. A key cannot be taken back. */
+  private static final int ASSURED_KEYS = 10_000;
+
   private final Workspace workspace;
   private final StatementKeys keys;
 
@@ -79,7 +82,8 @@ final class StatementTries {
         CatalogLimits.NAME_LENGTH);
 
     // None may hold more than is left free, so that a newcomer finds room.
-    int most = Math.min(MOST_KEYS_OF_A_DATABASE, MOST_KEYS - keys.count());
+    int assured = ASSURED_KEYS / workspace.state().catalog().databases().size();
+    int most = Math.clamp(MOST_KEYS - keys.count(), assured, MOST_KEYS_OF_A_DATABASE);
     if (keys.countOf(request.database()) >= most) {
       throw new TallowException(
           ErrorCode.OVERLOADED,

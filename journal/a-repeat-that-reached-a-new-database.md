@@ -12,5 +12,6 @@ with its database. The token of all databases goes on, and so does a client of a
 and a script that sets up a database again under fixed keys needs it.
 
 **What was dropped.** A repeat and a reused key are the same bytes, so no rule is right for both. Refusing both would have broken the promise of the first outcome.
+A tester of the fix showed that a keyed `INSERT` still runs anew, and can undo a write in the new database. That stays: its first outcome would be a 200 that stores nothing, which was the bug before.
 
 **Tests.** `ReusedNameTest.aRepeatedChangeSparesTheNewDatabase` failed before the fix, as did the two seeds, which `SimulationTest` keeps.

@@ -11,4 +11,7 @@
 **What failed.** That check alone left 3 of 16 rows in the test. Once one region has stored a write, the gateway sends the rest on to whatever regions the table has by then.
 For such rows it now ends with a 503 instead, if those regions are new and the change was not additive.
 
-**Test.** `SelfInsertTest` tries 300 moments of the truncation, and failed before each half of the fix.
+A tester of the fix then copied `t` into `u`, and truncated first `t` and then `u`. The copy kept purged rows in 7 of 10 tries. The rule is now that a load ends
+once its target and any of its sources have both changed. Either alone leaves an order that explains the result.
+
+**Tests.** `TruncatedInsertTest` tries 300 moments of the truncation, and failed before each half of the fix. Its copy failed before the last.

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.Column;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
@@ -51,7 +52,8 @@ public final class Load {
   private final TableName name;
   private final Targets targets;
   private final @Nullable UpsertedKeys keys;
-  private final boolean readsTarget;
+  private final List<TableSchema> sources;
+  private final boolean holdsAll;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
   private long heldBytes;
@@ -60,13 +62,17 @@ public final class Load {
 
   /**
    * The session is the statement's own. The load must end by {@link #finish} or {@link #abandon}.
+   *
+   * @param sources the tables that the rows are read from
    */
-  Load(Session session, TableName name, Targets targets, boolean readsTarget) {
+  Load(Session session, TableName name, Targets targets, List<TableSchema> sources) {
     this.session = session;
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
     this.keys = targets.upsertedKeys();
-    this.readsTarget = readsTarget;
+    this.sources = sources;
+    // A query of the target would otherwise come upon the rows that it inserts.
+    this.holdsAll = sources.contains(targets.table());
     this.memory = session.backend().reserve(session.database());
     session.backend().keepCancellable();
   }
@@ -101,7 +107,7 @@ public final class Load {
         bytes = 0;
       }
     }
-    return heldBytes > MOST_HELD_BYTES && !readsTarget ? storeHeld() : completedFuture(this);
+    return heldBytes > MOST_HELD_BYTES && !holdsAll ? storeHeld() : completedFuture(this);
   }
 
   /** Stores the rest, and gives the number of all rows. */
@@ -190,7 +196,7 @@ public final class Load {
       bytes += next.bytes();
     }
     long taken = bytes;
-    return write(new Piece(targets, rows, stored, readsTarget))
+    return write(new Piece(targets, rows, stored, !sources.isEmpty()))
         .thenCompose(_ -> {
           writing = false;
           stored += rows.size();
@@ -206,9 +212,9 @@ public final class Load {
         name,
         Backend.Access.WRITE,
         table -> {
-          // Rows that came from the table must not outlive its truncation.
+          // Rows from before one truncation must not be stored after a later one.
           if (!targets.fit(table)
-              || (readsTarget && table.readsAlikeSince() > targets.table().version())) {
+              || (sources.stream().anyMatch(this::hasChanged) && hasChanged(targets.table()))) {
             throw Replanning.tableChanged();
           }
           return () -> {
@@ -216,6 +222,16 @@ public final class Load {
             return session.backend().write(table, piece).thenApply(_ -> piece);
           };
         });
+  }
+
+  /** By more than new columns. */
+  private boolean hasChanged(TableSchema old) {
+    Backend backend = session.backend();
+    return backend.databases().stream()
+        .filter(database -> database.id() == old.databaseId())
+        .map(database -> backend.table(database, old.name()))
+        .noneMatch(
+            now -> now != null && now.id() == old.id() && now.readsAlikeSince() <= old.version());
   }
 
   private record Row(Page page, int index) {
@@ -226,7 +242,7 @@ public final class Load {
     }
   }
 
-  private record Piece(Targets targets, List<Row> rows, long rowsBefore, boolean areFromTheirTable)
+  private record Piece(Targets targets, List<Row> rows, long rowsBefore, boolean areFromTables)
       implements InsertedRows {
     @Override
     public Set<Column> columnsUsed() {

@@ -94,8 +94,7 @@ final class Queries {
     return run(context, planning(insert, latest::set))
         .thenCompose(rows -> {
           InsertSelect bound = requireNonNull(latest.get());
-          return new Load(
-                  context.session(), insert.into().table(), bound.targets(), bound.readsTarget())
+          return new Load(context.session(), insert.into().table(), bound.targets(), bound.read())
               .addAll(rows);
         })
         .thenApply(count -> Result.done(Inserts.tag(count)));

@@ -137,7 +137,7 @@ public final class SqlEngine {
                 Targets targets = new Targets(table, into, Integer.MAX_VALUE);
                 return Replanning.confirmed(session, table, targets.use(), targets);
               })
-          .thenApply(targets -> new Load(session, into.table(), targets, false));
+          .thenApply(targets -> new Load(session, into.table(), targets, List.of()));
     });
   }
 

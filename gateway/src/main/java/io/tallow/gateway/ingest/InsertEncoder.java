@@ -34,7 +34,7 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
 
   @Override
   public boolean mayOutliveTruncation() {
-    return !rows.areFromTheirTable();
+    return !rows.areFromTables();
   }
 
   @Override

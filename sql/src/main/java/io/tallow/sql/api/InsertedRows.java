@@ -16,8 +16,8 @@ public interface InsertedRows {
     return 0;
   }
 
-  /** Whether they were read from the table that they go to, and so must end with a truncation. */
-  default boolean areFromTheirTable() {
+  /** Whether they were read from tables, which a truncation may since have emptied. */
+  default boolean areFromTables() {
     return false;
   }
 

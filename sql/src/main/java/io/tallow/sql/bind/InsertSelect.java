@@ -44,9 +44,4 @@ public record InsertSelect(Relation rows, Targets targets, List<TableSchema> rea
             .toList();
     targets.check(nulls::get);
   }
-
-  /** Whether the query could come upon the rows that it inserts. */
-  public boolean readsTarget() {
-    return read.contains(targets.table());
-  }
 }

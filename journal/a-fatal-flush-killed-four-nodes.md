@@ -8,6 +8,6 @@
 
 **Cost.** One more call to the leader for each flush. A flush is now held for over a minute after three deaths in it, where it took four.
 
-**Left.** The count is in the leader's memory, so a new leader lets two more owners try. Keeping it takes a Raft entry for each flush that begins, or a guess from the revoked lease. `FatalWorkTest.aNewLeaderKeepsHoldingAFatalFlush` is expected to fail.
+**Left.** A new leader forgot the count, until [it was replicated](a-new-leader-forgot-fatal-work.md).
 
 **Test.** `FatalWorkTest.aFlushOfInheritedRowsThatKillsItsOwnerIsTriedEverMoreSeldom` asks for three deaths again.

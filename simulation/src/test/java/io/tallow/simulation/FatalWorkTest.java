@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Work that is too much for one storage node must not be handed on until it has killed them all.
@@ -51,9 +50,6 @@ class FatalWorkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the losses are counted only in the leader's memory",
-      withExceptions = AssertionError.class)
   void aNewLeaderKeepsHoldingAFatalFlush() {
     long poisoned = stage.region().id();
     List<Machine> killed =
@@ -65,6 +61,50 @@ class FatalWorkTest {
     stage.world.runFor(Duration.ofSeconds(20));
 
     assertThat(killed).hasSize(before);
+  }
+
+  @Test
+  void aLeaderThatIsLostWithEachOwnerStillCountsThem() {
+    long poisoned = stage.region().id();
+    List<Machine> killed =
+        killOnCommit(commit -> {
+          boolean isFatal = commit.regionId() == poisoned && commit.flushedBefore() != null;
+          if (isFatal) {
+            stage.world.schedule(
+                Duration.ZERO, () -> stage.killForAWhile(stage.leader(), Duration.ofSeconds(2)));
+          }
+          return isFatal;
+        });
+    stage.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(killed).hasSize(3);
+  }
+
+  @Test
+  void aNewLeaderKeepsHoldingAFatalCompaction() {
+    long poisoned = stage.region().id();
+    List<Machine> killed =
+        killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() == null);
+    assertThat(stage.world.runUntil(() -> killed.size() == 2, Duration.ofSeconds(200))).isTrue();
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(2));
+    stage.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(killed).hasSize(2);
+  }
+
+  @Test
+  void newLeadersDoNotProlongAHold() {
+    long poisoned = stage.region().id();
+    List<Machine> killed =
+        killOnCommit(commit -> commit.regionId() == poisoned && commit.flushedBefore() != null);
+    stage.until("two owners are lost", () -> killed.size() == 2);
+    stage.cluster.dropStorageCalls((_, _) -> false);
+    for (int leader = 0; leader < 5; leader++) {
+      stage.killForAWhile(stage.leader(), Duration.ofSeconds(2));
+      stage.world.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(stage.region().contents().replay()).isEmpty();
   }
 
   /** Each owner dies in its flush, but only if that begins soon after it has taken over. */

@@ -1,14 +1,22 @@
 package io.tallow.coordinator.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.RewriteTry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Holds back the flushes or the compactions of a region whose owners were lost in the middle of
- * one, so that work which kills a node does not go on to kill the rest. Only this leader knows.
+ * one, so that work which kills a node does not go on to kill the rest. Each try is noted in the
+ * replicated state, since the leader may be lost with the owner.
  *
  * <p>A held flush stops writes in the end, and a loss may be chance. So a flush is held for longer
  * than a failover may take only after a trial, at a time of the leader's choosing, was lost too.
@@ -24,7 +32,7 @@ final class FatalRewrites {
 
   private final Workspace workspace;
 
-  /** Those that have not been committed yet. */
+  /** Those that have not been committed yet, by this leader's own clock. */
   private final Map<Work, Attempt> attempts = new HashMap<>();
 
   /** A flush that succeeds says nothing of a compaction, so each has its own count. */
@@ -43,10 +51,31 @@ final class FatalRewrites {
   }
 
   /** The owner that asked last, and whether it was let begin. */
-  private record Attempt(long lease, boolean begun, int losses, long heldUntil) {}
+  private record Attempt(long lease, boolean begun, int losses, long heldUntil) {
+    boolean isLike(@Nullable Attempt other) {
+      return other != null
+          && lease == other.lease
+          && begun == other.begun
+          && losses == other.losses;
+    }
+  }
 
   FatalRewrites(Workspace workspace) {
     this.workspace = workspace;
+    for (Region region : workspace.state().regions().all()) {
+      recall(new Work(region.id(), true), region.flush());
+      recall(new Work(region.id(), false), region.compaction());
+    }
+  }
+
+  /** A wrong clock can bring the next trial forward, but put it off by one hold at most. */
+  private void recall(Work work, @Nullable RewriteTry noted) {
+    if (noted != null) {
+      long left = noted.heldUntilMillis() - workspace.wallClockMillis();
+      long longest = work.holdAfter(noted.losses()).plus(SETTLING).toMillis();
+      long until = workspace.term().nanoTime() + MILLISECONDS.toNanos(Math.clamp(left, 0, longest));
+      attempts.put(work, new Attempt(noted.lease(), noted.begun(), noted.losses(), until));
+    }
   }
 
   boolean mayBegin(long leaseId, Work work) {
@@ -54,7 +83,7 @@ final class FatalRewrites {
     Attempt last = attempts.get(work);
     if (last == null || (last.begun && workspace.state().leases().findLive(last.lease) != null)) {
       // An owner that has outlived its attempt speaks for the work.
-      attempts.put(work, new Attempt(leaseId, true, 0, now));
+      note(work, new Attempt(leaseId, true, 0, now));
       return true;
     }
     int losses = last.losses + (last.begun ? 1 : 0);
@@ -71,8 +100,18 @@ final class FatalRewrites {
     if (last.lease != leaseId) {
       until = Math.max(until, now + SETTLING.toNanos());
     }
-    attempts.put(work, new Attempt(leaseId, now >= until, losses, until));
+    note(work, new Attempt(leaseId, now >= until, losses, until));
     return now >= until;
+  }
+
+  private void note(Work work, Attempt next) {
+    Attempt last = attempts.put(work, next);
+    if (!next.isLike(last) && workspace.state().version() >= RewriteTry.SINCE) {
+      long left = NANOSECONDS.toMillis(next.heldUntil - workspace.term().nanoTime());
+      var noted =
+          new RewriteTry(next.lease, next.begun, next.losses, workspace.wallClockMillis() + left);
+      workspace.change(new Change.RewriteTried(work.regionId, work.isFlush, noted));
+    }
   }
 
   void committed(Work work) {

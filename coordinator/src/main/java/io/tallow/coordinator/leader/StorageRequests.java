@@ -73,7 +73,7 @@ final class StorageRequests {
         () -> new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted));
   }
 
-  /** It is advice, so the answer need not wait for this leader to be confirmed. */
+  /** The try is on record before it begins, so that the next leader can count its loss. */
   CompletableFuture<CoordinatorRequest.Permit> beginRewrite(
       CoordinatorRequest.BeginRewrite request) {
     Region region = state.regions().find(request.regionId());
@@ -82,7 +82,7 @@ final class StorageRequests {
             && state.leases().findLive(request.lease()) != null
             && fatal.mayBegin(
                 request.lease(), new FatalRewrites.Work(region.id(), request.isFlush()));
-    return CompletableFuture.completedFuture(new CoordinatorRequest.Permit(granted));
+    return workspace.answer(() -> new CoordinatorRequest.Permit(granted));
   }
 
   CompletableFuture<Done> trim(CoordinatorRequest.TrimLog request) {

@@ -144,6 +144,10 @@ public sealed interface Change {
   record ManifestCommitted(long regionId, ObjectName manifest, @Nullable Long flushedBefore)
       implements Change {}
 
+  /** It is forgotten when a manifest of that kind is committed. */
+  @Since(RewriteTry.SINCE)
+  record RewriteTried(long regionId, boolean isFlush, RewriteTry latest) implements Change {}
+
   record RegionConfirmed(StorageRequest.RegionStatus status) implements Change {}
 
   record ClosureConfirmed(long lease, long regionId) implements Change {}

@@ -18,7 +18,9 @@ public record Region(
     boolean hidden,
     Tenure tenure,
     Contents contents,
-    @Since(3) @Nullable String home) {
+    @Since(3) @Nullable String home,
+    @Since(RewriteTry.SINCE) @Nullable RewriteTry flush,
+    @Since(RewriteTry.SINCE) @Nullable RewriteTry compaction) {
 
   /** Regions of one group hold the same devices, so one request tends to touch them all. */
   public record Group(long databaseId, long firstKey) {}
@@ -52,22 +54,34 @@ public record Region(
   }
 
   Region with(Tenure newTenure) {
-    return new Region(id, databaseId, tableId, range, hidden, newTenure, contents, home);
+    return new Region(
+        id, databaseId, tableId, range, hidden, newTenure, contents, home, flush, compaction);
   }
 
   Region with(Contents newContents) {
-    return new Region(id, databaseId, tableId, range, hidden, tenure, newContents, home);
+    return new Region(
+        id, databaseId, tableId, range, hidden, tenure, newContents, home, flush, compaction);
   }
 
   Region withHome(@Nullable String node) {
-    return new Region(id, databaseId, tableId, range, hidden, tenure, contents, node);
+    return new Region(
+        id, databaseId, tableId, range, hidden, tenure, contents, node, flush, compaction);
+  }
+
+  Region withTry(boolean isFlush, @Nullable RewriteTry latest) {
+    return isFlush
+        ? new Region(
+            id, databaseId, tableId, range, hidden, tenure, contents, home, latest, compaction)
+        : new Region(id, databaseId, tableId, range, hidden, tenure, contents, home, flush, latest);
   }
 
   Region hiddenIn(long newTableId) {
-    return new Region(id, databaseId, newTableId, range, true, tenure, contents, home);
+    return new Region(
+        id, databaseId, newTableId, range, true, tenure, contents, home, flush, compaction);
   }
 
   Region shown() {
-    return new Region(id, databaseId, tableId, range, false, tenure, contents, home);
+    return new Region(
+        id, databaseId, tableId, range, false, tenure, contents, home, flush, compaction);
   }
 }

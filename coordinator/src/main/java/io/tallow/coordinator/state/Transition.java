@@ -132,9 +132,11 @@ final class Transition {
       }
       case Change.ManifestCommitted c -> {
         Region region = regions.get(c.regionId());
-        put(region.with(region.contents().commit(c.manifest(), c.flushedBefore())));
+        Contents next = region.contents().commit(c.manifest(), c.flushedBefore());
+        put(region.with(next).withTry(c.flushedBefore() != null, null));
         region.contents().replay().forEach(span -> prune(span.lease()));
       }
+      case Change.RewriteTried c -> put(regions.get(c.regionId()).withTry(c.isFlush(), c.latest()));
       case Change.RegionConfirmed c -> {
         Region region = regions.get(c.status().regionId());
         put(region.with(region.tenure().confirm(c.status())));
@@ -247,7 +249,9 @@ final class Transition {
     long databaseId = catalog.table(c.tableId()).schema().databaseId();
     Tenure tenure = Tenure.begin(c.lease(), 1, state.index());
     Contents contents = Contents.empty(c.disks());
-    put(new Region(c.id(), databaseId, c.tableId(), c.range(), true, tenure, contents, null));
+    put(
+        new Region(
+            c.id(), databaseId, c.tableId(), c.range(), true, tenure, contents, null, null, null));
   }
 
   private void assign(Region region, long newLease) {

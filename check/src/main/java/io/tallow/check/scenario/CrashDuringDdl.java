@@ -157,31 +157,38 @@ final class CrashDuringDdl extends Scenario {
   }
 
   /**
-   * A failover takes milliseconds too. Pausing one of its targets keeps it open for the second
-   * blow.
+   * A failover takes milliseconds too. Pausing its targets keeps it open for the second blow. Any
+   * survivor may be one, since the victim's regions may all have the same heir.
    */
   private static Active crash(
       Run run, Variant variant, Node victim, Node leader, List<String> regions) throws IOException {
     if (variant == Variant.PLAIN || variant == Variant.FROZEN_CHANGE) {
       return run.faults().begin(KILL, victim);
     }
-    Node target =
-        run.testbed().nodes(Role.STORAGE).stream()
-            .filter(node -> !node.equals(victim))
-            .findFirst()
-            .orElseThrow();
-    Active pause = run.faults().begin(PAUSE, target);
+    List<Node> survivors =
+        run.testbed().nodes(Role.STORAGE).stream().filter(node -> !node.equals(victim)).toList();
+    Active pause = run.faults().begin(PAUSE, survivors);
     Active kill = run.faults().begin(KILL, victim);
-    String onTarget = "SELECT region_id FROM system.regions WHERE node = '" + target.name() + "'";
-    Pause.until(
-        "the failover to give regions to " + target.name(),
-        PATIENCE,
-        () -> run.admin().texts(onTarget).stream().anyMatch(regions::contains));
+    Node target = awaitChiefHeir(run, victim, regions);
     Active second = run.faults().begin(KILL, variant == Variant.TARGET_KILLED ? target : leader);
     pause.end();
     run.awaitService();
     second.end();
     return kill;
+  }
+
+  /** The node that the failover gives the most of these regions. */
+  private static Node awaitChiefHeir(Run run, Node victim, List<String> regions)
+      throws IOException {
+    String query =
+        "SELECT node, count(*) FROM system.regions WHERE region_id IN (%s) AND node <> '%s' GROUP BY node ORDER BY 2 DESC, 1"
+            .formatted(String.join(", ", regions), victim.name());
+    List<String> heirs = new ArrayList<>();
+    Pause.until(
+        "the failover to give regions away",
+        PATIENCE,
+        () -> heirs.addAll(run.admin().texts(query)));
+    return run.testbed().node(heirs.getFirst());
   }
 
   /**

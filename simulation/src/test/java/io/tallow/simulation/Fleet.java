@@ -237,8 +237,16 @@ final class Fleet {
       this.farm = farm;
     }
 
+    /** It keeps its place in the second, or a surge would leave all collectors bunched for good. */
     void gather() {
-      world.schedule(SECOND.dividedBy(multiple), this::gather);
+      world.schedule(SECOND, this::gather);
+      for (int extra = 1; extra < multiple; extra++) {
+        world.schedule(SECOND.multipliedBy(extra).dividedBy(multiple), this::addRow);
+      }
+      addRow();
+    }
+
+    void addRow() {
       add(List.of(world.wallNanos()));
     }
 

@@ -10,4 +10,7 @@
 
 **Test.** `FullDisksTest.aLogOnTheOnlyTwoRoomyDisksIsSealedWithoutOneOfThem` failed before the fix.
 
-**Cost.** None. A log that is larger than the reserve still waits for room.
+**A second find.** A test of the operator's tools filled the disk with Tallow's own objects, and the failover waited again. The copy had the same floor as objects, 64 MB,
+which is where every full disk ends up. Its floor is now 16 MB. The test's second case failed before that.
+
+**Cost.** None. A log that is larger than what is left of the reserve still waits for room.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whatever frees space never waits behind something that needs space. */
@@ -165,8 +166,9 @@ final class FullDisksTest {
     assertThat(stage.state().leases().get(lease).lastSegment().id()).isEqualTo(segment);
   }
 
-  @Test
-  void aLogOnTheOnlyTwoRoomyDisksIsSealedWithoutOneOfThem() {
+  @ParameterizedTest
+  @ValueSource(longs = {FULL_FOR_LOGS, FULL})
+  void aLogOnTheOnlyTwoRoomyDisksIsSealedWithoutOneOfThem(long freeOnOthers) {
     long lease = stage.state().regions().get(regions.getFirst()).lease();
     List<Machine> roomy =
         stage.state().leases().get(lease).lastSegment().replicas().stream()
@@ -175,7 +177,7 @@ final class FullDisksTest {
             .toList();
     stage.cluster.machines(Role.DISK).stream()
         .filter(disk -> !roomy.contains(disk))
-        .forEach(disk -> disk.volume().setFreeBytes(FULL_FOR_LOGS));
+        .forEach(disk -> disk.volume().setFreeBytes(freeOnOthers));
     for (int i = 0; i < 3; i++) {
       stage.world.runFor(Duration.ofSeconds(3));
       write("big", Duration.ZERO);

@@ -111,12 +111,16 @@ public final class DiskCondition {
   }
 
   /**
-   * Objects and the tails of sealed logs may use most of the reserve, because a flush is what lets
-   * the log be trimmed, and a failover is what lets regions be flushed or dropped. The smaller they
-   * are the deeper they may go, which leaves room for a manifest that drops others.
+   * Objects may use most of the reserve, because a flush is what lets the log be trimmed. The
+   * smaller they are the deeper they may go, which leaves room for a manifest that drops others.
    */
-  public void claimRoomInReserve(int bytes) {
+  public void claimRoomForObject(int bytes) {
     claim(bytes, Math.min(reserveBytes / 4, reserveBytes / 8 + 128L * bytes));
+  }
+
+  /** The tail of a sealed log goes deeper than objects can, as all else waits for its failover. */
+  public void claimRoomInReserve(int bytes) {
+    claim(bytes, reserveBytes / 16);
   }
 
   /** A fast writer could use up the reserve between two measurements, so each write is counted. */

@@ -74,7 +74,7 @@ public final class ObjectFolders {
   }
 
   public CompletableFuture<Done> put(long regionId, ObjectName name, byte[] bytes) {
-    condition.claimRoomInReserve(bytes.length);
+    condition.claimRoomForObject(bytes.length);
     if (queuedBytes > mostQueuedBytes) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }

@@ -19,6 +19,9 @@ record OtherBuildNetwork(Network real, VersionRange versions) implements Network
           case CoordinatorRequest.Register r -> new CoordinatorRequest.Register(r.node(), versions);
           case CoordinatorRequest.AcquireLease r ->
               new CoordinatorRequest.AcquireLease(r.node(), r.attempt(), versions, r.mostRegions());
+          case CoordinatorRequest.FetchCatalog r ->
+              new CoordinatorRequest.FetchCatalog(
+                  r.sinceIndex(), r.linearizable(), r.waitMillis(), r.page(), versions);
           default -> request;
         };
     return real.call(to, (Request<R>) sent, timeout);

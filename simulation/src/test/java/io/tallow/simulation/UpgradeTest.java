@@ -96,6 +96,20 @@ final class UpgradeTest {
         .isNull();
   }
 
+  @Test
+  void anOlderGatewayAnswers503OnceTheVersionHasRisen() {
+    Stage stage = foundedByTheLastRelease(4);
+    stage.cluster.machines().forEach(machine -> install(stage, machine, THIS));
+    raise(stage);
+    stage.stopLoad();
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    stage.cluster.restartAs(gateway, LAST);
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    var client = new TextClient(stage.world, stage.cluster, gateway);
+    assertThat(stage.await(client.write(Stage.DATABASE, "t n=1i 1")).status()).isEqualTo(503);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"coordinator-1", "coordinator-2", "coordinator-3"})
   void aNewClusterWithOneOlderCoordinatorRunsAtItsVersion(String older) {

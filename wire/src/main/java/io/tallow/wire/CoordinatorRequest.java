@@ -1,9 +1,11 @@
 package io.tallow.wire;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import java.util.List;
@@ -150,19 +152,30 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *     may answer, as soon as something has changed or after {@code waitMillis}; the reply's index
    *     is never below {@code sinceIndex}.
    * @param page the part that is wanted, or null if the asker takes only whole answers
+   * @param versions those that the asker speaks, or null if it is of a release before 0.4.0
    */
   record FetchCatalog(
       long sinceIndex,
       boolean linearizable,
       int waitMillis,
-      @Since(value = 3, hint = true) CatalogDelta.@Nullable Page page)
+      @Since(value = 3, hint = true) CatalogDelta.@Nullable Page page,
+      @Since(value = 4, hint = true) @Nullable VersionRange versions)
       implements CoordinatorRequest<CatalogDelta> {
     public FetchCatalog(long sinceIndex, boolean linearizable, int waitMillis) {
-      this(sinceIndex, linearizable, waitMillis, null);
+      this(sinceIndex, linearizable, waitMillis, null, VersionRange.OF_THIS_BUILD);
     }
 
     public FetchCatalog at(CatalogDelta.Page wanted) {
-      return new FetchCatalog(sinceIndex, linearizable, waitMillis, wanted);
+      return new FetchCatalog(sinceIndex, linearizable, waitMillis, wanted, versions);
+    }
+
+    /** Refuses an asker that could not read the answer, and would pass that on as a final error. */
+    public void requireSpeaks(int clusterVersion) {
+      if (clusterVersion > (versions == null ? 3 : versions.newest())) {
+        throw new TallowException(
+            ErrorCode.UNAVAILABLE,
+            "this gateway's release lacks cluster version " + clusterVersion + "; upgrade it");
+      }
     }
   }
 

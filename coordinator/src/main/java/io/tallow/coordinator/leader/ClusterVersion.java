@@ -48,6 +48,7 @@ final class ClusterVersion {
     switch (request) {
       case CoordinatorRequest.Register r -> admit(r.node(), r.versions(), r.heapBytes());
       case CoordinatorRequest.AcquireLease r -> admit(r.node(), r.versions(), r.heapBytes());
+      case CoordinatorRequest.FetchCatalog r -> r.requireSpeaks(workspace.state().version());
       default -> check(request);
     }
   }

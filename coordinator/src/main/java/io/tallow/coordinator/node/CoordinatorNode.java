@@ -262,6 +262,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
           : loneGuard.pass(forLeader, () -> current.handle(forLeader), current::skipLostHistory);
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
+      fetch.requireSpeaks(committed.cluster().version());
       CatalogDelta later = pages.laterPage(fetch);
       if (later != null || mayServeAsFollower(fetch)) {
         return CompletableFuture.completedFuture(later != null ? later : pages.firstPage(fetch));

@@ -12,6 +12,7 @@ import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
+import io.tallow.engine.series.Extent;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
@@ -25,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ final class ColumnarRegion implements RegionStore {
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
+  private boolean listsLostObjects;
   private @Nullable RunRewriter rewriter;
   private volatile boolean closed;
 
@@ -71,8 +74,12 @@ final class ColumnarRegion implements RegionStore {
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
-    versions =
-        new Versions(resources.caches(), contents.keeping(extent -> range.overlaps(extent.keys())));
+    Predicate<Extent> isOwn = extent -> range.overlaps(extent.keys());
+    Manifest own = contents.keeping(isOwn);
+    listsLostObjects =
+        contents.allObjects().stream().map(StoredObject::extent).filter(isOwn).count()
+            > own.allObjects().size();
+    versions = new Versions(resources.caches(), own);
     active = newMemtable();
   }
 
@@ -213,6 +220,11 @@ final class ColumnarRegion implements RegionStore {
     return Stream.concat(
             Stream.ofNullable(manifest), versions.liveObjects().stream().map(StoredObject::name))
         .toList();
+  }
+
+  @Override
+  public boolean listsLostObjects() {
+    return listsLostObjects;
   }
 
   @Override
@@ -368,6 +380,7 @@ final class ColumnarRegion implements RegionStore {
       Written outcome = requireNonNull(written);
       rewriter = null;
       manifest = outcome.manifest();
+      listsLostObjects = false;
       flushes = flushes.followedBy(plan.memtables());
       versions.install(outcome.contents());
       letGo(frozen.subList(0, plan.memtables().size()), true);

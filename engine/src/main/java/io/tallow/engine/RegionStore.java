@@ -73,6 +73,12 @@ public interface RegionStore {
   /** Returns the installed manifest, the objects that it lists and those that snapshots hold. */
   List<ObjectName> liveObjects();
 
+  /**
+   * Whether the installed manifest is a parent's, and lists objects of this region's keys that it
+   * has given up. A part of its range might want them. A flush, even of nothing, ends that.
+   */
+  boolean listsLostObjects();
+
   /** Loads the {@link #hotParts} into the cache, in the background. */
   CompletableFuture<?> warm(long nowNanos, BitSet fields);
 

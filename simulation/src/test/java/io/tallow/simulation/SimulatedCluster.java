@@ -64,6 +64,7 @@ final class SimulatedCluster {
       new EngineMemory(
           128 << 20, 256 << 10, 64 << 10, 1 << 20, 340 << 10, 128 << 10, 64 << 20, 64 << 20);
 
+  EngineMemory engineMemory = SMALL_CACHES;
   int mostRegions = 10_000;
 
   /** For coordinators that start from now on. */
@@ -340,7 +341,7 @@ final class SimulatedCluster {
                 new QuorumLog(loop, network, client),
                 new ReplicatedObjects(loop, network),
                 own == null
-                    ? new ColumnarEngine(loop.workers(), 2, SMALL_CACHES, loop::nanoTime)
+                    ? new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime)
                     : costlyEngine(loop, workers.of(Job.upkeep(loop)), own),
                 workers)
             .start();

@@ -11,6 +11,7 @@ import io.tallow.wire.StorageRequest.RegionState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** This node's part in balancing, splits, backups and restores. */
 final class ProcedureWork {
@@ -41,7 +42,7 @@ final class ProcedureWork {
       case RegionRequest.HandDown handDown -> handDown(handDown);
       case RegionRequest.Export export -> {
         Region region = require(export.region(), RegionState.SERVING);
-        yield copies.export(export, region, () -> flush(region));
+        yield copies.export(export, region, () -> flush(region, Rewriter::flushUnlessHeld));
       }
       case RegionRequest.FindOldest find -> copies.findOldest(find);
       case RegionRequest.Import copy -> copies.importObject(copy);
@@ -58,7 +59,9 @@ final class ProcedureWork {
 
   private CompletableFuture<RegionRequest.HandedDown> handDown(RegionRequest.HandDown request) {
     Region parent = require(request.parent(), RegionState.RELEASED);
-    return flush(parent)
+    return flush(
+            parent,
+            request.children().isEmpty() ? Rewriter::flushUnlessHeld : Rewriter::flushForSplit)
         .thenCompose(_ -> {
           Placement placement = parent.spec().placement();
           List<ObjectName> objects = parent.store().liveObjects();
@@ -78,10 +81,9 @@ final class ProcedureWork {
         });
   }
 
-  private CompletableFuture<Done> flush(Region region) {
-    return housekeeper
-        .rewriterOf(region)
-        .flushUnlessHeld()
+  private CompletableFuture<Done> flush(
+      Region region, Function<Rewriter, CompletableFuture<Boolean>> how) {
+    return how.apply(housekeeper.rewriterOf(region))
         .thenApply(committed -> {
           if (!committed || region.state() == RegionState.CLOSED) {
             throw unavailable(region.spec().regionId(), "could not flush");

@@ -52,6 +52,16 @@ final class Rewriter {
     return inTurn(() -> region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow());
   }
 
+  /** Leaves a manifest from which any part of the region's range can open with its live objects. */
+  CompletableFuture<Boolean> flushForSplit() {
+    return flushUnlessHeld()
+        .thenCompose(flushed ->
+            flushed && region.store().listsLostObjects()
+                ? inTurn(
+                    () -> run(region.store().flush(region.schema(), expiryClock(), false), null))
+                : CompletableFuture.completedFuture(flushed));
+  }
+
   private CompletableFuture<Boolean> flushNow() {
     if (!region.tail().isDirty()) {
       return CompletableFuture.completedFuture(true);

@@ -1,0 +1,82 @@
+package io.tallow.simulation;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.engine.EngineMemory;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.wire.Operation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A region whose digest has several objects is split again and again, with no write between. */
+final class SplitTwiceTest {
+  private static final EngineMemory SMALL_OBJECTS =
+      new EngineMemory(
+          128 << 20, 256 << 10, 64 << 10, 1 << 20, 340 << 10, 128 << 10, 64 << 20, 1 << 20);
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1100, 1200})
+  void everyPartHasAllTheObjectsThatItRefersTo(int series) {
+    var stage =
+        new Stage(1, Duration.ofSeconds(5), cluster -> cluster.engineMemory = SMALL_OBJECTS);
+    stage.stopLoad();
+    var client = new TextClient(stage.world, stage.cluster);
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    client.decide(
+        "south", "CREATE TABLE t (time TIMESTAMP, k TEXT, v TEXT, PRIMARY KEY (k, time))");
+    long database = stage.state().catalog().database("south").id();
+    TableSchema table = stage.state().catalog().findTable(database, "t").schema();
+    assertThat(stage.await(client.write("south", lines(table, series))).status()).isEqualTo(204);
+    stage.world.runFor(Duration.ofMinutes(1));
+
+    for (int round = 0; round < 3; round++) {
+      for (Region region : stage.state().regions().ofTable(table.id())) {
+        assertThat(stage.run(new Operation.SplitRegion(region.id())).failure()).isNull();
+      }
+    }
+
+    var last =
+        client.decide(
+            "south",
+            "SELECT count(v) FROM (SELECT DISTINCT ON (k) k, v FROM t ORDER BY k, time DESC) x");
+    assertThat(last.error()).isEmpty();
+    assertThat(last.rows().rows()).containsExactly(List.of((long) series));
+    assertThat(stage.run(new Operation.Backup("south", folder.toString(), false, 0)).failure())
+        .isNull();
+  }
+
+  /** Times rise with the keys, so an object that a cut divides has its oldest row below the cut. */
+  private static String lines(TableSchema table, int series) {
+    List<String> tags =
+        IntStream.range(0, series)
+            .mapToObj(i -> "k" + i)
+            .sorted(Comparator.comparingLong(tag -> keyOf(table, tag)))
+            .toList();
+    var random = new Random(series);
+    return IntStream.range(0, 2 * series)
+        .mapToObj(i -> "t,k=%s v=\"%s\" %d".formatted(tags.get(i / 2), noise(random), i * 1000L))
+        .collect(joining("\n"));
+  }
+
+  private static long keyOf(TableSchema table, String tag) {
+    var row = new RowBuilder();
+    row.tag(table.firstTagId(), tag);
+    return row.key(table.firstTagId());
+  }
+
+  private static String noise(Random random) {
+    return random.ints(1000, 'a', 'z' + 1).mapToObj(Character::toString).collect(joining());
+  }
+}

@@ -230,6 +230,49 @@ final class BackupsUnderChangeTest {
   }
 
   @Test
+  void aBackupFailsIfATableComesBackInItsSixteenthPass() {
+    Scene scene = new Scene(-2);
+    scene.begin("east");
+    scene.sql("DROP TABLE t0 CASCADE");
+    scene.suspend(false);
+    scene.stage.cluster.machines(Role.STORAGE).forEach(n -> n.slowDisk(Duration.ofMillis(100)));
+
+    scene.duringPass("ALTER TABLE t1 SET (ttl = '100 years')");
+    for (int pass = 2; pass < 16; pass++) {
+      scene.duringPass("UNDROP TABLE t0", "DROP TABLE t0");
+    }
+    scene.duringPass("UNDROP TABLE t0");
+    scene.finish();
+
+    assertThat(scene.stage.ledger().result(scene.backup).failure())
+        .asString()
+        .contains("in each of 16 passes");
+  }
+
+  @Test
+  void tablesThatWereDroppedBeforeABackupDoNotUseUpItsPasses() {
+    Scene scene = new Scene(-2);
+    for (int old = 0; old < 20; old++) {
+      scene.sql("CREATE TABLE old" + old + " " + COLUMNS);
+      scene.sql("DROP TABLE old" + old);
+    }
+    scene.sql("CREATE TABLE lost " + COLUMNS);
+    scene.begin("east");
+    scene.sql("DROP TABLE lost PURGE");
+    scene.suspend(false);
+    scene.stage.cluster.machines(Role.STORAGE).forEach(n -> n.slowDisk(Duration.ofMillis(100)));
+
+    int passes = 0;
+    while (scene.isCopying()) {
+      scene.duringPass("UNDROP TABLE old" + passes++);
+    }
+    scene.finish();
+
+    assertThat(passes).isEqualTo(2);
+    scene.assertRestoresWhole();
+  }
+
+  @Test
   void aDatabaseThatIsDroppedInTheLastPassIsInTheBackupWithItsTokens() {
     Scene scene = new Scene(-2);
     Stage stage = scene.stage;
@@ -403,6 +446,17 @@ final class BackupsUnderChangeTest {
       while (!String.valueOf(stage.await(stage.ask(show)).waitingFor()).contains(text)) {
         assertThat(isCopying()).isTrue();
       }
+    }
+
+    /** Runs statements in the next last pass, and waits for the end of that pass. */
+    void duringPass(String... statements) {
+      awaitProgress("last pass");
+      Object pass = stage.running("backup").step();
+      suspend(true);
+      List.of(statements).forEach(this::sql);
+      suspend(false);
+      stage.until(
+          "the pass ends", () -> !isRunning() || !stage.running("backup").step().equals(pass));
     }
 
     /** Stops a backup in a pass that no drop repeats, and that has yet to copy t3. */

@@ -82,9 +82,12 @@ final class BackupCut {
     return number == 1 ? versions != BackupContents.versions(visibleTables()) : regained;
   }
 
-  /** What is dropped after the cut is in it already. */
+  /**
+   * What is dropped after the cut is in it already. What was dropped before the backup began has no
+   * row that the backup owes.
+   */
   void noteUndrop(long keptId) {
-    regained |= dropped.contains(keptId);
+    regained |= keptId >= job.idBound() && dropped.contains(keptId);
   }
 
   boolean lacks(long tableId) {

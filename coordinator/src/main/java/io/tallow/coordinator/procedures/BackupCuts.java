@@ -61,9 +61,9 @@ final class BackupCuts {
     return cut;
   }
 
-  /** Gives the cut up if another would be better, and the job may still make one. */
+  /** Gives the cut up if another would be better. A job that may make no more then fails. */
   boolean replaces(BackupCut cut) {
-    boolean replaces = cut.number() < MOST && cut.isOvertaken();
+    boolean replaces = cut.isOvertaken();
     if (replaces) {
       cut.giveUp();
     }

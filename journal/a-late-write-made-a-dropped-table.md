@@ -10,3 +10,5 @@ A deadline would have needed clocks. Counting every change of the table would ha
 **Cost.** A new leader knows nothing of earlier drops, so a gateway's first such request after an election may take a second round, and leave a failed procedure. A gateway of 0.3.0 names no index, and is not checked.
 
 **Test.** `LateEnsureTest`. It was not shown on real processes.
+
+**A wrong lead.** A later reading took the recorded index for too low while an entry is in flight. It is exact: the index counts changes, and the leader's working state has all of them. `theLastCatalogWithTheTableIsTooOldAlsoBesideOtherEntries` passes with no fix.

@@ -2,9 +2,12 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +47,38 @@ final class LateEnsureTest {
     assertThat(prompt.decide(DATABASE, "SELECT w FROM t").error()).isNotEmpty();
     assertThat(late.untilDecided(() -> late.write(DATABASE, LINE)).status()).isEqualTo(204);
     assertThat(prompt.decide(DATABASE, "SELECT w FROM t").error()).isEmpty();
+  }
+
+  /** The index counts changes, so an entry that is in flight does not put the leader's behind. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void theLastCatalogWithTheTableIsTooOldAlsoBesideOtherEntries(long seed) {
+    Stage stage = new Stage(seed);
+    long[] seen = {0};
+    stage.atCommit(
+        () -> {
+          if (stage.schema("other") == null) {
+            return true;
+          }
+          seen[0] = stage.state().index();
+          return false;
+        },
+        () -> {});
+    for (int i = 0; i < 200; i++) {
+      var unrelated = new SchemaChange.CreateDatabase("d" + i, Database.Options.DEFAULT, false);
+      stage.world.schedule(Duration.ofNanos(i * 250_000L), () -> stage.change(unrelated));
+    }
+    stage.await(
+        stage.change(new SchemaChange.DropTable(Stage.DATABASE, "other", false, false, false)));
+
+    var late =
+        stage.change(
+            new SchemaChange.EnsureTable(
+                Stage.DATABASE, "other", List.of(Stage.field("v")), null, seen[0]));
+    stage.until("the answer", late::isDone);
+
+    assertThat(seen[0]).isPositive();
+    assertThat(late).isCompletedExceptionally();
+    assertThat(stage.schema("other")).isNull();
   }
 }

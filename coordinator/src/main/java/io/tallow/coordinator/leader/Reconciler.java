@@ -62,6 +62,10 @@ final class Reconciler {
 
   void touched(long id) {
     changed.add(id);
+    Region region = committed.regions().find(id);
+    if (region == null || region.tenure().confirmedAt() != 0) {
+      workspace.context().stalledOpenings().forget(id);
+    }
   }
 
   /** Sends what has changed since the last time, in one call for each lease. */
@@ -171,7 +175,13 @@ final class Reconciler {
     ClusterState state = workspace.state();
     for (StorageRequest.RegionStatus status : reply.regions()) {
       Region region = state.regions().find(status.regionId());
-      if (region != null && region.lease() == orders.lease() && settles(region.tenure(), status)) {
+      if (region == null || region.lease() != orders.lease()) {
+        continue;
+      }
+      if (region.tenure().confirmedAt() == 0) {
+        workspace.context().stalledOpenings().note(region, status);
+      }
+      if (settles(region.tenure(), status)) {
         // An opening ends a failover.
         if (region.tenure().confirmedAt() == 0) {
           workspace.change(new Change.RegionConfirmed(status));

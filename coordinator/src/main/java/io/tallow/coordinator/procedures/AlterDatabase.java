@@ -47,7 +47,7 @@ sealed interface AlterDatabase extends Task {
   record AwaitMarks(Database altered) implements AlterDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return whenConfirmed(context, altered.id(), () -> context.next(new Commit(altered)));
+      return whenInformed(context, altered.id(), () -> context.next(new Commit(altered)));
     }
 
     @Override
@@ -77,7 +77,7 @@ sealed interface AlterDatabase extends Task {
   record Publish(long databaseId) implements AlterDatabase, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return whenConfirmed(context, databaseId, context::done);
+      return whenInformed(context, databaseId, context::done);
     }
   }
 
@@ -108,9 +108,9 @@ sealed interface AlterDatabase extends Task {
         .toList();
   }
 
-  private static Outcome<Task, Change> whenConfirmed(
+  private static Outcome<Task, Change> whenInformed(
       Context context, long databaseId, Supplier<Outcome<Task, Change>> then) {
-    return context.whenConfirmed(
+    return context.whenInformed(
         tablesOf(context, databaseId).stream()
             .flatMap(table -> context.regions().ofTable(table.id()).stream())
             .toList(),

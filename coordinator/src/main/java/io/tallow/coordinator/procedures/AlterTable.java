@@ -40,12 +40,16 @@ sealed interface AlterTable extends Task {
     public Outcome<Task, Change> run(Context context) {
       List<Region> regions = context.regions().ofTable(tableId);
       boolean isMarked = context.catalog().table(tableId).mark() != RegionSpec.Mark.NONE;
-      boolean failsOver = regions.stream().anyMatch(context.state()::isFailingOver);
+      boolean failsOver =
+          regions.stream()
+              .anyMatch(region ->
+                  context.state().isFailingOver(region)
+                      && !context.stalledOpenings().isStalled(region));
       if (isMarked && failsOver) {
         // Marks make requests wait for the coordinator, just when it has most to do.
         return context.next(this, new Change.TableMarked(tableId, RegionSpec.Mark.NONE));
       }
-      return context.whenConfirmed(
+      return context.whenInformed(
           regions,
           () -> isMarked ? context.next(new Commit(tableId, actions)) : markAgain(context));
     }
@@ -94,7 +98,7 @@ sealed interface AlterTable extends Task {
   record Publish(long tableId) implements AlterTable, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenConfirmed(context.regions().ofTable(tableId), context::done);
+      return context.whenInformed(context.regions().ofTable(tableId), context::done);
     }
   }
 

@@ -39,7 +39,7 @@ sealed interface ChangeView extends Task {
   record AwaitMarks(long witnessId, SchemaChange request) implements ChangeView, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenConfirmed(
+      return context.whenInformed(
           context.regions().ofTable(witnessId), () -> context.next(new Commit(witnessId, request)));
     }
 

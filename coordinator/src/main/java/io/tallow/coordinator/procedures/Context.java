@@ -41,6 +41,7 @@ public final class Context {
   private final FailureDomains domains;
   private final Strays strays;
   private final FreedNames freedNames;
+  private final StalledOpenings stalledOpenings;
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -52,6 +53,7 @@ public final class Context {
     this.domains = new FailureDomains(state, config.copies());
     this.strays = new Strays(domains);
     this.freedNames = new FreedNames(state);
+    this.stalledOpenings = new StalledOpenings(environment.loop());
   }
 
   /** The leader's working state: all that is committed, and all that is on its way to be. */
@@ -108,6 +110,10 @@ public final class Context {
 
   public FreedNames freedNames() {
     return freedNames;
+  }
+
+  public StalledOpenings stalledOpenings() {
+    return stalledOpenings;
   }
 
   public Strays strays() {
@@ -204,6 +210,12 @@ public final class Context {
       }
     }
     return then.get();
+  }
+
+  /** The same for a step that needs no region to serve, so long as none serves by older orders. */
+  Outcome<Task, Change> whenInformed(List<Region> regions, Supplier<Outcome<Task, Change>> then) {
+    return whenConfirmed(
+        regions.stream().filter(region -> !stalledOpenings.hasOrders(region)).toList(), then);
   }
 
   /**

@@ -24,7 +24,7 @@ sealed interface DropDatabase extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       List<Region> regions = context.state().regionsOf(databaseId);
-      return context.whenConfirmed(regions, () -> context.next(new Commit(databaseId)));
+      return context.whenInformed(regions, () -> context.next(new Commit(databaseId)));
     }
 
     @Override

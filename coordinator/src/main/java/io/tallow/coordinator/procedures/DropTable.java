@@ -39,7 +39,7 @@ sealed interface DropTable extends Task {
   record AwaitMarks(long tableId, boolean purge) implements DropTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenConfirmed(
+      return context.whenInformed(
           context.regions().ofTable(tableId), () -> context.next(new Commit(tableId, purge)));
     }
 

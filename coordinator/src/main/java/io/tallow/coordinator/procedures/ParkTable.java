@@ -27,6 +27,10 @@ public record ParkTable(long tableId) implements Task.First {
 
   @Override
   public Outcome<Task, Change> run(Context context) {
+    if (owned(context).stream().anyMatch(context.stalledOpenings()::isStalled)) {
+      // It would keep other tables from their turns.
+      return context.done();
+    }
     return owned(context).isEmpty()
         ? park(context, null)
         : RegionSteps.whenAtRest(

@@ -117,11 +117,7 @@ final class RegionSteps {
     return context.whenConfirmed(
         regions,
         () -> {
-          List<Change> releases =
-              regions.stream()
-                  .filter(region -> region.tenure().goal() != RegionSpec.Goal.RELEASE)
-                  .<Change>map(region -> new Change.RegionReleasing(region.id()))
-                  .toList();
+          List<Change> releases = releases(regions);
           if (!releases.isEmpty()) {
             return context.next(again, releases);
           }
@@ -141,6 +137,14 @@ final class RegionSteps {
                       : context.next(again),
               ifUnflushed);
         });
+  }
+
+  /** Orders the release of those that have no such order yet. */
+  static List<Change> releases(List<Region> regions) {
+    return regions.stream()
+        .filter(region -> region.tenure().goal() != RegionSpec.Goal.RELEASE)
+        .<Change>map(region -> new Change.RegionReleasing(region.id()))
+        .toList();
   }
 
   /** Asks the owners of regions that have opened. */

@@ -59,7 +59,7 @@ sealed interface TruncateTable extends Task {
   record AwaitMarks(Swap swap) implements TruncateTable, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenConfirmed(
+      return context.whenInformed(
           context.regions().ofTable(swap.tableId()), () -> context.next(new Commit(swap)));
     }
 

@@ -65,7 +65,7 @@ sealed interface UndropTable extends Task {
 
       Region open = stillOpen(context, kept.id());
       if (open != null) {
-        return context.waitOn(open.id(), "release of region " + open.id());
+        return awaitRelease(context, open, this);
       }
       Job job = new Job(kept.id(), live == null ? 0 : live.id(), name);
       return context.next(live == null ? new Commit(job) : new CheckEmpty(job));
@@ -141,7 +141,7 @@ sealed interface UndropTable extends Task {
       changes.add(
           new Change.TableAltered(
               SchemaEditor.supersede(old).withExpiry(old.ttlNanos(), expiredBefore)));
-      return reopen(context, job, old.id(), changes);
+      return reopen(context, job, old.id(), changes, this);
     }
 
     @Override
@@ -165,7 +165,7 @@ sealed interface UndropTable extends Task {
           new ArrayList<>(
               List.of(new Change.TablePrepared(table), new Change.TableShown(table.id())));
       changes.addAll(new DroppedTables(context, kept.databaseId()).follow(kept.id(), table.id()));
-      return reopen(context, job, table.id(), changes);
+      return reopen(context, job, table.id(), changes, this);
     }
   }
 
@@ -196,11 +196,11 @@ sealed interface UndropTable extends Task {
 
   /** The commit point, with the changes that make the table ready for the regions. */
   private static Outcome<Task, Change> reopen(
-      Context context, Job job, long tableId, List<Change> changes) {
+      Context context, Job job, long tableId, List<Change> changes, Task again) {
     List<Region> regions = context.regions().ofTable(job.keptId());
     Region open = stillOpen(context, job.keptId());
     if (open != null) {
-      return context.waitOn(open.id(), "release of region " + open.id());
+      return awaitRelease(context, open, again);
     }
     OwnerChooser owners = context.owners(regions.size());
     if (owners == null) {
@@ -220,6 +220,15 @@ sealed interface UndropTable extends Task {
     changes.add(new Change.TableRemoved(job.keptId()));
     context.cuts().noteUndrop(job.keptId());
     return context.next(new AlterTable.Publish(tableId), changes);
+  }
+
+  /** Parking releases a kept table's regions, but not while one of them cannot open. */
+  private static Outcome<Task, Change> awaitRelease(Context context, Region open, Task again) {
+    List<Region> regions = context.regions().ofTable(open.tableId());
+    List<Change> releases = RegionSteps.releases(regions);
+    return !releases.isEmpty() && regions.stream().anyMatch(context.stalledOpenings()::isStalled)
+        ? context.next(again, releases)
+        : context.waitOn(open.id(), "release of region " + open.id());
   }
 
   /** A kept region that {@link ParkTable} has yet to have released. */

@@ -59,6 +59,37 @@ final class RepeatedInsertTest {
     assertThat(run("SELECT sum(n)::bigint FROM t")).isEqualTo("[[1]]");
   }
 
+  /** The wait for the key is followed by one for the write, or for the key's outcome. */
+  @ParameterizedTest
+  @CsvSource({"STORAGE", "COORDINATOR"})
+  void allItsWaitsEndWithinFourSeconds(Role silentNext) {
+    start(1);
+    int before = stage.state().statementKeys().count();
+    List<Machine> coordinators = stage.cluster.machines(Role.COORDINATOR);
+    stage.world.links().allowRelays(false);
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    for (Machine coordinator : coordinators) {
+      stage
+          .world
+          .links()
+          .impair(coordinator.address(), gateway.address(), Duration.ofSeconds(2), 0);
+    }
+    stage.atCommit(
+        () -> stage.state().statementKeys().count() > before,
+        () ->
+            stage
+                .cluster
+                .machines(silentNext)
+                .forEach(node -> stage.world.links().cut(gateway.address(), node.address())));
+
+    var answer =
+        new TextClient(stage.world, stage.cluster, gateway)
+            .timed(DATABASE, "INSERT INTO t VALUES (now(), 'f1', 1)", "key");
+    stage.world.runFor(Duration.ofSeconds(4));
+
+    assertThat(answer).isCompletedWithValueMatching(reply -> reply.status() == 503);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void noFaultDuringTheFirstTryMakesARowCountTwice(long seed) {

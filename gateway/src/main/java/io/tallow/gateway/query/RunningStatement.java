@@ -56,6 +56,9 @@ final class RunningStatement {
   /** Its waits for the door, its parsing and the coordinators, before which it may be a repeat. */
   private int waits;
 
+  /** How long this step has waited for other nodes since its last write, which the next lacks. */
+  private long awaitedNanos;
+
   private final Job job;
   private final MemoryBudget memory;
   private final Origin origin;
@@ -130,6 +133,8 @@ final class RunningStatement {
       applyLimits();
     }
     admission.leave();
+    job.heldUp(awaitedNanos);
+    awaitedNanos = 0;
     return job;
   }
 
@@ -187,6 +192,7 @@ final class RunningStatement {
   /** Works for one page. The time that the client takes between pages is not the statement's. */
   <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
     stepStart = loop.nanoTime();
+    awaitedNanos = 0;
     renewPatience();
     setTimer();
     CompletableFuture<T> done = new CompletableFuture<>();
@@ -327,8 +333,10 @@ final class RunningStatement {
 
   /** Waits for another node, but not past the statement's patience or its end. */
   <T> CompletableFuture<T> await(CompletableFuture<T> answer) {
+    long since = loop.nanoTime();
     return counted(
-        resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time"))));
+        resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time")))
+            .whenComplete((_, _) -> awaitedNanos += loop.nanoTime() - since));
   }
 
   <T> CompletableFuture<T> counted(CompletableFuture<T> wait) {

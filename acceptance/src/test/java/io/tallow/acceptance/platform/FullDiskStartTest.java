@@ -58,6 +58,34 @@ class FullDiskStartTest {
       start "when full"
       """;
 
+  /** The second restart is of a process that is on no record. */
+  private static final String RESTART_SCRIPT =
+      """
+      disk=$1 port=$2 tallow=$3
+      mount -t tmpfs -o size=600m none "$disk" || exit 1
+      "$tallow" host --dir "$disk" --address 127.0.0.1 --port "$port" --memory 3g \\
+        --coordinators "127.0.0.1:$((port + 5))" --copies 1 --storage 1 --host h &
+      for _ in $(seq 90); do
+        sleep 1
+        if curl -sf "http://127.0.0.1:$port/health"; then echo "ready with room"; break; fi
+      done
+      cat /dev/zero >"$disk/filler"
+      gateway() { pgrep -f -- "--dir=$disk/nodes/h-gateway-1 "; }
+      restart() {
+        old=$(gateway) && "$tallow" cluster restart --dir "$disk" h-gateway-1 &&
+          new=$(gateway) && [ "$new" != "$old" ]
+      }
+      restart && restart && echo "ready when full"
+      kill $!
+      wait
+      "$tallow" cluster down --dir "$disk"
+      """;
+
+  @Test
+  void aNodeUnderAHostIsRestartedWithNoByteFree(@TempDir Path disk) throws Exception {
+    assertStartsWhenFull(RESTART_SCRIPT, disk);
+  }
+
   @Test
   void aCoordinatorStartsWithNoByteFree(@TempDir Path disk) throws Exception {
     assertStartsWhenFull(SCRIPT, disk);

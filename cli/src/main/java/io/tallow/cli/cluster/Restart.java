@@ -22,6 +22,10 @@ final class Restart {
     void await(Layout layout, Member node) throws IOException;
   }
 
+  private interface Recording {
+    Layout run() throws IOException;
+  }
+
   private final ClusterFolder folder;
   private final String name;
 
@@ -36,13 +40,16 @@ final class Restart {
     var supervisor = new Supervisor(folder);
     if (!supervisor.runs()) {
       Layout layout =
-          folder.startOnFreePorts(
-              _ -> {
-                stop.apply(folder.read().node(name));
-                return stopped(prepare);
-              },
-              this::isNamed,
-              release);
+          evenIfFull(
+              release,
+              () ->
+                  folder.startOnFreePorts(
+                      _ -> {
+                        stop.apply(folder.read().node(name));
+                        return stopped(prepare);
+                      },
+                      this::isNamed,
+                      release));
       check.await(layout, layout.node(name));
       return;
     }
@@ -68,14 +75,14 @@ final class Restart {
    * command that was suspended with the lock would keep the supervisor from starting any node.
    */
   private Layout handOver(Stop stop, Stop prepare, Release release) throws IOException {
-    Member old = folder.start(_ -> toStartFrom(folder.read(), release), _ -> false).node(name);
+    Member old = underLock(release, _ -> toStartFrom(folder.read(), release)).node(name);
     stop.apply(old);
     if (old.running()) {
       return folder.read();
     }
     Member last =
-        folder
-            .start(
+        underLock(
+                release,
                 _ -> {
                   Layout layout = stopped(prepare);
                   if (layout.node(name).running()) {
@@ -83,8 +90,7 @@ final class Restart {
                   }
                   ClusterFolder.awaitFreePorts(layout, this::isNamed);
                   return toStartFrom(layout, release);
-                },
-                _ -> false)
+                })
             .node(name);
     if (!last.running()) {
       Pause.until(
@@ -93,13 +99,29 @@ final class Restart {
           () -> folder.read().node(name).pid() != last.pid());
     }
     // Under the lock, for the supervisor records a command after it has started the process.
-    Layout layout = folder.start(_ -> false);
+    Layout layout = underLock(release, _ -> folder.read());
     if (!Release.of(layout.node(name).command()).equals(Optional.of(release))) {
       throw new IOException(
           "`tallow host` cannot read %s, and has started %s from its own release"
               .formatted(release.jar(), name));
     }
     return layout;
+  }
+
+  private Layout underLock(Release release, ClusterFolder.Change change) throws IOException {
+    return evenIfFull(release, () -> folder.start(change, _ -> false));
+  }
+
+  /** Only another release must go on record. A process is found without one. */
+  private Layout evenIfFull(Release release, Recording step) throws IOException {
+    try {
+      return step.run();
+    } catch (ClusterFolder.Unrecorded failure) {
+      if (Release.of(folder.read().node(name).command()).equals(Optional.of(release))) {
+        return failure.layout;
+      }
+      throw failure;
+    }
   }
 
   private Layout toStartFrom(Layout layout, Release release) {

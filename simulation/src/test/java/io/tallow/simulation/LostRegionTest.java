@@ -61,7 +61,7 @@ final class LostRegionTest {
         "DROP TABLE t; UNDROP TABLE t; DROP TABLE t; " + CREATE
       })
   void itsNameCanBeUsedAgain(String statements) {
-    for (String statement : statements.split("; ")) {
+    for (String statement : statements.split("; ", -1)) {
       sql(statement);
     }
 

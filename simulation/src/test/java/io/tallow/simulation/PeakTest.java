@@ -22,7 +22,7 @@ final class PeakTest {
       value = "a few runs on full cores are not calm in time",
       withExceptions = AssertionError.class)
   void calmsDownInTheHardestRunsToo() {
-    LongStream hardest = LongStream.of(20000, 20007, 20150, 20208, 20210);
+    LongStream hardest = LongStream.of(20000, 20007, 20009, 20019, 20150, 20208, 20210);
     List<String> failures = SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run());
     assumeFalse(failures.isEmpty());
     if (!failures.stream().allMatch(failure -> failure.contains(Invariant.CALMS_DOWN.name()))) {

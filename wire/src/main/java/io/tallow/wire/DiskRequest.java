@@ -165,6 +165,19 @@ public sealed interface DiskRequest<R> extends Request<R> {
       List<DiskDuties.RegionDuty> regions, @Since(value = 4, hint = true) @Nullable String to)
       implements DiskRequest<Done>, Addressed {}
 
+  /** Asks for all that the node holds, for a coordinator that has lost its record of that. */
+  @Since(4)
+  record TakeStock(@Nullable String to) implements DiskRequest<Stock>, Addressed {}
+
+  record Stock(List<HeldLog> logs, List<Listing> folders) {}
+
+  /**
+   * {@code endEntry} is one past the last entry that the node knows of, even if that is trimmed.
+   */
+  record HeldLog(long lease, List<HeldEntries> runs, long endEntry) {}
+
+  record HeldEntries(long firstEntry, long endEntry) {}
+
   /** Asks whether a pact between coordinators is void, or durably makes it so (S15). */
   @Since(3)
   record WitnessPact(long id, boolean voids, @Since(value = 4, hint = true) @Nullable String to)

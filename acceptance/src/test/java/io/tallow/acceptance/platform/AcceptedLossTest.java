@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,19 +92,50 @@ class AcceptedLossTest {
     assertThat(client.execute("north", cells).rows()).hasToString("[[a, null], [b, 2.0]]");
   }
 
-  private void found(Path launcher) throws IOException {
+  @Test
+  void tablesKeepTheirRowsThoughTheirLogsAndManifestsAreGone() throws Exception {
+    found(THIS_BUILD);
+    client.execute(null, "CREATE DATABASE north");
+    storeAndFlush("flushed,k=a v=1 1");
+    client.store("north", "logged,k=a v=2 1");
+    copyTheFolder();
+    cluster.down();
+    cluster.run("up");
+    storeAndFlush("flushed,k=b v=4 1");
+    TallowClient.retrying(() -> client.post("/admin/compact?db=north", new byte[0])).orThrow();
+    goOnFromTheCopy();
+
+    String sums = "SELECT (SELECT sum(v) FROM flushed), (SELECT sum(v) FROM logged)";
+    assertThat(client.execute("north", sums).rows()).hasToString("[[5.0, 2.0]]");
+    storeAndFlush("flushed,k=c v=8 1");
+    cluster.down();
+    cluster.run("up");
+    assertThat(client.execute("north", sums).rows()).hasToString("[[13.0, 2.0]]");
+  }
+
+  @Test
+  void aLogIsReplayedFromWhereLostChangesTrimmedIt() throws Exception {
+    found(THIS_BUILD, "--flush-age=6s");
+    client.execute(null, "CREATE DATABASE north");
+    client.store("north", "t,k=a v=1 1");
+    copyTheFolder();
+    storeAndFlush("t,k=b v=2 1");
+    // A log is trimmed every twelfth of that age, and the disk node hears of it within 2 s.
+    Pause.sleep(Duration.ofSeconds(8));
+    client.store("north", "t,k=c v=4 1");
+    goOnFromTheCopy();
+
+    assertThat(client.execute("north", "SELECT sum(v) FROM t").real(0, 0)).isEqualTo(7);
+  }
+
+  private void found(Path launcher, String... options) throws IOException {
     String port = "--port=" + Ports.freeRange(8);
-    Programs.run(
-        List.of(
-            launcher.toString(),
-            "cluster",
-            "up",
-            "--dir=" + cluster.folder(),
-            "--memory=3g",
-            port,
-            "--coordinators=1",
-            "--disk=1",
-            "--storage=1"));
+    var command =
+        new ArrayList<>(
+            List.of(launcher.toString(), "cluster", "up", "--dir=" + cluster.folder(), port));
+    command.addAll(List.of("--memory=3g", "--coordinators=1", "--disk=1", "--storage=1"));
+    command.addAll(List.of(options));
+    Programs.run(command);
     client = cluster.client();
   }
 

@@ -159,11 +159,11 @@ public final class Leader {
     return true;
   }
 
-  /** Call it before this request is handled, which is then answered once the skip has committed. */
-  public void skipLostHistory(CoordinatorRequest.FetchDuties disk) {
-    if (!term.isOver() && started) {
-      lostHistory.skipPast(disk);
-    }
+  /**
+   * After an accepted loss. If it gives true, this request is answered once the skip has committed.
+   */
+  public boolean skipLostHistory(CoordinatorRequest.FetchDuties disk) {
+    return !term.isOver() && started && lostHistory.skipPast(disk);
   }
 
   public CompletableFuture<?> handle(CoordinatorRequest<?> request) {

@@ -1,11 +1,14 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.disks.Salvage;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.Role;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -24,8 +27,15 @@ public final class LostHistory {
   /** Far more changes than fit between two of a disk node's stamps. */
   private static final long MARGIN = 1_000_000;
 
+  /** A disk node may be gone for good. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
   private final Workspace workspace;
   private final Membership membership;
+  private boolean begun;
+  private long shown;
   private long skippedTo;
 
   LostHistory(Workspace workspace, Membership membership) {
@@ -40,23 +50,52 @@ public final class LostHistory {
         || ids(disk).anyMatch(id -> id >= nextId);
   }
 
-  /** No one disk node need show the loss, so the first to ask causes a skip whatever it shows. */
-  void skipPast(FetchDuties disk) {
+  /**
+   * No one disk node need show the loss, so the first to ask causes a skip whatever it shows.
+   * Returns false until that has been made.
+   */
+  boolean skipPast(FetchDuties disk) {
     ClusterState state = workspace.state();
     CatalogStamp stamp = disk.stamp();
-    long bootId = workspace.config().self().bootId();
-    long shown =
-        ids(disk)
-            .filter(id -> id >= state.nextId())
-            .reduce(stamp == null || stamp.bootId() == bootId ? 0 : stamp.index(), Math::max);
-    if (skippedTo != 0 && shown < skippedTo - MARGIN / 2) {
-      return;
+    if (stamp != null && stamp.bootId() != workspace.config().self().bootId()) {
+      shown = Math.max(shown, stamp.index());
     }
-    // An earlier version cannot record a skip, and its builds would not keep to one.
-    if (state.version() < Change.HistorySkipped.SINCE) {
-      LOG.warn("turning on cluster version {}", Change.HistorySkipped.SINCE);
-      workspace.change(new Change.VersionRaised(Change.HistorySkipped.SINCE));
+    shown = ids(disk).filter(id -> id >= state.nextId()).reduce(shown, Math::max);
+    if (!begun) {
+      begun = true;
+      // An earlier version cannot record a skip, and its builds would not keep to one.
+      if (state.version() < Change.HistorySkipped.SINCE) {
+        LOG.warn("turning on cluster version {}", Change.HistorySkipped.SINCE);
+        workspace.change(new Change.VersionRaised(Change.HistorySkipped.SINCE));
+      }
+      salvage(workspace.term().nanoTime());
+    } else if (skippedTo != 0 && shown > skippedTo - MARGIN / 2) {
+      skip();
     }
+    return skippedTo != 0;
+  }
+
+  private void salvage(long since) {
+    Term term = workspace.term();
+    var salvage = new Salvage(term.environment(), workspace.state());
+    salvage
+        .survey()
+        .thenAccept(gaps ->
+            term.soon(() -> {
+              if (!gaps.isEmpty() && term.nanoTime() - since < PATIENCE.toNanos()) {
+                term.schedule(RETRY_PAUSE, () -> salvage(since));
+                return;
+              }
+              if (!gaps.isEmpty()) {
+                LOG.warn("going on without what only {} could show", gaps);
+              }
+              salvage.changes().forEach(workspace::change);
+              skip();
+            }));
+  }
+
+  private void skip() {
+    ClusterState state = workspace.state();
     skippedTo = Math.max(shown, Math.max(state.nextId(), state.index())) + MARGIN;
     workspace.change(new Change.HistorySkipped(skippedTo));
     for (Node owner : List.copyOf(state.nodes(Role.STORAGE))) {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.node;
 
+import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.LostHistory;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -15,7 +16,7 @@ import io.tallow.wire.runtime.Environment;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -81,12 +82,13 @@ final class LoneGuard {
   /**
    * Lets the leader answer, unless a disk node or a new owner could then destroy newer data.
    *
-   * @param skip hears each disk node first, if the operator has accepted a loss
+   * @param skip hears each disk node first, if the operator has accepted a loss, and may hold it
+   *     back
    */
   CompletableFuture<?> pass(
       CoordinatorRequest<?> request,
       Supplier<CompletableFuture<?>> leader,
-      Consumer<FetchDuties> skip) {
+      Predicate<FetchDuties> skip) {
     if (request instanceof FetchDuties fetch && standing == Standing.UNPROVEN && knowsMore(fetch)) {
       standing = Standing.OUTDATED;
       environment
@@ -110,10 +112,10 @@ final class LoneGuard {
     if (!(request instanceof FetchDuties disk)) {
       return leader.get();
     }
-    if (standing == Standing.ACCEPTED) {
-      skip.accept(disk);
-    } else {
+    if (standing != Standing.ACCEPTED) {
       awaitsDisk = false;
+    } else if (!skip.test(disk)) {
+      return CompletableFuture.failedFuture(Leader.notLeader());
     }
     var stamp = new CatalogStamp(bootId, committed.get().index());
     return leader

@@ -7,6 +7,8 @@ import io.tallow.disk.io.WorkLimit;
 import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.DiskRequest.HeldEntries;
+import io.tallow.wire.DiskRequest.HeldLog;
 import io.tallow.wire.DiskRequest.Page;
 import io.tallow.wire.DiskRequest.ReadEntries;
 import io.tallow.wire.DiskRequest.ReadRecords;
@@ -222,6 +224,17 @@ public final class LogStore {
   public long intactEnd(long lease, long from) {
     LogCopy copy = copy(lease);
     return copy.intactEnd(Math.max(from, copy.trimmedBefore()));
+  }
+
+  public HeldLog held(long lease) {
+    LogCopy copy = copy(lease);
+    List<HeldEntries> runs = new ArrayList<>();
+    long first = copy.nextPresent(0);
+    while (first != Long.MAX_VALUE) {
+      runs.add(new HeldEntries(first, copy.nextAbsent(first)));
+      first = copy.nextPresent(runs.getLast().endEntry());
+    }
+    return new HeldLog(lease, runs, copy.endEntry());
   }
 
   /** Returns the first entry held from one on, or {@code Long.MAX_VALUE}. */

@@ -224,6 +224,11 @@ public final class DiskNode {
         case CompareFolders compare ->
             CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
         case DiskRequest.WitnessPact witness -> pacts.witness(witness);
+        case DiskRequest.TakeStock _ ->
+            CompletableFuture.completedFuture(
+                new DiskRequest.Stock(
+                    logs.leases().stream().map(logs::held).toList(),
+                    objects.regionIds().stream().map(objects::list).toList()));
         case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }

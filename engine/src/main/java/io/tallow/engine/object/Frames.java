@@ -4,8 +4,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
 import io.tallow.model.bytes.ByteSink;
-import io.tallow.model.bytes.Bytes;
-import java.util.zip.CRC32C;
+import io.tallow.model.bytes.FrameChecksum;
 
 /** A frame is a version byte, contents, and a CRC-32C of both in 8 bytes. It is read as a whole. */
 final class Frames {
@@ -29,14 +28,13 @@ final class Frames {
   }
 
   static byte[] close(ByteSink sink) {
-    sink.putLong(checksum(sink.array(), sink.size()));
+    FrameChecksum.append(sink);
     return sink.toArray();
   }
 
   /** Returns the frame if it is whole and of a known version. */
   static byte[] checked(byte[] frame, ObjectName object, int newestVersion) {
-    int length = frame.length - TRAILER_BYTES;
-    if (length < CONTENTS || Bytes.getLong(frame, length) != checksum(frame, length)) {
+    if (!FrameChecksum.isOneFrame(frame)) {
       throw new TallowException(ErrorCode.CORRUPT, "wrong checksum in " + object);
     }
     if (frame[0] < FIRST_VERSION || frame[0] > newestVersion) {
@@ -44,11 +42,5 @@ final class Frames {
           ErrorCode.CORRUPT, object + " has format version " + frame[0] + ", which is unknown");
     }
     return frame;
-  }
-
-  private static long checksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return checksum.getValue();
   }
 }

@@ -12,6 +12,6 @@ and the rows went to the original's storage nodes. A follower that is elsewhere 
 
 **Cost.** Running nodes no longer follow a lone coordinator to a new address. They must be restarted with the new list.
 
-**What stays.** A copy [under the same names](a-copy-under-the-same-names.md) needed more. The rule is not in the simulator, which has one log of coordinators.
+**What stays.** A copy [under the same names](a-copy-under-the-same-names.md) needed more. [The random faults](look-alikes-among-the-faults.md) have the rule too.
 
 **Test.** `MovedCoordinatorsTest.copiesOfThemLeaveTheOriginalsNodesAlone` and `FollowerCatalogTest`.

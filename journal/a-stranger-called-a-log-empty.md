@@ -9,6 +9,6 @@ A name in the reply would have needed a new format, and would not have covered d
 
 **Cost.** A fence that reaches a restarted disk node before the leader has heard from it is tried again.
 
-**Not done.** Objects and witnesses [came later](a-stranger-answered-for-a-disk.md). The simulator's random faults do not swap addresses.
+**Not done.** Objects and witnesses [came later](a-stranger-answered-for-a-disk.md). So did [the random faults](look-alikes-among-the-faults.md).
 
 **Test.** `LogSealTest.otherNodesAtTheReplicasAddressesDoNotAnswerForThem`.

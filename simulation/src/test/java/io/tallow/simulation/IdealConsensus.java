@@ -63,6 +63,15 @@ final class IdealConsensus {
     };
   }
 
+  /** Returns a log that goes its own way from here, for members that start with all of this one. */
+  IdealConsensus fork(List<String> members) {
+    var fork = new IdealConsensus(world, violations);
+    fork.entries.addAll(entries);
+    var all = new Snapshot(entries.size(), witness.snapshot().get());
+    members.forEach(member -> fork.savedSnapshots.put(member, all));
+    return fork;
+  }
+
   void delayCommits(Duration delay) {
     commitDelay = delay;
   }
@@ -120,9 +129,11 @@ final class IdealConsensus {
 
   private void commit(byte[] entry) {
     entries.add(entry);
-    witness.apply(entry);
-    if (world.random().nextInt(100) == 0) {
-      expectedSnapshots.put(entries.size(), witness.snapshot().get());
+    if (witness != null) {
+      witness.apply(entry);
+      if (world.random().nextInt(100) == 0) {
+        expectedSnapshots.put(entries.size(), witness.snapshot().get());
+      }
     }
     afterCommit.run();
     participants.values().forEach(Participant::inform);

@@ -24,6 +24,9 @@ enum Invariant {
   MONOTONIC_CATALOG,
   /** A node never goes back to an older command for a region (S2). */
   NEWEST_COMMAND_WINS,
+  /** A copy of the coordinators probes none of the original's nodes, and routes to none (S17). */
+  A_COPY_KEEPS_APART,
+
   /** Restoring a snapshot and replaying gives the state that replaying alone gives. */
   REPLICAS_AGREE,
   /** No node throws, logs an error or answers with an internal one. */

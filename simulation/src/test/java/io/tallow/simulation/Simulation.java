@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class Simulation {
   private static final Logger logger = LoggerFactory.getLogger(Simulation.class);
   static final Duration FAULTY_TIME = Duration.ofSeconds(20);
+
+  /** Earlier seeds have no look-alikes, so that those that once failed keep their runs. */
+  static final long FIRST_SEED_WITH_LOOK_ALIKES = 10_000_001;
+
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   final World world;
@@ -30,7 +34,9 @@ final class Simulation {
   private final RowClient client;
   final Operator operator;
   final Faults faults;
-  private final ReplyChecks replyChecks;
+  private final Links.Observer replyChecks;
+  private final LookAlikes lookAlikes;
+  private final long seed;
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;
@@ -52,7 +58,14 @@ final class Simulation {
       catalog.apply(cluster.committedSince(catalog.index()));
       faults.afterCommit();
     });
-    replyChecks = new ReplyChecks(violations);
+    this.seed = seed;
+    lookAlikes = new LookAlikes(world, cluster, consensus, violations);
+    var usualChecks = new ReplyChecks(violations);
+    replyChecks =
+        (node, request, reply, failure) -> {
+          usualChecks.answered(node, request, reply, failure);
+          lookAlikes.answered(node, request, reply, failure);
+        };
     world.links().observeWith(replyChecks);
     world.afterEachEvent(violations::throwFirst);
   }
@@ -80,6 +93,9 @@ final class Simulation {
     repeat(world.random().nextInt(300, 4000), operator::reshape);
     repeat(4000, operator::resend);
     repeat(world.random().nextInt(400, 4000), faults::inject);
+    if (seed >= FIRST_SEED_WITH_LOOK_ALIKES) {
+      repeat(6000, lookAlikes::inject);
+    }
   }
 
   /** Ends the load and the faults. */

@@ -26,6 +26,12 @@ final class SimulationTest {
   }
 
   @Test
+  void theyHoldAmongLookAlikesToo() {
+    long first = Simulation.FIRST_SEED_WITH_LOOK_ALIKES;
+    assertThat(failuresOf(LongStream.range(first, first + 60))).isEmpty();
+  }
+
+  @Test
   void seedsThatOnceFailedPass() {
     assertThat(failuresOf(LongStream.of(ONCE_FAILED))).isEmpty();
   }

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** One node's process and folder. Faults may overlap, so every action is harmless to repeat. */
 public final class NodeProcess {
   private final ProcessBuilder command;
-  private final List<List<String>> builds;
   private final Path folder;
   private final Path log;
   private final Consumer<String> onDeath;
   private volatile @Nullable Process process;
+  private List<List<String>> builds;
   private boolean paused;
   private int starts;
 
@@ -54,6 +54,10 @@ public final class NodeProcess {
 
   Optional<Long> pid() {
     return Optional.ofNullable(process).map(Process::pid);
+  }
+
+  synchronized void setBuilds(List<List<String>> commandLines) {
+    builds = commandLines;
   }
 
   public synchronized void start() throws IOException {
@@ -99,13 +103,17 @@ public final class NodeProcess {
   }
 
   /** Copies the folder as a crash would leave it. The process stands still meanwhile. */
-  public synchronized void copyDisk() throws IOException {
+  public void copyDisk() throws IOException {
+    copyDiskTo(copy());
+  }
+
+  synchronized void copyDiskTo(Path target) throws IOException {
     boolean wasPaused = paused;
-    Folders.delete(copy());
+    Folders.delete(target);
     pause();
     try {
       Files.createDirectories(folder);
-      Programs.run(List.of("cp", "-a", folder.toString(), copy().toString()));
+      Programs.run(List.of("cp", "-a", folder.toString(), target.toString()));
     } finally {
       if (!wasPaused) {
         resume();

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Testbed implements AutoCloseable {
   private static final int PORTS_PER_NODE = 4;
   private static final int SPARE_SLOTS = 8;
+  private static final String COPY = "copy-of-";
   // Many short-lived nodes share a machine, where the optimising compiler costs more than it saves.
   private static final String JAVA_OPTIONS =
       "-Xms32m -Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
@@ -64,6 +65,7 @@ public final class Testbed implements AutoCloseable {
   private final Map<Node, NodeProcess> processes = new ConcurrentHashMap<>();
   private final Thread cleanUp =
       new Thread(() -> processes.values().forEach(NodeProcess::killWithoutWaiting));
+  private final Map<Integer, List<String>> namespaces = new ConcurrentHashMap<>();
   private int nextSlot;
 
   /** Starts nothing yet. */
@@ -96,6 +98,31 @@ public final class Testbed implements AutoCloseable {
     nodes.add(node);
     launch(node);
     return node;
+  }
+
+  /** Starts the coordinators a second time, on copies of their folders and at other addresses. */
+  public List<Node> startACopyOfTheCoordinators() throws IOException {
+    List<Node> copies = new ArrayList<>();
+    for (Node original : nodes(Role.COORDINATOR)) {
+      process(original).copyDiskTo(dataFolder().resolve(COPY + original.name()));
+      copies.add(new Node(original.name(), original.role(), original.host(), nextSlot++));
+    }
+    for (Node copy : copies) {
+      launch(copy, COPY + copy.name(), copies);
+    }
+    return copies;
+  }
+
+  /** From its next start, a node has the address that another had at first. Cuts ignore that. */
+  public void giveAddress(Node node, Node formerHolder) throws IOException {
+    var moved = new Node(node.name(), node.role(), node.host(), formerHolder.slot());
+    NodeProcess process = process(node);
+    process.setBuilds(commandLines(moved, process.folder(), nodes(Role.COORDINATOR)));
+  }
+
+  /** Where a node other than a gateway serves its status pages. */
+  public URI statusUrl(Node node) {
+    return URI.create("http://" + endpoint(node));
   }
 
   /** Removes a node and its disk for good. */
@@ -179,20 +206,33 @@ public final class Testbed implements AutoCloseable {
   }
 
   private void launch(Node node) throws IOException {
-    Path data = dataFolder().resolve(node.name());
+    launch(node, node.name(), nodes(Role.COORDINATOR));
+  }
+
+  private List<List<String>> commandLines(Node node, Path data, List<Node> coordinators)
+      throws IOException {
     var words = new ArrayList<>(setup.prefix());
     if (network != null) {
-      words.addAll(network.attach(node));
+      if (!namespaces.containsKey(node.slot())) {
+        namespaces.put(node.slot(), network.attach(node));
+      }
+      words.addAll(namespaces.get(node.slot()));
     }
     List<List<String>> builds = new ArrayList<>();
     for (String launcher :
         Stream.concat(Programs.tallow(List.of()).stream(), setup.otherBuilds().stream()).toList()) {
       builds.add(
-          Stream.of(words, List.of(launcher), serverArguments(node, data))
+          Stream.of(words, List.of(launcher), serverArguments(node, data, coordinators))
               .flatMap(List::stream)
               .toList());
     }
     Collections.rotate(builds, node.slot());
+    return builds;
+  }
+
+  private void launch(Node node, String label, List<Node> coordinators) throws IOException {
+    Path data = dataFolder().resolve(label);
+    List<List<String>> builds = commandLines(node, data, coordinators);
     var command = new ProcessBuilder();
     command
         .environment()
@@ -203,16 +243,15 @@ public final class Testbed implements AutoCloseable {
       FakeClock.shift(NodeProcess.clockFile(data), Duration.ZERO);
       command.environment().putAll(FakeClock.environment(NodeProcess.clockFile(data)));
     }
-    Path log = folder.resolve("logs").resolve(node.name() + ".log");
+    Path log = folder.resolve("logs").resolve(label + ".log");
     var process =
-        new NodeProcess(command, builds, data, log, how -> onDeath.accept(node.name() + " " + how));
+        new NodeProcess(command, builds, data, log, how -> onDeath.accept(label + " " + how));
     processes.put(node, process);
     process.start();
   }
 
-  private List<String> serverArguments(Node node, Path data) {
-    String coordinators =
-        nodes(Role.COORDINATOR).stream().map(this::endpoint).collect(Collectors.joining(","));
+  private List<String> serverArguments(Node node, Path data, List<Node> group) {
+    String coordinators = group.stream().map(this::endpoint).collect(Collectors.joining(","));
     var arguments =
         new ArrayList<>(
             List.of(

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       Truncations.class,
       CoordinatorBurst.class,
       LostDisks.class,
+      LookAlikes.class,
       LostRacks.class,
       DamagedDisks.class,
       DiskTurnover.class,

@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
@@ -80,7 +81,8 @@ final class LoneGuard {
   }
 
   /**
-   * Lets the leader answer, unless a disk node or a new owner could then destroy newer data.
+   * Lets the leader answer once a disk node has confirmed the folder. Until then, what it promised
+   * could be undone by the latest folder, and what it told could destroy newer data.
    *
    * @param skip hears each disk node first, if the operator has accepted a loss, and may hold it
    *     back
@@ -99,9 +101,15 @@ final class LoneGuard {
     boolean held =
         switch (request) {
           case FetchDuties _ -> standing == Standing.UNREAD;
-          case CoordinatorRequest.AcquireLease _, CoordinatorRequest.CommitManifest _ -> awaitsDisk;
-          case CoordinatorRequest.ChangeSchema _ -> awaitsDisk && standing != Standing.UNPROVEN;
-          default -> false;
+          // An operator must be able to see which disk nodes it waits for.
+          case CoordinatorRequest.Register _,
+              CoordinatorRequest.Busy _,
+              AdminRequest.ListNodes _,
+              AdminRequest.ListRegions _,
+              AdminRequest.ListProcedures _ ->
+              false;
+          case AdminRequest.RaiseVersion(int to) -> awaitsDisk && to != 0;
+          default -> awaitsDisk;
         };
     if (held || standing == Standing.OUTDATED) {
       return CompletableFuture.failedFuture(

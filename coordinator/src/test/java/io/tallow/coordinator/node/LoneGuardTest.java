@@ -6,13 +6,17 @@ import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
 import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
@@ -45,6 +49,24 @@ class LoneGuardTest {
     CatalogStamp own = ((DiskDuties) ask(duties(stamp)).join()).stamp();
     assertThat(ask(duties(own))).isCompleted();
     assertThat(guard.failure()).isNotDone();
+  }
+
+  @Test
+  void nothingIsPromisedOrPublishedBeforeADiskHasAsked() {
+    startWith(10);
+    List<CoordinatorRequest<?>> requests =
+        List.of(
+            new CoordinatorRequest.ChangeSchema(
+                new SchemaChange.CreateDatabase("d", Database.Options.DEFAULT, false), "key"),
+            new CoordinatorRequest.RollSegment(new Segment(2, 1, 0, Segment.OPEN, List.of(DISK))),
+            new CoordinatorRequest.FetchCatalog(0, false, 0),
+            new AdminRequest.DropToken("readers"),
+            new AdminRequest.RaiseVersion(4));
+
+    assertThat(requests).allMatch(request -> ask(request).isCompletedExceptionally());
+    assertThat(ask(new AdminRequest.ListNodes())).isCompleted();
+    ask(duties(null));
+    assertThat(requests).noneMatch(request -> ask(request).isCompletedExceptionally());
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone coordinator goes on from an older folder, while the other nodes keep running. */
 @Timeout(400)
@@ -126,6 +127,26 @@ class AcceptedLossTest {
     goOnFromTheCopy();
 
     assertThat(client.execute("north", "SELECT sum(v) FROM t").real(0, 0)).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the older folder does not know a split's children, so they are deleted",
+      withExceptions = AssertionError.class)
+  void aTableThatWasOnlySplitKeepsItsRows() throws Exception {
+    found(THIS_BUILD);
+    client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
+    storeAndFlush("t,k=a v=1 1\nt,k=b v=1 1\nt,k=c v=1 1");
+    long parent = client.execute("north", "SELECT region_id FROM system.regions").integer(0, 0);
+    copyTheFolder();
+    TallowClient.retrying(() -> client.post("/admin/regions/split?region=" + parent, new byte[0]))
+        .orThrow();
+    Path objects = cluster.folder().resolve("nodes/disk-1/objects/" + parent);
+    Pause.until("the parent's objects to go", LIMIT, () -> Files.notExists(objects));
+    goOnFromTheCopy();
+    Pause.sleep(Duration.ofSeconds(5));
+
+    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isTrue();
   }
 
   private void found(Path launcher, String... options) throws IOException {

@@ -8,6 +8,7 @@
 
 **Fix.** A coordinator notes in its folder the place where it listens: IP address, network namespace and the kernel's boot id. Two processes cannot share one, so a running copy has another.
 A folder in a new place is taken for a copy until a leader has probed it. A node also refuses to start if its own address leads to another node of its cluster, since the copy's leader would call that one.
+It looks before it opens its port: `cluster restart` returns once that answers, and looking afterwards made `OperationsTest` find a coordinator still absent.
 
 **Rejected.** A machine id and a file's inode survive the cloning of a disk. Asking the nodes whom they find under the coordinators' names misses those that are silent at that moment.
 Treating every start of a majority as a copy would fail all regions over after each restart of a lone coordinator.

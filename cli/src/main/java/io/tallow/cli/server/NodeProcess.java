@@ -56,10 +56,15 @@ final class NodeProcess {
         whole ? List.of(inProcess(Role.COORDINATOR)) : options.network.coordinators();
     var loop = new NettyLoop(whole ? "monitoring" : options.role.toString());
     NettyNetwork network = transport.network(loop, options.address());
-    network.listen(options.network.listen());
 
     var ids = new ClusterIds(loop, network, coordinators);
     Optional<String> stored = folder.clusterId();
+    if (!whole && stored.isPresent() && ids.isAnsweredBy(options.address(), stored.get())) {
+      throw new IOException(
+          "%s leads to another node of this cluster; give this one its own --address or --port"
+              .formatted(options.address()));
+    }
+    network.listen(options.network.listen());
     String clusterId =
         stored.isPresent()
             ? stored.get()
@@ -70,12 +75,6 @@ final class NodeProcess {
                     options.folder.toAbsolutePath().resolve("../..").normalize());
     if (stored.isEmpty()) {
       folder.label(clusterId);
-    }
-    // This process gives no id until it has joined, so an answer with one is another's.
-    if (!whole && ids.isAnsweredBy(options.address(), clusterId)) {
-      throw new IOException(
-          "%s leads to another node of this cluster; if this is a copy, give it its own --address"
-              .formatted(options.address()));
     }
     transport.join(clusterId);
     HeapTrimmer.start();

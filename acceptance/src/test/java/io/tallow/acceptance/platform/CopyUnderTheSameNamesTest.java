@@ -63,10 +63,15 @@ class CopyUnderTheSameNamesTest {
   @Test
   void aWriteToTheCopyLeavesTheOriginalsRowsAlone() throws Exception {
     coordinator.destroyForcibly().waitFor();
+    disk.destroyForcibly().waitFor();
     copy("coordinator");
+    copy("disk");
+    start(ORIGINAL, "disk", "db2");
     start(ORIGINAL, "coordinator", "db1");
     start(COPY, "coordinator", "db1");
     start(COPY, "gateway", "db1");
+    // A lone coordinator serves no catalog until a disk node has asked it.
+    start(COPY, "disk", "db1");
 
     awaitGateway(COPY).post("/write?db=north", "t,k=a v=999 1".getBytes(UTF_8));
 
@@ -138,6 +143,7 @@ class CopyUnderTheSameNamesTest {
                 List.of(
                     "server",
                     "--role=" + role,
+                    "--name=" + (role.equals("gateway") ? "gateway-on-" + host : role + "-1"),
                     "--dir=" + folder.resolve(role),
                     "--address=" + host,
                     "--listen=" + site,

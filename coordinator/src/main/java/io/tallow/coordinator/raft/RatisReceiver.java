@@ -87,8 +87,11 @@ final class RatisReceiver implements Network.Handler {
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(delivery.message()), delivery);
       case APPEND -> {
         var append = AppendEntriesRequestProto.parseFrom(delivery.message());
+        // Ratis refuses a term below its own, and that answer makes the leader step down.
+        boolean isOutranked = append.getLeaderTerm() < self.info().getCurrentTerm();
         yield passIf(
-            guard.mayFollow(append.getLeaderTerm()), () -> secured(server.appendEntries(append)));
+            isOutranked || guard.mayFollow(append.getLeaderTerm()),
+            () -> secured(server.appendEntries(append)));
       }
       case SNAPSHOT -> {
         var chunk = InstallSnapshotRequestProto.parseFrom(delivery.message());

@@ -41,6 +41,21 @@ final class TermFileTest {
   }
 
   @Test
+  void aFollowerThatIsAheadInTermsRejoinsASittingLeader() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, 1000)) {
+      List<String> words = group.commit("first", 3);
+      Node follower = group.followersOf(group.settle()).getFirst();
+      follower.stop();
+      emptyTermOf(follower);
+
+      follower.start();
+
+      await(() -> follower.words.equals(words));
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  @Test
   void aMemberWhoseTermIsEmptiedStops() throws Exception {
     try (var group = new RaftGroupFixture(folder, 1, 1000)) {
       emptyTermOf(group.settle());

@@ -1,5 +1,7 @@
 package io.tallow.engine.memtable;
 
+import static io.tallow.engine.memtable.MemtableView.ORDINARY_ROW_BYTES;
+
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.bytes.ByteInterner;
@@ -25,6 +27,10 @@ final class MemtableCursor extends SeriesSource {
   private int position;
   private int warmedUntil;
   private int series;
+
+  /** Read once for each series, since a write can change it between two steps of one read. */
+  private int largestRow;
+
   private boolean loaded;
   private long loadedFrom;
   private long textBytes;
@@ -54,11 +60,16 @@ final class MemtableCursor extends SeriesSource {
       return false;
     }
     series = order.series()[position];
+    largestRow = view.largestRow(series);
     ByteInterner.Strings tagSets = view.tagSets;
     setSeries(
         order.keys()[position], tagSets.text(), tagSets.offset(series), tagSets.length(series));
     loaded = false;
     return true;
+  }
+
+  private boolean hasLargeRows() {
+    return largestRow > ORDINARY_ROW_BYTES;
   }
 
   private int nextSelected(int from) {
@@ -118,8 +129,8 @@ final class MemtableCursor extends SeriesSource {
   public long windowEnd(long minTime, int windowRows) {
     Samples times = load(minTime);
     int first = rows.firstAtOrAfter(minTime);
-    int end = first + view.rowsAsLargeAs(windowRows, series);
-    if (first < times.size && view.hasLargeRows(series) && selection.hasTexts()) {
+    int end = first + Math.max(1, windowRows * ORDINARY_ROW_BYTES / largestRow);
+    if (first < times.size && hasLargeRows() && selection.hasTexts()) {
       // Other sources' rows before and after these may be as large.
       return times.times[first] > minTime
           ? times.times[first] - 1
@@ -144,7 +155,7 @@ final class MemtableCursor extends SeriesSource {
       for (int i = from + 1; i < to; i++) {
         into.placeFor(times.times[i]);
       }
-    } else if (into.holds == Samples.Holds.TEXTS && view.hasLargeRows(series)) {
+    } else if (into.holds == Samples.Holds.TEXTS && hasLargeRows()) {
       readLongTexts(from, to, field, into);
     } else if (rows.isUniform()) {
       cells.readUniform(rows, from, to, field, into);
@@ -205,7 +216,7 @@ final class MemtableCursor extends SeriesSource {
     for (Samples column : columns) {
       column.size = 0;
     }
-    boolean withTexts = !view.hasLargeRows(series);
+    boolean withTexts = !hasLargeRows();
     for (int i = from; i < to; i++) {
       int address = rows.addresses[i];
       cells.readAll(view.page(address), RowArena.offset(address), columns, withTexts);
@@ -234,7 +245,7 @@ final class MemtableCursor extends SeriesSource {
       into.placeFor(bestTime);
     } else if (best != RowArena.NONE) {
       cells.read(view.page(best), RowArena.offset(best), field, into);
-      if (into.holds == Samples.Holds.TEXTS && view.hasLargeRows(series)) {
+      if (into.holds == Samples.Holds.TEXTS && hasLargeRows()) {
         textBytes += TextReader.heapBytesOf(into.texts[into.size - 1]);
       }
     }

@@ -132,15 +132,9 @@ public final class MemtableView {
     }
   }
 
-  boolean hasLargeRows(int number) {
-    return number < largestRows.length && largestRows[number] > 0;
-  }
-
-  /** Returns how many of a series' rows take at most the memory of so many ordinary ones. */
-  int rowsAsLargeAs(int ordinaryRows, int number) {
-    int largest =
-        Math.max(ORDINARY_ROW_BYTES, number < largestRows.length ? largestRows[number] : 0);
-    return Math.max(1, ordinaryRows * ORDINARY_ROW_BYTES / largest);
+  /** Returns a size that no row of a series passes. Rows after this view can raise it. */
+  int largestRow(int number) {
+    return Math.max(ORDINARY_ROW_BYTES, number < largestRows.length ? largestRows[number] : 0);
   }
 
   /** Returns a time before which a series, which has rows in this view, has none. */

@@ -9,7 +9,8 @@
 The first form took a new leader's lack of any answer for silence. A tester of the fix saw the clone win after 2 to 12 elections, and with one copy its stale disk then lost rows.
 
 A model-run outside test then stalled the holder for 3 s. The waiting clone got the name, and with one copy 400 of 500 rows were gone, without an error.
-With one copy, a disk node that has asked for 2 s while the holder answered is now refused for good, and stops asking, so that no new leader can forget it.
+With one copy, a disk node that asks while the holder answers is now refused for good, and stops asking, so that no new leader can forget it.
+That was first done only after 2 s, and a tester of the fix stalled the holder within them.
 A copy that starts while the holder is silent cannot be told from a node that has moved. That is a lost disk, which one copy does not survive.
 
 **Cost.** A node that has really moved, from an address that is silent, waits until the leader calls that one down.

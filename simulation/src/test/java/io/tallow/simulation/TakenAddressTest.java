@@ -9,6 +9,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with another name starts at the address of one that is gone. */
 class TakenAddressTest {
@@ -65,14 +66,15 @@ class TakenAddressTest {
     assertThat(stage.state().node("disk-3").identity().address()).isEqualTo(holder.address());
   }
 
-  @Test
-  void theOnlyCopyKeepsItsNameThroughAStallAndAnElection() {
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void theOnlyCopyKeepsItsNameThroughAStallAndAnElection(int millisSideBySide) {
     Stage stage = new Stage(1, null, cluster -> cluster.copies = 1);
     stage.stopLoad();
     String name = stage.region().contents().disks().getFirst();
     Machine holder = stage.world.machine(name);
     stage.cluster.replaceNode(stage.world.machine("clone"), name, Role.DISK, "host-9");
-    stage.world.runFor(Duration.ofSeconds(5));
+    stage.world.runFor(Duration.ofMillis(millisSideBySide));
 
     holder.pause();
     stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));

@@ -23,10 +23,8 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,10 +36,6 @@ import org.slf4j.LoggerFactory;
 final class Membership implements Prober.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration FIRST_ANSWERS = Duration.ofMillis(10);
-
-  /** Longer than a process that has ended counts as answering. */
-  private static final Duration SIDE_BY_SIDE = Duration.ofSeconds(2);
-
   private static final String GONE = "its process is gone";
 
   private final Workspace workspace;
@@ -50,9 +44,7 @@ final class Membership implements Prober.Listener {
   private final Prober prober;
   private final Watchdog watchdog;
   private final Set<Long> fencing = new HashSet<>();
-
-  /** When each process that wanted a name in use first asked, by its boot id. */
-  private final Map<Long, Long> refusedSince = new HashMap<>();
+  private final Set<Long> refusedLives = new HashSet<>();
 
   Membership(Workspace workspace, FailoverHistory failovers) {
     this.failovers = failovers;
@@ -92,11 +84,10 @@ final class Membership implements Prober.Listener {
       String reason =
           "%s runs at %s, so the process at %s needs another name and an empty folder"
               .formatted(holder.name(), holder.address(), newcomer.address());
-      long now = workspace.term().environment().loop().nanoTime();
-      Long since = refusedSince.putIfAbsent(newcomer.bootId(), now);
-      if (since == null) {
+      if (refusedLives.add(newcomer.bootId())) {
         LOG.warn("{}", reason);
-      } else if (now - since > SIDE_BY_SIDE.toNanos() && answersWithOnlyCopies(holder)) {
+      }
+      if (answersWithOnlyCopies(holder)) {
         throw new TallowException(ErrorCode.DUPLICATE_OBJECT, reason);
       }
       // This code is retried at once, so a node that has really moved hardly waits.

@@ -143,7 +143,10 @@ public final class ObjectFolders {
    * word.
    */
   public CompletableFuture<Done> requirePresent(long regionId, Collection<ObjectName> names) {
-    Map<Long, Set<ObjectName>> expected = Map.of(regionId, new TreeSet<>(names));
+    // One that is only now being written may be missing from the listing.
+    Set<ObjectName> intact = new TreeSet<>(names);
+    intact.retainAll(use(regionId).intact);
+    Map<Long, Set<ObjectName>> expected = Map.of(regionId, intact);
     return loop.offload(() -> withoutPresent(expected))
         .thenApply(absent -> {
           absent.forEach(this::noteAbsence);

@@ -125,6 +125,9 @@ public final class ClusterCommand {
         throw new IOException(
             name + " does not answer (see " + folder.log(layout.node(name)) + ")");
       }
+      if (layout.node(name).kind() == NodeKind.COORDINATOR) {
+        var _ = health.await(started, health::answersItsPeers, READY_PATIENCE);
+      }
       Duration patience =
           layout.nodes().stream().allMatch(Member::running) ? READY_PATIENCE : Duration.ZERO;
       boolean ready =

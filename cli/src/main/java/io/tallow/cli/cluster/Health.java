@@ -7,6 +7,7 @@ import io.tallow.client.Pause;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.RaftRequest;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
@@ -162,6 +163,17 @@ final class Health implements AutoCloseable {
       return Optional.of(status == HttpURLConnection.HTTP_OK);
     } catch (IOException silent) {
       return Optional.empty();
+    }
+  }
+
+  /** A coordinator's other ports answer before it has read its log. */
+  boolean answersItsPeers(Member coordinator) {
+    Address raft = NodeKind.raftAddress(new Address(layout.address(), coordinator.port()));
+    try {
+      client.ask(raft, new RaftRequest.AskStanding(null), PATIENCE);
+      return true;
+    } catch (IOException silent) {
+      return false;
     }
   }
 

@@ -13,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests to the coordinators' leader. Each is safe to repeat. */
 public sealed interface CoordinatorRequest<R> extends Request<R> {
+  /** The node that a request asks to have admitted, if it is such a request. */
+  static @Nullable NodeIdentity joinerOf(Request<?> request) {
+    return switch (request) {
+      case Register r -> r.node();
+      case AcquireLease r -> r.node();
+      default -> null;
+    };
+  }
+
   /** Lets operators' requests be declared in a file of their own. */
   sealed interface Administrative<R> extends CoordinatorRequest<R> permits AdminRequest {}
 

@@ -70,12 +70,7 @@ final class Membership implements Prober.Listener {
    * Two processes under one name, as after a machine is cloned, would depose each other for ever.
    */
   void refuseNameInUse(CoordinatorRequest<?> request) {
-    NodeIdentity newcomer =
-        switch (request) {
-          case CoordinatorRequest.Register r -> r.node();
-          case CoordinatorRequest.AcquireLease r -> r.node();
-          default -> null;
-        };
+    NodeIdentity newcomer = CoordinatorRequest.joinerOf(request);
     if (newcomer == null || newcomer.role() == Role.COORDINATOR) {
       return;
     }

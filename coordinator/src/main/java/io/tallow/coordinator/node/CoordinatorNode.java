@@ -62,7 +62,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private @Nullable Leader leader;
   private long term;
-  private boolean leaderIsKnown;
+  private @Nullable String followed;
 
   public CoordinatorNode(Environment environment, CoordinatorConfig config, Consensus consensus) {
     this.environment = environment;
@@ -125,7 +125,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   /** Whether this coordinator is part of a group that has a leader. */
   public boolean isReady() {
-    return leader != null || leaderIsKnown;
+    return leader != null || followed != null;
   }
 
   /** Only the leader reports on the cluster, so that sums over coordinators are right. */
@@ -187,7 +187,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   @Override
   public void follow(@Nullable String name) {
     resign();
-    leaderIsKnown = name != null;
+    followed = name;
   }
 
   @Override
@@ -225,7 +225,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   /** Checks on a timer, so that the replay of a cold start is not done twice. */
   private void keepSpare() {
-    if (leader == null && leaderIsKnown && spare == null) {
+    if (leader == null && followed != null && spare == null) {
       spare = new Committed(committed.snapshot());
     }
     environment.loop().schedule(SPARE_PERIOD, this::keepSpare);
@@ -268,7 +268,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         return CompletableFuture.completedFuture(later != null ? later : pages.firstPage(fetch));
       }
     }
-    return CompletableFuture.failedFuture(Leader.notLeader());
+    return new Introductions(environment.network(), config.self())
+        .pass(request, committed.cluster(), followed);
   }
 
   /**
@@ -281,7 +282,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     // A whole catalog is costly, and the leader builds one for all who start together.
     return !fetch.linearizable()
         && fetch.sinceIndex() < history.latest()
-        && (history.reaches(fetch.sinceIndex()) || !leaderIsKnown)
+        && (history.reaches(fetch.sinceIndex()) || followed == null)
         && !relocation.mayBeACopy(committed.cluster());
   }
 }

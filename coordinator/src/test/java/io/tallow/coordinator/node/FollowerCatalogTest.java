@@ -3,13 +3,8 @@ package io.tallow.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.consensus.Consensus;
-import io.tallow.coordinator.consensus.Replica;
-import io.tallow.coordinator.replica.Committed;
-import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.wire.Address;
-import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -44,7 +39,7 @@ class FollowerCatalogTest {
     List<Address> group = Stream.of(hosts).map(this::addressOf).toList();
     Environment environment = world.machine(hosts[0]).boot();
     var config = CoordinatorConfig.of(coordinator("a", group.getFirst()), group, 3);
-    var node = new CoordinatorNode(environment, config, new Leaderless(snapshot()));
+    var node = new CoordinatorNode(environment, config, new StillConsensus(snapshot(), null));
     environment.loop().execute(node::start);
     world.runFor(Duration.ofSeconds(1));
 
@@ -62,9 +57,7 @@ class FollowerCatalogTest {
         Stream.of("a", "b", "c")
             .<Change>map(name -> new Change.NodeJoined(coordinator(name, addressOf(name))))
             .toList();
-    var committed = new Committed();
-    committed.apply(new Entry(Committed.FORMAT, 1, 1, joins, List.of()), _ -> {});
-    return Codec.encode(committed.snapshot());
+    return StillConsensus.snapshotOf(joins);
   }
 
   private Address addressOf(String host) {
@@ -73,34 +66,5 @@ class FollowerCatalogTest {
 
   private static NodeIdentity coordinator(String name, Address address) {
     return new NodeIdentity(name, Role.COORDINATOR, name, address, 1);
-  }
-
-  private static final class Leaderless implements Consensus {
-    private final byte[] snapshot;
-
-    Leaderless(byte[] snapshot) {
-      this.snapshot = snapshot;
-    }
-
-    @Override
-    public void start(Replica replica) {
-      replica.restore(snapshot);
-    }
-
-    @Override
-    public CompletableFuture<Void> propose(long term, byte[] entry) {
-      return new CompletableFuture<>();
-    }
-
-    @Override
-    public void handOver(String member) {}
-
-    @Override
-    public List<Member> members() {
-      return List.of();
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -1,0 +1,13 @@
+# A moved leader and its nodes waited for each other
+
+**Found by** a model-run outside test of the fix for copies under the same names, which had caused it. No release has it.
+
+**How it showed.** A coordinator was moved, and later the coordinators' machines rebooted. If the moved one was elected, nothing was served until every other node was restarted with the new list.
+
+**Cause.** After a reboot the leader forgets all addresses, and calls only the nodes that call it (S17). Nodes learn a moved coordinator's address only from its probes.
+
+**Fix.** A follower passes on the registration of a node whose address is forgotten. The leader then probes that node, which learns where it is.
+
+**What was dropped.** A leader could hand over when nobody calls it, but that would have left out the nodes with an old list as soon as one had the new.
+
+**Test.** `IntroductionsTest`. Its first case failed before the fix.

@@ -44,6 +44,9 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     if (options.header == null && options.time == null) {
       UnitLines.requireNotToBeNames(header, claims);
     }
+    if (options.header == null && options.time == null && !options.hasTypeLine) {
+      UnitLines.requireNotToBeUnits(best, claims);
+    }
     Dash dash = options.dash;
     if (dash == null
         && top.below(best.line()).stream()

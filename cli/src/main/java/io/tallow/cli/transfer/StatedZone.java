@@ -53,9 +53,11 @@ final class StatedZone {
             .map(header.time()::text)
             .flatMap(text -> ZoneNames.inHeading(text).stream());
     Stream<String> inTitles =
-        header.top().lines().stream()
-            .filter(line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
-            .flatMap(line -> ZoneTitles.in(line).stream());
+        ZoneTitles.in(
+            header.top().lines().stream()
+                .filter(
+                    line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
+                .toList());
     return Stream.concat(inCaptions, inTitles).findFirst();
   }
 

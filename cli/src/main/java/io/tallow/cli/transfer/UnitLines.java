@@ -3,6 +3,7 @@ package io.tallow.cli.transfer;
 import static io.tallow.cli.transfer.TransferException.quote;
 
 import io.tallow.cli.transfer.CsvFile.Line;
+import io.tallow.cli.transfer.HeaderSearch.Candidate;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -69,10 +70,38 @@ final class UnitLines {
         || TimeWords.nameATime(timeCell)
         || (!TimeWords.areAll(timeCell) && ZoneNames.inHeading(timeCell).isEmpty())
         || units.cells().stream().anyMatch(claims::isColumn)) {
-      throw new TransferException(
-          ("line %d may be a title, or the names with their units under them (%s); give --header %d"
-                  + " if the names are in line %3$d, or else --header %1$d")
-              .formatted(names.number(), quote(String.join(",", units.cells())), units.number()));
+      throw unclear(names, units);
     }
+  }
+
+  /**
+   * Names that read as units may be those of a comment above them, if it has a word for each. It is
+   * prose if only it has spaces after its separators.
+   */
+  static void requireNotToBeUnits(Candidate names, ColumnClaims claims) throws TransferException {
+    Line line = names.line();
+    if (!areUnits(names.valueNames()) || names.valueNames().stream().allMatch(claims::isColumn)) {
+      return;
+    }
+    for (Line above : names.top().lines()) {
+      if (above.number() == line.number() - 1
+          && above.cell(0).startsWith("#")
+          && above.filledCells() == line.filledCells()
+          && above.cells().stream().noneMatch(NumberStyle::isNumber)
+          && (isSpaced(line) || !isSpaced(above))) {
+        throw unclear(above, line);
+      }
+    }
+  }
+
+  private static boolean isSpaced(Line line) {
+    return line.cells().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
+  }
+
+  private static TransferException unclear(Line upper, Line lower) {
+    return new TransferException(
+        ("line %d may be a title, or the names with their units under them (%s); give --header %d"
+                + " if the names are in line %3$d, or else --header %1$d")
+            .formatted(upper.number(), quote(String.join(",", lower.cells())), lower.number()));
   }
 }

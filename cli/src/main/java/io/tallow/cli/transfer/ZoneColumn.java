@@ -34,6 +34,10 @@ final class ZoneColumn {
   private static final Pattern SIGNED = Pattern.compile("[-+\\u2212].*");
   private static final Pattern PADDED = Pattern.compile("(?:[-+\\u2212]0|\\+1)\\d(?:00|30|45)?");
 
+  /** What files write for no value. It says nothing about the other cells. */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?i)-99(?:[.,]\\d+)?|-?9{3,}(?:[.,]\\d+)?|-32768|32767|65535|unknown|\\?+");
+
   /** Hours, minutes, seconds and milliseconds. */
   private static final List<Double> UNITS_IN_AN_HOUR = List.of(1.0, 60.0, 3_600.0, 3_600_000.0);
 
@@ -79,6 +83,7 @@ final class ZoneColumn {
       previous = cell;
       previousCounts = !ZoneNames.isUtc(cell) && !CsvOptions.USUAL_MISSING.contains(cell);
       surely = previousCounts && isSurelyAZone(cell);
+      previousCounts = surely || (previousCounts && !PLACEHOLDER.matcher(cell).matches());
       ruledOut = ruledOut || (previousCounts && !surely && !mayBeZone(cell));
     }
     if (previousCounts && (surely || (first == null && !ruledOut)) && dependsOnZone.test(row)) {

@@ -3,8 +3,10 @@ package io.tallow.cli.transfer;
 import io.tallow.cli.transfer.CsvFile.Line;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds what a title or a comment says of the times' zone, unless that is UTC. */
@@ -23,6 +25,10 @@ final class ZoneTitles {
   private static final Pattern LABEL =
       Pattern.compile("(?i:" + ZoneNames.LABEL + ")|\\b(?:tz|TZ)\\b");
 
+  private static final Pattern ONLY_LABEL =
+      Pattern.compile(
+          "(?i)(?:" + ZoneNames.LABEL + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?");
+
   private static final Pattern BETWEEN_CLAUSES = Pattern.compile("[.;|]\\h|[,;]|\\h-\\h(?!\\d)");
 
   /** The "plant" of "times are plant time", and the "Perm" of "times in Perm". */
@@ -33,7 +39,33 @@ final class ZoneTitles {
 
   private ZoneTitles() {}
 
-  static Optional<String> in(Line title) {
+  static Stream<String> in(List<Line> titles) {
+    return IntStream.range(0, titles.size())
+        .mapToObj(at ->
+            at + 1 < titles.size()
+                ? withValuesFrom(titles.get(at + 1), titles.get(at))
+                : titles.get(at))
+        .flatMap(title -> in(title).stream());
+  }
+
+  /** Titles may be a small table, where a label has its value under it and none beside it. */
+  private static Line withValuesFrom(Line below, Line title) {
+    int width = title.cells().size();
+    if (below.number() != title.number() + 1 || below.cells().size() != width || width < 2) {
+      return title;
+    }
+    IntPredicate isLabel = at -> ONLY_LABEL.matcher(title.cell(at)).matches();
+    return new Line(
+        title.number(),
+        IntStream.range(0, width)
+            .mapToObj(at ->
+                isLabel.test(at) && (at + 1 == width || isLabel.test(at + 1))
+                    ? "time zone: " + below.cell(at)
+                    : title.cells().get(at))
+            .toList());
+  }
+
+  private static Optional<String> in(Line title) {
     String text = String.join(" ", title.cells());
     List<String> clauses =
         BETWEEN_CLAUSES

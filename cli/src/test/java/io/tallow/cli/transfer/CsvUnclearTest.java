@@ -23,6 +23,12 @@ class CsvUnclearTest {
           Site,North\\time,kW\\2025-01-13 01:30,5 | --header 2
           Exported,version 2\\Stichzeit,kWh\\2025-01-13 01:30,5 | --header 2
           '# Exported, version 2\\,kWh\\2025-01-13 01:30,5' | --header 2
+          '#Logged,power,speed\\TS,kW,m/s\\2025-01-13 01:30,5,6' | or else --header 1
+          '# Messzeit;power\\Zeit;kW\\2025-01-13 01:30;5' | or else --header 1
+          '# TimeOfReading, power\\datetime, kW\\2025-01-13 01:30, 5' | or else --header 1
+          Source,Time Zone\\NSRDB,-7\\time,GHI\\2025-01-13 01:30,5 | --zone
+          lat,utc_offset_seconds,timezone\\52.5,3600,GMT\\\\time,v\\2025-01-13 01:30,5 | --zone
+          Site,Time zone: Atlantis\\North,0\\time,GHI\\2025-01-13 01:30,5 | --zone
           """)
   void anUnclearFileNeedsItsOption(String text, String option) {
     assertThatThrownBy(() -> CsvText.ofCase(text, null)).hasMessageContaining(option);
@@ -55,6 +61,10 @@ class CsvUnclearTest {
           tz | 0;1;5.5
           tz (s) | 3600
           tz | Atlantis
+          tz | -5;-999
+          tz | -9999.0;1
+          place | Europe/Paris;unknown
+          Versatz | ?;+01:00
           Zona horaria | Canarias
           fuseau | UTC;Europe/Paris
           remark | CET;CEST
@@ -75,6 +85,7 @@ class CsvUnclearTest {
           Tz (s) | 4.2
           Tz (s) | 4;5
           Tz | 5;4.2
+          Tz | -999;4.2
           Tz_kNm | 3
           pos_tz | 1;0.37
           tz | UTC;Etc/UTC;NA
@@ -108,6 +119,47 @@ class CsvUnclearTest {
   void aCommentWithACommaIsNotTakenForTheNames(String top, String name) throws IOException {
     assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5", null).getFirst().value())
         .startsWith("t " + name + "=5 ");
+  }
+
+  @Test
+  void aZoneMayStandUnderItsLabel() throws IOException {
+    String text =
+        """
+        latitude,longitude,elevation,utc_offset_seconds,timezone,timezone_abbreviation
+        52.52,13.42,38.0,0,GMT,GMT
+
+        time,power,speed
+        2025-01-13 01:30,5,6
+        """;
+    assertThat(CsvText.lines(text)).contains("power=5", nanosOf("2025-01-13T01:30:00Z"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "the title passes for the names", withExceptions = AssertionError.class)
+  void aTitleThatNamesATimeIsNotTakenForTheNames() {
+    expectOrRefusal("Time interval,10 minutes\nTimestamp,kW\n2025-01-13 01:30,5\n", "kW=5");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the title passes for the names", withExceptions = AssertionError.class)
+  void aTitleAboveNamesInACommentIsNotTakenForThem() {
+    expectOrRefusal("Turbine,WT01\n# measured,power\n2025-01-13 01:30,5\n", "power=5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a cell that is just PM counts",
+      withExceptions = AssertionError.class)
+  void aHalfOfTheDayMayShareItsCellWithAZone() {
+    expectOrRefusal("Date,Time,,v\n1/13/2025,2:30,PM UTC,1\n", nanosOf("2025-01-13T14:30:00Z"));
+  }
+
+  private static void expectOrRefusal(String text, String part) {
+    try {
+      assertThat(CsvText.lines(text)).contains(part);
+    } catch (IOException refusal) {
+      assertThat(refusal).hasMessageContaining("--");
+    }
   }
 
   @Test

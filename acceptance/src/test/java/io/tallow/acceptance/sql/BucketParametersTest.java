@@ -3,6 +3,7 @@ package io.tallow.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.sql.Types;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,6 +19,35 @@ class BucketParametersTest extends InDatabase {
     // The driver numbers its one placeholder $1, so the other uses can name it.
     try (var statement = connection.prepareStatement(query.replaceFirst("\\$1", "?"))) {
       assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo(type);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          '7 days', time::date                       | 12:00Z | true       | 2026-02-01
+          '1 day', time AT TIME ZONE 'Europe/Berlin' | 02:00Z | time >= $1 | 2026-02-07 06:00:00
+          """)
+  void aDescriptionDoesNotChangeTheBucket(
+      String arguments, String clock, String condition, String bucket) throws SQLException {
+    run("SET TIME ZONE 'America/New_York'");
+    String query =
+        "SELECT time_bucket(%s, ?)::text FROM (SELECT '2026-02-08 %s'::timestamptz AS time) t WHERE %s"
+            .formatted(arguments, clock, condition);
+    for (boolean described : new boolean[] {false, true}) {
+      try (var statement = connection.prepareStatement(query)) {
+        statement.setObject(1, "2026-02-01 06:00", Types.OTHER);
+        if (described) {
+          assertThat(statement.getParameterMetaData().getParameterCount()).isOne();
+        }
+        try (var rows = statement.executeQuery()) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getString(1)).isEqualTo(bucket);
+        }
+      }
     }
   }
 }

@@ -169,7 +169,8 @@ final class TimeFunctions {
         && binder.isUntyped(parameter)) {
       // It may be a zone, an origin or an offset. Local times and dates have no use for a zone.
       Expression value = time(1, LOCAL_TIMESTAMP, DATE);
-      context.leaveOpen(parameter.index(), value.type() == TIMESTAMP ? TEXT : value.type());
+      // The origin of dates may have a clock too.
+      context.leaveOpen(parameter.index(), value.type() == TIMESTAMP ? TEXT : LOCAL_TIMESTAMP);
       return bucket(width, value, ZoneOffset.UTC, Calendar.DEFAULT_ORIGIN);
     }
     boolean zoned = count == 4 || (count == 3 && isZone(2));
@@ -199,8 +200,14 @@ final class TimeFunctions {
       return Calendar.DEFAULT_ORIGIN % width.totalNanos()
           + interval(index).totalNanos() % width.totalNanos();
     }
-    Constant given = arguments.constant(index, Constant.of(type, Calendar.DEFAULT_ORIGIN));
-    return Evaluator.fold(Calendar.toLocal(given, zone)).asLong();
+    // Another use may have made an instant of the parameter, whose clock is then the session's.
+    boolean instant =
+        type == LOCAL_TIMESTAMP
+            && arguments.call().argument(index) instanceof Syntax.Parameter
+            && arguments.get(index).type() == TIMESTAMP;
+    Constant given =
+        arguments.constant(index, Constant.of(instant ? TIMESTAMP : type, Calendar.DEFAULT_ORIGIN));
+    return Evaluator.fold(Calendar.toLocal(given, instant ? context.zone() : zone)).asLong();
   }
 
   private boolean isZone(int index) {

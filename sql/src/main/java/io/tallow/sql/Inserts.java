@@ -46,12 +46,9 @@ public final class Inserts {
   }
 
   /** Returns the statement's command tag, which is true only once {@link #store} has succeeded. */
-  public String add(Statement.Insert insert, List<Argument> arguments) {
+  public String add(Statement.Insert insert, List<Argument> arguments, long now) {
     session.transaction().admit(insert);
-    Context context =
-        runs.isEmpty()
-            ? Context.running(session, arguments)
-            : runs.getLast().inserts().getLast().context().following(arguments);
+    Context context = Context.running(session, arguments, now);
     if (runs.isEmpty() || !runs.getLast().table().equals(insert.table())) {
       runs.add(new Run(insert.table(), size, new ArrayList<>()));
     }

@@ -111,17 +111,27 @@ public final class SqlEngine {
       Session session,
       Statement.InsertQuery insert,
       List<Argument> arguments,
+      long now,
       Predicate<TableSchema> awaitsRows) {
     return guarded(() -> {
       session.transaction().admit(insert);
-      return queries.asValues(Context.running(session, arguments), insert, awaitsRows);
+      return queries.asValues(Context.running(session, arguments, now), insert, awaitsRows);
     });
   }
 
   /** Fails if the INSERT would fail whatever the tables hold. It reads and stores no row. */
   public CompletableFuture<?> check(
-      Session session, Statement.InsertQuery insert, List<Argument> arguments) {
-    return guarded(() -> queries.check(Context.running(session, arguments), insert));
+      Session session, Statement.InsertQuery insert, List<Argument> arguments, long now) {
+    return guarded(() -> queries.check(Context.running(session, arguments, now), insert));
+  }
+
+  /** Runs an INSERT that has waited in a batch since {@code now}. */
+  public CompletableFuture<Result> insert(
+      Session session, Statement.InsertQuery insert, List<Argument> arguments, long now) {
+    return guarded(() -> {
+      session.transaction().admit(insert);
+      return queries.insert(Context.running(session, arguments, now), insert);
+    });
   }
 
   /** Begins a COPY FROM, whose rows the connection then adds. */
@@ -197,7 +207,7 @@ public final class SqlEngine {
           queries.explain(Context.running(session, arguments), explain);
       case Statement.Insert insert -> {
         Inserts inserts = new Inserts(session);
-        String tag = inserts.add(insert, arguments);
+        String tag = inserts.add(insert, arguments, Context.clock(session));
         yield inserts.store().thenApply(_ -> Result.done(tag));
       }
       case Statement.InsertQuery insert ->

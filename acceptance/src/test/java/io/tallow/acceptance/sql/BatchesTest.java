@@ -84,6 +84,34 @@ class BatchesTest extends InDatabase {
   }
 
   @Test
+  void nowRisesThroughEveryFormOfInsert() throws SQLException {
+    batch(
+        "VALUES (now(), 1, 0)",
+        "VALUES (now(), 2, " + RATED + ")",
+        "SELECT now(), 3, rated FROM assets",
+        "VALUES (now(), 4, " + RATED + ")",
+        "VALUES (now(), 5, " + COUNT + ")",
+        "VALUES (now(), 6, 0)",
+        "VALUES (now(), 7, " + RATED + ")");
+    expect(
+        "SELECT power FROM readings ORDER BY time",
+        "[[1.0], [2.0], [3.0], [4.0], [5.0], [6.0], [7.0]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a value is bad only if the query gives a row, which only its run shows",
+      withExceptions = AssertionError.class)
+  void aBadValueInAQueryWithFromStopsTheWholeBatch() throws SQLException {
+    assertThatThrownBy(() ->
+            batch(
+                "SELECT to_timestamp(1), 1, rated FROM assets",
+                "SELECT NULL::timestamptz, 2, rated FROM assets"))
+        .isInstanceOf(SQLException.class);
+    expect("SELECT count(*) FROM readings", "[[0]]");
+  }
+
+  @Test
   void aQueryThatFailsAsItRunsSaysWhatWasStored() throws SQLException {
     assertThatThrownBy(() ->
             batch(

@@ -11,6 +11,7 @@ import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Description;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
+import io.tallow.sql.bind.Context;
 import io.tallow.sql.syntax.CopyFormat;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
@@ -358,7 +359,11 @@ final class Conversation implements Stage {
             ? use(portal)
                 .ahead((own, arguments) ->
                     engine.asValues(
-                        own, insert, arguments, table -> batch != null && batch.mayWrite(table)))
+                        own,
+                        insert,
+                        arguments,
+                        batch == null ? Context.clock(own) : batch.nextNow(),
+                        table -> batch != null && batch.mayWrite(table)))
             : completedFuture(Optional.empty());
     return values.thenCompose(row -> {
       CompletableFuture<?> done =

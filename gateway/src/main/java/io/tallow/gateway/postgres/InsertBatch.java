@@ -7,6 +7,7 @@ import io.tallow.sql.Inserts;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.Context;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
@@ -28,7 +29,12 @@ final class InsertBatch {
 
   /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(
-      Statement insert, String text, List<Argument> arguments, int replyBytes, int prepared) {}
+      Statement insert,
+      String text,
+      List<Argument> arguments,
+      long now,
+      int replyBytes,
+      int prepared) {}
 
   private final SqlEngine engine;
   private final Session connection;
@@ -40,6 +46,7 @@ final class InsertBatch {
   private @Nullable Session running;
   private @Nullable Inserts current;
   private long bytes;
+  private long latestNow = Long.MIN_VALUE;
   private int blamed;
   private int perhapsStored;
   private boolean storing;
@@ -70,9 +77,16 @@ final class InsertBatch {
   private void add(
       Statement insert, TableName table, String text, List<Argument> arguments, long length) {
     connection.transaction().admit(insert);
-    waiting.add(new Waiting(insert, text, arguments, replies.heldBytes(), prepared.size()));
+    waiting.add(
+        new Waiting(insert, text, arguments, nextNow(), replies.heldBytes(), prepared.size()));
     tables.add(table);
     bytes += length;
+  }
+
+  /** The {@code now()} of a statement that begins. It rises, or rows would merge or swap. */
+  long nextNow() {
+    latestNow = Math.max(Context.clock(connection), latestNow + 1000);
+    return latestNow;
   }
 
   /** Goes by the name alone, so it may also say so of another database's table. */
@@ -151,18 +165,18 @@ final class InsertBatch {
 
   private CompletableFuture<?> check(Session own, List<Waiting> part) {
     if (part.getFirst().insert() instanceof Statement.InsertQuery insert) {
-      return engine.check(own, insert, part.getFirst().arguments());
+      return engine.check(own, insert, part.getFirst().arguments(), part.getFirst().now());
     }
     return insertsOf(own, part).check();
   }
 
   private CompletableFuture<?> store(Session own, List<Waiting> part) {
     Waiting first = part.getFirst();
-    if (first.insert() instanceof Statement.InsertQuery) {
+    if (first.insert() instanceof Statement.InsertQuery insert) {
       // Its own error says what has become of its rows.
       perhapsStored++;
       return engine
-          .execute(own, first.insert(), first.arguments())
+          .insert(own, insert, first.arguments(), first.now())
           .thenAccept(result -> replies.replaceHeldTag(first.replyBytes(), result.command()));
     }
     return insertsOf(own, part).store();
@@ -170,7 +184,8 @@ final class InsertBatch {
 
   private Inserts insertsOf(Session own, List<Waiting> part) {
     Inserts inserts = new Inserts(own);
-    part.forEach(each -> inserts.add((Statement.Insert) each.insert(), each.arguments()));
+    part.forEach(
+        each -> inserts.add((Statement.Insert) each.insert(), each.arguments(), each.now()));
     current = inserts;
     return inserts;
   }

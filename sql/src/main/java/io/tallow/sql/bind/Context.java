@@ -47,15 +47,19 @@ public final class Context {
   }
 
   public static Context running(Session session, List<Argument> arguments) {
-    long now = session.backend().wallNanos();
-    // PostgreSQL clients hold microseconds, and must be able to send this time back.
-    return new Context(session, arguments, false, now - Math.floorMod(now, 1000));
+    return running(session, arguments, clock(session));
   }
 
-  /** For the next statement of a batch, whose {@code now()} must differ or rows would merge. */
-  public Context following(List<Argument> nextArguments) {
-    long clock = running(session, nextArguments).now;
-    return new Context(session, nextArguments, false, Math.max(clock, now + 1000));
+  /** For a statement that began earlier, at {@code now}. */
+  public static Context running(Session session, List<Argument> arguments, long now) {
+    return new Context(session, arguments, false, now);
+  }
+
+  /** The {@code now()} of a statement that begins at this moment. */
+  public static long clock(Session session) {
+    long now = session.backend().wallNanos();
+    // PostgreSQL clients hold microseconds, and must be able to send this time back.
+    return now - Math.floorMod(now, 1000);
   }
 
   /** The arguments give only types, and there may be fewer than the statement uses. */

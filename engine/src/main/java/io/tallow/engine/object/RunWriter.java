@@ -7,6 +7,7 @@ import io.tallow.engine.series.SeriesSource;
 import io.tallow.engine.series.TagHash;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -162,6 +163,7 @@ public final class RunWriter {
   private void addField(SeriesMerger merger, Samples rows, int pieceRows) {
     int field = nextField++;
     Samples samples = FieldKind.of(fields[field]) == FieldKind.TEXT ? texts : numbers;
+    long chargedBefore = Scratch.used();
     merger.read(field, samples);
     if (samples.holds == Samples.Holds.TEXTS) {
       keepTextsThatFit();
@@ -174,6 +176,8 @@ public final class RunWriter {
       fieldBytes += bytes;
       weight += bytes;
     }
+    // The decoded texts are done with, and a turn may read many more.
+    Scratch.refund(Scratch.used() - chargedBefore);
   }
 
   @SuppressWarnings(

@@ -157,15 +157,17 @@ abstract sealed class SeriesCollector extends Collector
     return new WindowRows(this, series);
   }
 
-  /** Reads a field of the window into its buffer. */
+  /** Reads a field of the window into its buffer. Texts stay charged until the next window. */
   final Samples read(SeriesMerger series, int field) {
     Samples samples = buffers[field];
-    series.read(field, samples);
-    long bytes = samples.holds == Samples.Holds.TEXTS ? series.takeTextBytes() : 0;
-    if (bytes > 0) {
-      Scratch.charge(bytes);
-      windowTextBytes += bytes;
+    if (samples.holds != Samples.Holds.TEXTS) {
+      series.read(field, samples);
+      return samples;
     }
+    long before = Scratch.used();
+    series.read(field, samples);
+    Scratch.charge(series.takeTextBytes());
+    windowTextBytes += Scratch.used() - before;
     return samples;
   }
 

@@ -133,8 +133,9 @@ public final class Scratch {
 
   private void take(long bytes) {
     memory.check();
-    if (bytes > reserved - used) {
-      long more = Math.max(STEP_BYTES, bytes);
+    long missing = bytes - (reserved - used);
+    if (missing > 0) {
+      long more = Math.max(STEP_BYTES, missing);
       memory.charge(more);
       reserved += more;
     }

@@ -101,6 +101,21 @@ class MemoryBudgetTest {
     assertThat(megabyte.held()).isZero();
   }
 
+  @Test
+  void scratchReservesOnlyWhatIsMissing() {
+    Reservation work = new MemoryBudget("the memory", 4 << 20, ErrorCode.LIMIT_EXCEEDED).open("a");
+    long held =
+        Scratch.during(
+            work,
+            () -> {
+              Scratch.charge(900_000);
+              Scratch.refund(600_000);
+              Scratch.charge(900_000);
+              return work.held();
+            });
+    assertThat(held).isEqualTo(1_200_000);
+  }
+
   private static long buildTexts(int count) {
     for (int i = 0; i < count; i++) {
       Scratch.chargeText(1000);

@@ -3,6 +3,7 @@ package io.tallow.engine;
 import static io.tallow.engine.Turbines.FARM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
@@ -28,23 +29,20 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs of long texts that overlap in time, with the memory of a storage node of 200 MB. */
 class OverlappingTextsTest {
-  private static final int BYTES = 27 << 20;
-  private static final EngineMemory LIMITS =
-      new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, BYTES, BYTES);
   private static final int FIRST_TEXT = 2;
   private static final int TEXTS = 4;
   private static final int[] LENGTHS = {5, 5, 5, 300, 3000, 3000, 20_000};
 
-  private final TestRegion region = new TestRegion(Runnable::run, BYTES / 16, () -> 0, LIMITS);
   private final TableSchema schema = schema();
   private final Map<List<Integer>, String[]> written = new HashMap<>();
   private final Random random = new Random(1);
+  private TestRegion region = region(27 << 20, 27 << 20);
 
   /** One character that is not Latin makes a string take twice its length. */
   @ParameterizedTest
   @CsvSource({"3, 300, 8000, ''", "3, 300, 8000, ж", "1, 100, 60000, ж", "2, 1500, 1500, ж"})
   void lateRowsCanBeCompacted(int series, int rows, int length, String suffix) {
-    writeTwoRuns(series, rows, length, suffix);
+    writeRuns(2, series, rows, length, suffix);
 
     assertCompacts();
     assertReads(0, 2);
@@ -52,7 +50,7 @@ class OverlappingTextsTest {
 
   @Test
   void lateRowsCanBeReadBeforeCompaction() {
-    writeTwoRuns(3, 300, 8000, "");
+    writeRuns(2, 3, 300, 8000, "");
 
     assertReads(0, 2);
   }
@@ -62,7 +60,22 @@ class OverlappingTextsTest {
       value = "a window decodes a whole chunk of each run and column",
       withExceptions = AssertionError.class)
   void lateRowsThatAreNotLatinCanBeReadBeforeCompaction() {
-    writeTwoRuns(3, 300, 8000, "ж");
+    writeRuns(2, 3, 300, 8000, "ж");
+
+    assertReads(0, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a window decodes a whole chunk of each column",
+      withExceptions = AssertionError.class)
+  void theSmallestNodeCompactsAndReadsTextsThatAreNotLatin() {
+    region = region(22_400_000, 24 << 20);
+    writeRuns(3, 4, 300, 8000, "ж");
+    // The first try may find the runs too many, and the next ones take fewer.
+    var _ = catchThrowable(() -> region.compact(schema, 0, true));
+    assertCompacts();
+    assertCompacts();
 
     assertReads(0, 2);
   }
@@ -90,10 +103,10 @@ class OverlappingTextsTest {
     assertReads(0, 2);
   }
 
-  private void writeTwoRuns(int series, int rows, int length, String suffix) {
-    for (int run = 0; run < 2; run++) {
+  private void writeRuns(int runs, int series, int rows, int length, String suffix) {
+    for (int run = 0; run < runs; run++) {
       for (int row = 0; row < series * rows; row++) {
-        write(row / rows, row % rows * 2 + run, text(length) + suffix, text(length) + suffix);
+        write(row / rows, row % rows * runs + run, text(length) + suffix, text(length) + suffix);
       }
       region.flush(schema, 0);
     }
@@ -145,6 +158,11 @@ class OverlappingTextsTest {
                 .map(texts -> Arrays.asList(texts).subList(from, to).hashCode())
                 .sorted()
                 .toList());
+  }
+
+  private static TestRegion region(int scanBytes, int rewriteBytes) {
+    var limits = new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, scanBytes, rewriteBytes);
+    return new TestRegion(Runnable::run, rewriteBytes / 16, () -> 0, limits);
   }
 
   private static TableSchema schema() {

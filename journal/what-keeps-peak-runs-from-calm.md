@@ -1,12 +1,13 @@
 # What keeps peak runs from calm
 
-**Found by** `PeakTest`: 7 of the seeds 20000 to 20269 were not calm in time. **It is still open**, at 4 of 270. Any change gives every seed a new run, so that difference alone proves nothing.
+**Found by** `PeakTest`: 7 of the seeds 20000 to 20269 were not calm in time. **It is still open.** A later count, with a milder surge, was 4 of 270. Any change gives every seed a new run, so that difference alone proves nothing.
 No change to the nodes that was tried helped. The failing seeds were read, and run again without their fault. They are of three kinds.
 
-## A surge that never ended: a flaw of the test, mended
+## Collectors that a surge leaves bunched
 
 After three times the load, two seeds had late rows for good, on cores that were less busy than before. The test made the surge by dividing each collector's period by three.
-When it ended, all 140 went on writing within the same third of each second. Collectors now keep their place in the second, and add the extra rows in between. The surge is as large, and the limits are the same.
+When it ended, all 140 went on writing within the same third of each second. A load in which they keep their place in the second did better, and was used for the count of 4.
+A second reader found it no stricter, and real collectors do write in bursts. So the test has its old load again, and these seeds count against the system.
 
 | 20 surges on own cores, 76 to 85% busy | Failed | Seconds not calm, after the first calm one |
 |---|---|---|

@@ -237,16 +237,8 @@ final class Fleet {
       this.farm = farm;
     }
 
-    /** It keeps its place in the second, or a surge would leave all collectors bunched for good. */
     void gather() {
-      world.schedule(SECOND, this::gather);
-      for (int extra = 1; extra < multiple; extra++) {
-        world.schedule(SECOND.multipliedBy(extra).dividedBy(multiple), this::addRow);
-      }
-      addRow();
-    }
-
-    void addRow() {
+      world.schedule(SECOND.dividedBy(multiple), this::gather);
       add(List.of(world.wallNanos()));
     }
 

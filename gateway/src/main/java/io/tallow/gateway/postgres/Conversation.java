@@ -46,7 +46,6 @@ final class Conversation implements Stage {
   private final Transaction transaction;
   private final Replies replies;
   private final KeptMemory kept;
-  private final BatchTurns.Turns batchTurns;
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
   private final Cursors cursors;
@@ -61,13 +60,7 @@ final class Conversation implements Stage {
   private boolean busy;
   private boolean disconnected;
 
-  Conversation(
-      SqlEngine engine,
-      Session session,
-      Replies replies,
-      Reservation memory,
-      BatchTurns.Turns batchTurns) {
-    this.batchTurns = batchTurns;
+  Conversation(SqlEngine engine, Session session, Replies replies, Reservation memory) {
     this.kept = new KeptMemory(memory);
     this.engine = engine;
     this.session = session;
@@ -98,7 +91,7 @@ final class Conversation implements Stage {
     busy = true;
     var handled = new CompletableFuture<Conversation>();
     turn = handled;
-    makeRoomFor(type)
+    (batch != null && batch.isFull() ? storeBatch() : completedFuture(this))
         .thenCompose(_ -> dispatch(message))
         .handle((_, failure) -> {
           if (failure != null) {
@@ -129,13 +122,6 @@ final class Conversation implements Stage {
     return handled;
   }
 
-  private CompletableFuture<?> makeRoomFor(char type) {
-    if (batch != null && batch.isFull()) {
-      return storeBatch();
-    }
-    return batch != null && type == 'B' ? batchTurns.await(batch.bytes()) : completedFuture(this);
-  }
-
   private void fail(Throwable failure) {
     String leftOut = endBatch();
     if (current != null) {
@@ -155,9 +141,7 @@ final class Conversation implements Stage {
 
   private String endBatch() {
     String leftOut = batch == null ? "" : batch.end();
-    kept.noteDropped(batch == null ? 0 : KeptMemory.ofTree(batch.bytes()));
     batch = null;
-    batchTurns.end();
     return leftOut;
   }
 
@@ -177,7 +161,6 @@ final class Conversation implements Stage {
 
   void disconnected() {
     disconnected = true;
-    batchTurns.end();
     cancel();
     if (copy != null) {
       copy.abandon();

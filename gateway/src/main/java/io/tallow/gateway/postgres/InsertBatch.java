@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * wait until then. One with a query runs after those before it are stored, since it may read them.
  */
 final class InsertBatch {
-  static final int MOST_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 1 << 20;
 
   /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(

@@ -57,11 +57,6 @@ final class KeptMemory {
     return Math.max(0, bytes - FREE_BYTES);
   }
 
-  /** Lets what has been dropped count towards the next settling, as additions do. */
-  void noteDropped(long bytes) {
-    settled -= bytes;
-  }
-
   /** {@code pausing} says that the client may send nothing for a long time. */
   boolean isWorthCounting(int entries, boolean pausing) {
     long unsettled = counted - settled;

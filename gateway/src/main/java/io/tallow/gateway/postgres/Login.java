@@ -101,8 +101,7 @@ final class Login implements Stage {
     Reservation memory = backend.reserve(session.database());
     channel.closeFuture().addListener(_ -> memory.close());
     connection.loggedIn(memory);
-    var turns = server.batchTurns.new Turns(memory, channel.eventLoop());
-    Conversation conversation = new Conversation(server.engine, session, replies, memory, turns);
+    Conversation conversation = new Conversation(server.engine, session, replies, memory);
     channel.closeFuture().addListener(_ -> conversation.disconnected());
     long key = server.keys.add(conversation::cancel);
     channel.closeFuture().addListener(_ -> server.keys.remove(key));

@@ -25,7 +25,6 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
   final Doorkeeper doorkeeper;
   final boolean needsToken;
   final SessionKeys keys;
-  final BatchTurns batchTurns = new BatchTurns();
   private final MemoryBudget buffers;
   private final @Nullable SslContext tls;
   private final Places places = new Places(MOST_CONNECTIONS);

@@ -305,11 +305,6 @@ public final class MemoryBudget {
       }
     }
 
-    /** Tells whether over a quarter of the whole budget is held. */
-    public boolean isInDemand() {
-      return MemoryBudget.this.held() > capacity / 4;
-    }
-
     /** Returns the most that it can hold. */
     public long largest() {
       return MemoryBudget.this.largest();

@@ -19,3 +19,6 @@ Treating every start of a majority as a copy would fail all regions over after e
 A folder that no build of this release has run has no note. A clone of a running machine's memory starts nothing.
 
 **Test.** `CopyUnderTheSameNamesTest`.
+
+**A cost that a tester found.** The lease of a sound node is revoked even if its log cannot be sealed. A lone coordinator's host and another lost power, and only the first returned:
+the third then served nothing until the second was back. It is [the wait for a silent replica](../README.md#known-issues), and stays, since a copy must keep no lease of its original's.

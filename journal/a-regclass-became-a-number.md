@@ -9,4 +9,4 @@
 **Test.** `CatalogQueriesTest.aRegclassStaysANameOnItsWayToAText`.
 
 **Left.** Arrays, aggregates and window functions of a `regclass` give numbers: `anArrayOfRegclassShowsNames` is expected to fail. No fix was tried, since a label cannot yet describe an array's elements.
-Cast to text first. `'a'::regclass` directly in an INSERT's `VALUES` is refused.
+A model-run outside test of the fix found the same through `WITH RECURSIVE`: `aRegclassKeepsItsNameThroughARecursiveQuery`. Cast to text first. `'a'::regclass` directly in an INSERT's `VALUES` is refused.

@@ -82,6 +82,18 @@ class CatalogQueriesTest extends WithSampleTables {
   }
 
   @Test
+  @ExpectedToFail(value = "a recursive query keeps no name", withExceptions = AssertionError.class)
+  void aRegclassKeepsItsNameThroughARecursiveQuery() throws SQLException {
+    expect(
+        """
+        WITH RECURSIVE w(x, n) AS (
+          SELECT 'assets'::regclass, 1 UNION ALL SELECT x, n + 1 FROM w WHERE n < 2)
+        SELECT x::text FROM w\
+        """,
+        "[[assets], [assets]]");
+  }
+
+  @Test
   void aCollectorsTableHidesOneOfTheCatalog() throws IOException, SQLException {
     cluster.http().store(database, "pg_settings,name=work_mem bytes=4096i");
     expect("SELECT name, bytes FROM pg_settings", "[[work_mem, 4096]]");

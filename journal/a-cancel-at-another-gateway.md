@@ -23,3 +23,4 @@
 **Test.** `CancelWithoutCoordinatorsTest`.
 
 **Cost.** Up to 16 addresses in each probe of a gateway. A new gateway is known to the others after half a second for each 16 gateways, so one that joins just before the coordinators go away can still be missed.
+`CancelAtANewGatewayTest.itReachesOneThatJoinedJustBefore` shows that, and is expected to fail.

@@ -22,3 +22,4 @@ A folder that no build of this release has run has no note. A clone of a running
 
 **A cost that a tester found.** The lease of a sound node is revoked even if its log cannot be sealed. A lone coordinator's host and another lost power, and only the first returned:
 the third then served nothing until the second was back. It is [the wait for a silent replica](../README.md#known-issues), and stays, since a copy must keep no lease of its original's.
+`CopyUnderTheSameNamesTest.soDoesOneToACopyOfFoldersWithoutANote` shows the folder without a note, and is expected to fail.

@@ -15,3 +15,4 @@ and a script that sets up a database again under fixed keys needs it.
 A tester of the fix showed that a keyed `INSERT` still runs anew, and can undo a write in the new database. That stays: its first outcome would be a 200 that stores nothing, which was the bug before.
 
 **Tests.** `ReusedNameTest.aRepeatedChangeSparesTheNewDatabase` failed before the fix, as did the two seeds, which `SimulationTest` keeps.
+`ReusedNameTest.aRepeatedInsertSparesTheNewDatabase` shows the `INSERT`, and is expected to fail.

@@ -14,3 +14,4 @@ A stricter rule at opening would have been shorter, but a node of 0.3.0 would th
 **Cost.** Such a split writes and commits one more manifest while the region is not serving. A region that an earlier release has left in that state is not repaired.
 
 **Test.** `SplitTwiceTest`; two of its three cases failed before the fix. It was not shown on real processes.
+Its `aRegionThatAnEarlierReleaseSplitGivesItsLastValues` shows the region that is not repaired, and is expected to fail.

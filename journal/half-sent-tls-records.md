@@ -13,3 +13,4 @@
 **Left.** An idle connection's 11 KB is bounded only by the number of connections, and so are the records of the 2,000 PostgreSQL sessions and of clients that the gateway itself holds back.
 
 **Test.** `TlsRecordsTest`, which still passes if the server does not install the handler.
+`IdleTlsTest` shows that idle connections are charged to nobody, and is expected to fail.

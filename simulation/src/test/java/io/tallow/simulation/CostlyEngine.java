@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Makes an engine with a few rows cost what one with an hour of them does. */
 final class CostlyEngine {
-  private interface Interceptor {
+  interface Interceptor {
     Object call(String method, Object[] arguments, Supplier<Object> real);
   }
 
@@ -105,7 +105,7 @@ final class CostlyEngine {
     return paid.thenCompose(_ -> (CompletableFuture<?>) real.get());
   }
 
-  private static <T> T intercept(Class<T> type, T real, Interceptor interceptor) {
+  static <T> T intercept(Class<T> type, T real, Interceptor interceptor) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),

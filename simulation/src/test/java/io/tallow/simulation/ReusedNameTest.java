@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was meant for a database or a table does not reach a later one of its name. */
 final class ReusedNameTest {
@@ -86,6 +87,23 @@ final class ReusedNameTest {
 
     assertThat(keyed(change).error()).isEmpty();
     assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a dropped database takes along the keys of every client's INSERTs",
+      withExceptions = AssertionError.class)
+  void aRepeatedInsertSparesTheNewDatabase() {
+    String insert = "INSERT INTO t VALUES ('2026-01-01', 1)";
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed(insert).error()).isEmpty();
+    replaceDatabase();
+    run(TABLE.formatted("BIGINT"));
+    run("INSERT INTO t VALUES ('2026-01-01', 50)");
+
+    keyed(insert);
+
+    assertThat(run("SELECT n FROM t")).isEqualTo("[[50]]");
   }
 
   @Test

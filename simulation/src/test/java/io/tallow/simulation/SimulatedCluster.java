@@ -67,6 +67,9 @@ final class SimulatedCluster {
   EngineMemory engineMemory = SMALL_CACHES;
   int mostRegions = 10_000;
 
+  /** Wraps the engines of storage nodes that start from now on, unless their work takes time. */
+  UnaryOperator<Engine> engines = UnaryOperator.identity();
+
   /** For coordinators that start from now on. */
   int copies = 3;
 
@@ -341,7 +344,8 @@ final class SimulatedCluster {
                 new QuorumLog(loop, network, client),
                 new ReplicatedObjects(loop, network),
                 own == null
-                    ? new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime)
+                    ? engines.apply(
+                        new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))
                     : costlyEngine(loop, workers.of(Job.upkeep(loop)), own),
                 workers)
             .start();

@@ -1,22 +1,31 @@
 package io.tallow.simulation;
 
+import static io.tallow.simulation.CostlyEngine.intercept;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.engine.Engine;
 import io.tallow.engine.EngineMemory;
+import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region whose digest has several objects is split again and again, with no write between. */
 final class SplitTwiceTest {
@@ -29,8 +38,57 @@ final class SplitTwiceTest {
   @ParameterizedTest
   @ValueSource(ints = {1000, 1100, 1200})
   void everyPartHasAllTheObjectsThatItRefersTo(int series) {
+    Stage stage = splitThrice(series, UnaryOperator.identity());
+
+    assertLastValues(stage, series);
+    assertThat(stage.run(new Operation.Backup("south", folder.toString(), false, 0)).failure())
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a region that 0.3.0 has left without objects of its digest is not repaired",
+      withExceptions = AssertionError.class)
+  void aRegionThatAnEarlierReleaseSplitGivesItsLastValues() {
+    int series = 1100;
+    Stage stage = splitThrice(series, SplitTwiceTest::blindToLostObjects);
+
+    stage.cluster.engines = UnaryOperator.identity();
+    for (Machine node : stage.cluster.machines(Role.STORAGE)) {
+      stage.killForAWhile(node, Duration.ofSeconds(1));
+      stage.world.runFor(Stage.LIMIT);
+    }
+
+    assertLastValues(stage, series);
+  }
+
+  /** Its regions split as those of 0.3.0 did, with no manifest of their own. */
+  private static Engine blindToLostObjects(Engine engine) {
+    return intercept(
+        Engine.class,
+        engine,
+        (method, _, real) ->
+            method.equals("open")
+                ? ((CompletableFuture<?>) real.get()).thenApply(store -> blind((RegionStore) store))
+                : real.get());
+  }
+
+  private static RegionStore blind(RegionStore store) {
+    return intercept(
+        RegionStore.class,
+        store,
+        (method, _, real) -> method.equals("listsLostObjects") ? false : real.get());
+  }
+
+  private static Stage splitThrice(int series, UnaryOperator<Engine> engines) {
     var stage =
-        new Stage(1, Duration.ofSeconds(5), cluster -> cluster.engineMemory = SMALL_OBJECTS);
+        new Stage(
+            1,
+            Duration.ofSeconds(5),
+            cluster -> {
+              cluster.engineMemory = SMALL_OBJECTS;
+              cluster.engines = engines;
+            });
     stage.stopLoad();
     var client = new TextClient(stage.world, stage.cluster);
     client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
@@ -47,14 +105,17 @@ final class SplitTwiceTest {
       }
     }
 
+    return stage;
+  }
+
+  private static void assertLastValues(Stage stage, int series) {
+    var client = new TextClient(stage.world, stage.cluster);
     var last =
         client.decide(
             "south",
             "SELECT count(v) FROM (SELECT DISTINCT ON (k) k, v FROM t ORDER BY k, time DESC) x");
     assertThat(last.error()).isEmpty();
     assertThat(last.rows().rows()).containsExactly(List.of((long) series));
-    assertThat(stage.run(new Operation.Backup("south", folder.toString(), false, 0)).failure())
-        .isNull();
   }
 
   /** Times rise with the keys, so an object that a cut divides has its oldest row below the cut. */

@@ -63,6 +63,29 @@ class CopyUnderTheSameNamesTest {
   @Test
   void aWriteToTheCopyLeavesTheOriginalsRowsAlone() throws Exception {
     coordinator.destroyForcibly().waitFor();
+
+    assertAWriteSparesTheOriginal(startCopy());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a folder that only 0.3.0 has run has no note of its place",
+      withExceptions = AssertionError.class)
+  void soDoesOneToACopyOfFoldersWithoutANote() throws Exception {
+    coordinator.destroyForcibly().waitFor();
+    Files.delete(top.resolve(ORIGINAL).resolve("coordinator/place"));
+
+    TallowClient copy = startCopy();
+
+    // The first writes may come before the copy's leader has reached the original's nodes.
+    for (int second = 0; second < 30; second++) {
+      assertAWriteSparesTheOriginal(copy);
+      Pause.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Call it while the coordinator is down. */
+  private TallowClient startCopy() throws Exception {
     disk.destroyForcibly().waitFor();
     copy("coordinator");
     copy("disk");
@@ -72,8 +95,11 @@ class CopyUnderTheSameNamesTest {
     start(COPY, "gateway", "db1");
     // A lone coordinator serves no catalog until a disk node has asked it.
     start(COPY, "disk", "db1");
+    return awaitGateway(COPY);
+  }
 
-    awaitGateway(COPY).post("/write?db=north", "t,k=a v=999 1".getBytes(UTF_8));
+  private void assertAWriteSparesTheOriginal(TallowClient copy) throws IOException {
+    copy.post("/write?db=north", "t,k=a v=999 1".getBytes(UTF_8));
 
     assertThat(original.execute("north", "SELECT v FROM t").real(0, 0)).isEqualTo(1);
   }

@@ -8,6 +8,9 @@
 
 **Fix.** A follower passes on the registration of a node whose address is forgotten. The leader then probes that node, which learns where it is.
 
+**What failed.** The follower first took the leader's address from its state. A tester of that fix started a copy of a cluster, whose follower found the original's address there while it replayed its log.
+The copy's gateway joined the original, and a `DROP` sent to the copy dropped the original's table. The address now comes from the Raft peer that is followed.
+
 **What was dropped.** A leader could hand over when nobody calls it, but that would have left out the nodes with an old list as soon as one had the new.
 
-**Test.** `IntroductionsTest`. Its first case failed before the fix.
+**Test.** `IntroductionsTest`. Its first case failed before the fix, and its second before the correction.

@@ -1,6 +1,8 @@
 package io.tallow.coordinator.consensus;
 
+import io.tallow.wire.Address;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,6 +28,11 @@ public interface Consensus extends AutoCloseable {
 
   /** All members, this one included. */
   List<Member> members();
+
+  /** Where another member serves nodes, by this member's own dealings with it. */
+  default Optional<Address> addressOf(String member) {
+    return Optional.empty();
+  }
 
   /** Stops taking part in the log. */
   @Override

@@ -268,7 +268,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         return CompletableFuture.completedFuture(later != null ? later : pages.firstPage(fetch));
       }
     }
-    return new Introductions(environment.network(), config.self())
+    return new Introductions(environment.network(), consensus)
         .pass(request, committed.cluster(), followed);
   }
 

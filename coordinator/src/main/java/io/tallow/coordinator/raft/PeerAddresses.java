@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class PeerAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
 
-  private final Map<String, Address> addresses = new HashMap<>();
+  private final Map<String, Address> addresses = new ConcurrentHashMap<>();
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Set<Long> replaced = new HashSet<>();
 
@@ -28,6 +30,11 @@ final class PeerAddresses {
 
   Address of(String peer) {
     return Objects.requireNonNull(addresses.get(peer));
+  }
+
+  /** Any thread may ask. */
+  Optional<Address> find(String member) {
+    return Optional.ofNullable(addresses.get(member));
   }
 
   List<Address> all() {

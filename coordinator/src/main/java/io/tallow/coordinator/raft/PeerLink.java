@@ -1,6 +1,7 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Consensus.Member;
+import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Deliver;
 import io.tallow.wire.RaftRequest.Delivered;
 import io.tallow.wire.RaftRequest.Kind;
@@ -65,6 +66,10 @@ final class PeerLink {
   boolean isPresent(String peer) {
     PeerWatch watch = peers;
     return watch != null && watch.isPresent(peer);
+  }
+
+  Optional<Address> addressOf(String member) {
+    return Optional.ofNullable(peers).flatMap(watch -> watch.addresses().find(member));
   }
 
   List<Member> members() {

@@ -4,11 +4,13 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -101,6 +103,12 @@ public final class RatisConsensus implements Consensus {
   @Override
   public List<Member> members() {
     return link.members();
+  }
+
+  /** Nodes use the port below Raft's. */
+  @Override
+  public Optional<Address> addressOf(String member) {
+    return link.addressOf(member).map(raft -> new Address(raft.host(), raft.port() - 1));
   }
 
   @Override

@@ -12,7 +12,9 @@ import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,25 +24,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class IntroductionsTest {
   private final World world = new World(1);
 
+  /** While a copy replays its log, the state has the original's address under the leader's name. */
   @ParameterizedTest
-  @CsvSource({"true, true, true", "false, true, false", "true, false, false"})
-  void itReachesTheLeaderOnceBothOfTheirAddressesAreForgotten(
-      boolean diskForgotten, boolean followerForgotten, boolean reaches) {
-    NodeIdentity leader = node("leader", Role.COORDINATOR, 1);
+  @CsvSource({"true, leader", "true, original", "false, leader"})
+  void itReachesTheFollowedLeaderIfItsAddressIsForgotten(boolean forgotten, String onRecord) {
+    var leader =
+        new NodeIdentity("leader", Role.COORDINATOR, "h", world.machine(onRecord).address(), 1);
     NodeIdentity lastLife = node("follower", Role.COORDINATOR, 1);
     NodeIdentity disk = node("disk", Role.DISK, 1);
     List<Change> joins =
-        Stream.of(
-                leader,
-                followerForgotten ? lastLife.withoutPort() : lastLife,
-                diskForgotten ? disk.withoutPort() : disk)
+        Stream.of(leader, lastLife.withoutPort(), forgotten ? disk.withoutPort() : disk)
             .<Change>map(Change.NodeJoined::new)
             .toList();
-    world
-        .machine("leader")
-        .boot()
-        .network()
-        .serve(_ -> CompletableFuture.completedFuture(Done.DONE));
+    Set<String> asked = new HashSet<>();
+    for (String name : List.of("leader", "original")) {
+      world
+          .machine(name)
+          .boot()
+          .network()
+          .serve(request -> {
+            if (request instanceof Register register && register.node().equals(disk)) {
+              asked.add(name);
+            }
+            return CompletableFuture.completedFuture(Done.DONE);
+          });
+    }
     List<Address> group =
         List.of(lastLife.address(), world.machine("b").address(), world.machine("c").address());
     Environment environment = world.machine("follower").boot();
@@ -61,7 +69,8 @@ class IntroductionsTest {
     world.runFor(Duration.ofSeconds(2));
 
     assertThat(reply).isDone();
-    assertThat(reply.isCompletedExceptionally()).isEqualTo(!reaches);
+    assertThat(reply.isCompletedExceptionally()).isEqualTo(!forgotten);
+    assertThat(asked).isEqualTo(forgotten ? Set.of("leader") : Set.of());
   }
 
   private NodeIdentity node(String name, Role role, long bootId) {

@@ -5,8 +5,10 @@ import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
+import io.tallow.wire.Address;
 import io.tallow.wire.Codec;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives its coordinator a snapshot and a leader, or none, and commits nothing. */
@@ -42,6 +44,12 @@ final class StillConsensus implements Consensus {
   @Override
   public List<Member> members() {
     return List.of();
+  }
+
+  /** Each is on the machine of its name. */
+  @Override
+  public Optional<Address> addressOf(String member) {
+    return Optional.of(new Address(member, 1));
   }
 
   @Override

@@ -27,6 +27,7 @@ final class Absences {
   private final Map<String, Long> lastSeen = new HashMap<>();
   private final Map<String, Integer> exchanges = new HashMap<>();
   private long reviewedAt;
+  private long outdatedPact;
   private boolean askingWitnesses;
 
   Absences(
@@ -63,8 +64,13 @@ final class Absences {
         inTurn(() -> voidPact(name, barring));
       } else if (own == null && admitted && isLongAbsent(name, standing)) {
         inTurn(() -> leaveOut(name));
-      } else if (own != null && standing.admitted() && isLongAgo(reviewedAt)) {
-        inTurn(() -> review(own));
+      } else if (own != null && standing.admitted()) {
+        // No new pact can be made with a partner that has restarted since the review began.
+        if (own.id() == outdatedPact) {
+          guard.leaveNobodyOut();
+        } else if (isLongAgo(reviewedAt)) {
+          inTurn(() -> review(own));
+        }
       }
     }
   }
@@ -97,15 +103,15 @@ final class Absences {
         });
   }
 
-  /** A pact that was voided, or whose witnesses have gone, makes way for a new one. */
+  /** A pact that was voided, or for which there are better witnesses, makes way for a new one. */
   private CompletableFuture<Void> review(Pact own) {
     reviewedAt = loop.nanoTime();
     return chooseWitnesses()
         .thenAcceptBoth(
-            witnesses.uphold(own),
-            (chosen, upheld) -> {
-              if (!upheld || !PactWitnesses.areOf(own, chosen)) {
-                guard.leaveNobodyOut();
+            witnesses.isVoidAnywhere(own),
+            (chosen, isVoid) -> {
+              if (isVoid || !PactWitnesses.areOf(own, chosen)) {
+                outdatedPact = own.id();
               }
             });
   }

@@ -2,6 +2,7 @@ package io.tallow.coordinator.raft;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest.PactRecord;
@@ -77,12 +78,17 @@ final class PactWitnesses {
   CompletableFuture<Boolean> uphold(@Nullable Pact pact) {
     return pact == null || !pact.vouches()
         ? completedFuture(false)
-        : agree(pact, false, toUphold(of(pact).size()));
+        : agree(pact, false, false, toUphold(of(pact).size()));
   }
 
   /** Whether the pact can never be upheld again. One without witnesses cannot be voided. */
   CompletableFuture<Boolean> makeVoid(Pact pact) {
-    return agree(pact, true, TO_VOID);
+    return agree(pact, true, true, TO_VOID);
+  }
+
+  /** Silence is no such word: a witness that is slow now can uphold the pact later. */
+  CompletableFuture<Boolean> isVoidAnywhere(Pact pact) {
+    return agree(pact, false, true, 1);
   }
 
   static List<Witness> of(Pact pact) {
@@ -94,17 +100,17 @@ final class PactWitnesses {
   }
 
   static boolean areOf(Pact pact, List<NodeIdentity> disks) {
-    return of(pact).equals(disks.stream().map(Witness::new).toList());
+    return Set.copyOf(of(pact)).equals(disks.stream().map(Witness::new).collect(toSet()));
   }
 
   /** Ends as soon as enough agree, so that a silent witness delays no election. */
-  private CompletableFuture<Boolean> agree(Pact pact, boolean isVoid, int needed) {
+  private CompletableFuture<Boolean> agree(Pact pact, boolean voids, boolean isVoid, int needed) {
     var agreed = new CompletableFuture<Boolean>();
     List<Witness> agreeing = new ArrayList<>();
     CompletableFuture.allOf(
             of(pact).stream()
                 .map(witness ->
-                    ask(witness, pact.id(), isVoid)
+                    ask(witness, pact.id(), voids)
                         .thenAccept(record -> {
                           if (record.isVoid() == isVoid) {
                             agreeing.add(witness);

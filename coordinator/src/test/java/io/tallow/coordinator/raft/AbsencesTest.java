@@ -1,0 +1,124 @@
+package io.tallow.coordinator.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.disk.DiskSettings;
+import io.tallow.disk.node.DiskNode;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.RaftRequest.Pact;
+import io.tallow.wire.RaftRequest.Standing;
+import io.tallow.wire.Role;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.simulated.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** While a pact is being replaced the partner cannot restart, so it is replaced only for cause. */
+class AbsencesTest {
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration TWO_REVIEWS = Duration.ofSeconds(100);
+
+  private final World world = new World(1);
+  private final Environment holder = world.machine("holder").boot();
+  private final PactWitnesses witnesses = new PactWitnesses(holder.network());
+  private final OldDiskGuard guard = new OldDiskGuard(2);
+  private final List<NodeIdentity> disks = new ArrayList<>();
+  private final List<Peer> members =
+      Stream.of("holder", "partner", "absent")
+          .map(name -> new Peer(name, world.machine(name).address()))
+          .toList();
+  private final RaftConfig config = new RaftConfig("holder", members, Path.of("unused"), 1);
+  private final Absences absences =
+      new Absences(config, holder.loop(), guard, witnesses, () -> completedFuture(disks));
+  private Pact first;
+
+  @BeforeEach
+  void makeAPact() {
+    Stream.of("a", "b", "c").forEach(this::startDisk);
+    hearThePartnerFor(Duration.ofSeconds(50));
+    first = guard.pact();
+    assertThat(first.vouches()).isTrue();
+  }
+
+  @Test
+  void aPactOutlastsAWitnessThatNoOtherCanReplace() {
+    world.machine("a").kill();
+
+    hearThePartnerFor(TWO_REVIEWS);
+
+    assertThat(guard.pact()).isEqualTo(first);
+  }
+
+  @Test
+  void aPactOutlastsAStallOfItsWitnesses() {
+    world.machine("b").pause();
+    world.machine("c").pause();
+
+    hearThePartnerFor(TWO_REVIEWS);
+
+    assertThat(guard.pact()).isEqualTo(first);
+  }
+
+  @Test
+  void aVoidPactIsReplaced() {
+    assertThat(world.await(witnesses.makeVoid(first))).isTrue();
+
+    hearThePartnerFor(TWO_REVIEWS);
+
+    assertThat(world.await(witnesses.uphold(guard.pact()))).isTrue();
+  }
+
+  @Test
+  void aNewDiskBecomesAWitness() {
+    startDisk("d");
+
+    hearThePartnerFor(TWO_REVIEWS);
+
+    assertThat(guard.pact().vouches()).isTrue();
+    assertThat(guard.pact().witnessNames()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void aPartnerThatRestartsDuringAReviewIsStillVouchedFor() {
+    startDisk("d");
+    world.runFor(config.leaveOutAfter());
+    hearThePartner(true);
+
+    hearThePartner(false);
+
+    assertThat(guard.pact()).isEqualTo(first);
+  }
+
+  private void hearThePartnerFor(Duration time) {
+    for (long poll = 0; poll < time.dividedBy(POLL); poll++) {
+      hearThePartner(true);
+    }
+  }
+
+  private void hearThePartner(boolean admitted) {
+    Pact own = guard.pact();
+    long promise = own == null || !admitted ? 0 : own.id();
+    var partner = new Standing(1, 1, 1, 1, 1, admitted, false, false, null, promise, List.of());
+    guard.reported("partner", partner, partner, false);
+    absences.answered("partner", partner, true, Set.of("partner"));
+    world.runFor(POLL);
+  }
+
+  private void startDisk(String name) {
+    Environment own = world.machine(name).boot();
+    var self = new NodeIdentity(name, Role.DISK, name, world.machine(name).address(), 1);
+    var client =
+        new CoordinatorClient(own.loop(), own.network(), List.of(members.getFirst().address()));
+    world.await(new DiskNode(own, self, client, DiskSettings.SMALL).start());
+    disks.add(self);
+  }
+}

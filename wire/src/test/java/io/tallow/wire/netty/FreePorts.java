@@ -2,8 +2,11 @@ package io.tallow.wire.netty;
 
 import io.tallow.wire.Address;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -12,12 +15,18 @@ public final class FreePorts {
   private static final AtomicInteger NEXT =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(6_000, 9_000));
 
+  /** Holding the UDP port of the same number keeps the tests of other processes off a port. */
+  private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+
   private FreePorts() {}
 
   public static Address next() {
-    try (var socket =
-        new ServerSocket(NEXT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-      return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+    int port = NEXT.getAndIncrement();
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try {
+      CLAIMS.add(new DatagramSocket(port, loopback));
+      new ServerSocket(port, 1, loopback).close();
+      return new Address(loopback.getHostAddress(), port);
     } catch (IOException taken) {
       return next();
     }

@@ -4,6 +4,7 @@ import io.tallow.cli.common.Output;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
+import io.tallow.coordinator.raft.RaftPort;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.RaftRequest;
@@ -117,7 +118,7 @@ public final class CoordinatorsCommand {
                 + " answer");
       }
       for (Address address : present) {
-        client.ask(NodeKind.raftAddress(address), new RaftRequest.ForceStart(), PATIENCE);
+        client.ask(RaftPort.of(address), new RaftRequest.ForceStart(), PATIENCE);
       }
       Pause.until(
           "the coordinators to elect a leader",
@@ -140,7 +141,7 @@ public final class CoordinatorsCommand {
   private static Optional<Standing> standing(NodeClient client, Address address) {
     try {
       return Optional.of(
-          client.ask(NodeKind.raftAddress(address), new RaftRequest.AskStanding(null), PATIENCE));
+          client.ask(RaftPort.of(address), new RaftRequest.AskStanding(null), PATIENCE));
     } catch (IOException absent) {
       return Optional.empty();
     }

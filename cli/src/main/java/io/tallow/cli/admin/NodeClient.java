@@ -1,7 +1,7 @@
 package io.tallow.cli.admin;
 
 import io.tallow.cli.server.ClusterIds;
-import io.tallow.cli.server.NodeKind;
+import io.tallow.coordinator.raft.RaftPort;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
@@ -74,7 +74,7 @@ public final class NodeClient implements AutoCloseable {
     boolean found = false;
     for (Address coordinator : coordinators) {
       for (Address peer : peersOf(coordinator)) {
-        Address address = NodeKind.coordinatorAt(peer);
+        Address address = RaftPort.coordinatorAt(peer);
         if (!coordinators.contains(address) && moved.add(address)) {
           loop.execute(() -> leader.heardFrom(address));
           found = true;
@@ -86,8 +86,7 @@ public final class NodeClient implements AutoCloseable {
 
   private List<Address> peersOf(Address coordinator) {
     try {
-      return ask(
-              NodeKind.raftAddress(coordinator), new RaftRequest.AskPeers(), Duration.ofSeconds(1))
+      return ask(RaftPort.of(coordinator), new RaftRequest.AskPeers(), Duration.ofSeconds(1))
           .addresses();
     } catch (IOException absentOrOlder) {
       return List.of();

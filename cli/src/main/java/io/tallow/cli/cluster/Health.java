@@ -4,6 +4,7 @@ import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.server.MovedLeader;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
+import io.tallow.coordinator.raft.RaftPort;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
@@ -168,7 +169,7 @@ final class Health implements AutoCloseable {
 
   /** A coordinator's other ports answer before it has read its log. */
   boolean answersItsPeers(Member coordinator) {
-    Address raft = NodeKind.raftAddress(new Address(layout.address(), coordinator.port()));
+    Address raft = RaftPort.of(new Address(layout.address(), coordinator.port()));
     try {
       client.ask(raft, new RaftRequest.AskStanding(null), PATIENCE);
       return true;

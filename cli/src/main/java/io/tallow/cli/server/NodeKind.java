@@ -1,6 +1,5 @@
 package io.tallow.cli.server;
 
-import io.tallow.wire.Address;
 import java.util.Locale;
 
 /** What a process runs, and which ports it opens, counting up from its first. */
@@ -29,14 +28,6 @@ public enum NodeKind {
   /** Returns the port for other nodes, which also serves {@code /ready} and {@code /metrics}. */
   public int internalPort(int firstPort) {
     return firstPort + internalOffset;
-  }
-
-  public static Address raftAddress(Address coordinator) {
-    return new Address(coordinator.host(), coordinator.port() + 1);
-  }
-
-  public static Address coordinatorAt(Address raftAddress) {
-    return new Address(raftAddress.host(), raftAddress.port() - 1);
   }
 
   public static String coordinatorName(int position) {

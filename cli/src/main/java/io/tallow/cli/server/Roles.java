@@ -8,6 +8,7 @@ import io.tallow.coordinator.drill.Drill;
 import io.tallow.coordinator.node.CoordinatorNode;
 import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.coordinator.raft.RaftPort;
 import io.tallow.coordinator.raft.RatisConsensus;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.QuorumLog;
@@ -111,15 +112,14 @@ final class Roles {
   private RunningNode coordinator(NodeIdentity self, Environment environment, Path folder)
       throws IOException {
     var peerLoop = new NettyLoop("raft");
-    NettyNetwork peerNetwork = transport.network(peerLoop, NodeKind.raftAddress(self.address()));
+    NettyNetwork peerNetwork = transport.network(peerLoop, RaftPort.of(self.address()));
     if (!whole) {
       peerNetwork.listen(options.network.listen());
       drill(own -> new Drill(own, environment.volume()).run());
     }
     List<Peer> members =
         IntStream.range(0, coordinators.size())
-            .mapToObj(i ->
-                new Peer(NodeKind.coordinatorName(i), NodeKind.raftAddress(coordinators.get(i))))
+            .mapToObj(i -> new Peer(NodeKind.coordinatorName(i), RaftPort.of(coordinators.get(i))))
             .toList();
     var raft =
         new RaftConfig(

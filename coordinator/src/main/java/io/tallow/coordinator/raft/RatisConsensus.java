@@ -105,10 +105,9 @@ public final class RatisConsensus implements Consensus {
     return link.members();
   }
 
-  /** Nodes use the port below Raft's. */
   @Override
   public Optional<Address> addressOf(String member) {
-    return link.addressOf(member).map(raft -> new Address(raft.host(), raft.port() - 1));
+    return link.addressOf(member).map(RaftPort::coordinatorAt);
   }
 
   @Override

@@ -185,6 +185,19 @@ class PostgresServerTest {
   }
 
   @Test
+  void closingAConnectionFreesItsWaitingBatch() {
+    exchange(
+        LOGIN, parse("", "INSERT INTO north.t VALUES ('" + "x".repeat(1000) + "')"), message('S'));
+    exchange(Collections.nCopies(100, join(bind(""), message('E', "", 0))).toArray(byte[][]::new));
+    assertThat(cluster.memory.held()).isGreaterThan(100_000);
+
+    channel.close();
+
+    assertThat(cluster.memory.held()).isZero();
+    assertThat(cluster.running).isEmpty();
+  }
+
+  @Test
   void deallocateForgetsAStatement() {
     exchange(LOGIN, parse("one", "SELECT 1"), message('S'));
     assertThat(exchange(parse("one", "SELECT 2"), message('S'))).isEqualTo("E42710 Z");

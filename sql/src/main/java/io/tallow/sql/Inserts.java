@@ -18,21 +18,28 @@ import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * INSERTs that are all checked before any is stored, so that a bad one stops them all. Neighbours
  * that name the same table become one write.
  */
 public final class Inserts {
-  private record Added(Context context, Statement.Insert insert) {}
+  private record Added(Context context, Statement.Insert insert, @Nullable Sources sources) {}
 
   /** Neighbours with one table, of which the first has this position among all. */
-  private record Run(TableName table, int start, List<Added> inserts) {}
+  private record Run(TableName table, int start, List<Added> inserts) {
+    Stream<Sources> sources() {
+      return inserts.stream().map(Added::sources).filter(Objects::nonNull);
+    }
+  }
 
   private interface Step {
-    CompletableFuture<?> apply(TableSchema table, List<InsertValues> values);
+    CompletableFuture<?> apply(Run run, TableSchema table, List<InsertValues> values);
   }
 
   private final Session session;
@@ -46,13 +53,14 @@ public final class Inserts {
   }
 
   /** Returns the statement's command tag, which is true only once {@link #store} has succeeded. */
-  public String add(Statement.Insert insert, List<Argument> arguments, long now) {
+  public String add(ListedRows listed, List<Argument> arguments, long now) {
+    Statement.Insert insert = listed.insert();
     session.transaction().admit(insert);
     Context context = Context.running(session, arguments, now);
     if (runs.isEmpty() || !runs.getLast().table().equals(insert.table())) {
       runs.add(new Run(insert.table(), size, new ArrayList<>()));
     }
-    runs.getLast().inserts().add(new Added(context, insert));
+    runs.getLast().inserts().add(new Added(context, insert, listed.sources()));
     size++;
     return tag(insert.rows().size());
   }
@@ -63,14 +71,14 @@ public final class Inserts {
 
   /** Fails as {@link #store} would for a bad value, and stores nothing. */
   public CompletableFuture<?> check() {
-    return inTurn((_, values) -> completedFuture(values));
+    return inTurn((_, _, values) -> completedFuture(values));
   }
 
   public CompletableFuture<?> store() {
     CompletableFuture<?> checked = runs.size() > 1 ? check() : completedFuture(this);
     return checked.thenCompose(_ ->
-        inTurn(
-            (table, values) -> confirmNames(table, values).thenCompose(_ -> write(table, values))));
+        inTurn((run, table, values) ->
+            confirmNames(table, values).thenCompose(_ -> write(run, table, values))));
   }
 
   /** After a failure, the position of the statement to blame. */
@@ -99,7 +107,8 @@ public final class Inserts {
         Backend.Access.WRITE,
         table -> {
           List<InsertValues> values = bind(run, table);
-          return () -> step.apply(table, values);
+          run.sources().forEach(sources -> sources.requireStorable(session.backend()));
+          return () -> step.apply(run, table, values);
         });
   }
 
@@ -120,22 +129,27 @@ public final class Inserts {
     return used;
   }
 
-  private CompletableFuture<?> write(TableSchema table, List<InsertValues> values) {
-    List<Row> rows = new ArrayList<>();
-    for (InsertValues each : values) {
-      for (int row = 0; row < each.size(); row++) {
-        rows.add(new Row(each, row));
-      }
-    }
+  private CompletableFuture<?> write(Run run, TableSchema table, List<InsertValues> values) {
     return session
         .backend()
-        .write(table, new Joined(rows, columnsUsedBy(values)))
+        .write(table, joined(run, values))
         .whenComplete((_, failure) -> {
           if ((failure == null || !Replanning.isStale(failure))
               && session.transaction().noteChanges(values.size(), failure)) {
             perhapsStored += values.size();
           }
         });
+  }
+
+  private static Joined joined(Run run, List<InsertValues> values) {
+    List<Row> rows = new ArrayList<>();
+    for (InsertValues each : values) {
+      for (int row = 0; row < each.size(); row++) {
+        rows.add(new Row(each, row));
+      }
+    }
+    return new Joined(
+        rows, columnsUsedBy(values), run.sources().anyMatch(sources -> !sources.read().isEmpty()));
   }
 
   private List<InsertValues> bind(Run run, TableSchema table) {
@@ -151,7 +165,8 @@ public final class Inserts {
 
   private record Row(InsertedRows source, int index) {}
 
-  private record Joined(List<Row> rows, Set<Column> columnsUsed) implements InsertedRows {
+  private record Joined(List<Row> rows, Set<Column> columnsUsed, boolean areFromTables)
+      implements InsertedRows {
     @Override
     public int size() {
       return rows.size();

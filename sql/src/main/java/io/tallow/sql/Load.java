@@ -52,7 +52,7 @@ public final class Load {
   private final TableName name;
   private final Targets targets;
   private final @Nullable UpsertedKeys keys;
-  private final List<TableSchema> sources;
+  private final Sources sources;
   private final boolean holdsAll;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
@@ -70,7 +70,7 @@ public final class Load {
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
     this.keys = targets.upsertedKeys();
-    this.sources = sources;
+    this.sources = new Sources(sources, targets.table());
     // A query of the target would otherwise come upon the rows that it inserts.
     this.holdsAll = sources.contains(targets.table());
     this.memory = session.backend().reserve(session.database());
@@ -196,7 +196,7 @@ public final class Load {
       bytes += next.bytes();
     }
     long taken = bytes;
-    return write(new Piece(targets, rows, stored, !sources.isEmpty()))
+    return write(new Piece(targets, rows, stored, !sources.read().isEmpty()))
         .thenCompose(_ -> {
           writing = false;
           stored += rows.size();
@@ -212,26 +212,15 @@ public final class Load {
         name,
         Backend.Access.WRITE,
         table -> {
-          // Rows from before one truncation must not be stored after a later one.
-          if (!targets.fit(table)
-              || (sources.stream().anyMatch(this::hasChanged) && hasChanged(targets.table()))) {
+          if (!targets.fit(table)) {
             throw Replanning.tableChanged();
           }
+          sources.requireStorable(session.backend());
           return () -> {
             writing = true;
             return session.backend().write(table, piece).thenApply(_ -> piece);
           };
         });
-  }
-
-  /** By more than new columns. */
-  private boolean hasChanged(TableSchema old) {
-    Backend backend = session.backend();
-    return backend.databases().stream()
-        .filter(database -> database.id() == old.databaseId())
-        .map(database -> backend.table(database, old.name()))
-        .noneMatch(
-            now -> now != null && now.id() == old.id() && now.readsAlikeSince() <= old.version());
   }
 
   private record Row(Page page, int index) {

@@ -115,20 +115,25 @@ final class Queries {
   }
 
   /** See {@link SqlEngine#asValues}. */
-  CompletableFuture<Optional<Statement.Insert>> asValues(
+  CompletableFuture<Optional<ListedRows>> asValues(
       Context context, Statement.InsertQuery insert, Predicate<TableSchema> awaitsRows) {
     var latest = new AtomicReference<InsertSelect>();
     return withExecution(
         context,
         planning(insert, latest::set),
-        (planned, execution) ->
-            requireNonNull(latest.get()).read().stream().anyMatch(awaitsRows)
-                ? completedFuture(Optional.empty())
-                : firstTwoRows(execution, planned.columns())
-                    .thenApply(rows ->
-                        rows.size() == 1
-                            ? Optional.of(new Statement.Insert(insert.into(), rows))
-                            : Optional.empty()));
+        (planned, execution) -> {
+          InsertSelect bound = requireNonNull(latest.get());
+          if (bound.read().stream().anyMatch(awaitsRows)) {
+            return completedFuture(Optional.empty());
+          }
+          var sources = new Sources(bound.read(), bound.targets().table());
+          return firstTwoRows(execution, planned.columns())
+              .thenApply(rows ->
+                  rows.size() == 1
+                      ? Optional.of(
+                          new ListedRows(new Statement.Insert(insert.into(), rows), sources))
+                      : Optional.empty());
+        });
   }
 
   private static CompletableFuture<List<List<Syntax>>> firstTwoRows(

@@ -107,7 +107,7 @@ public final class SqlEngine {
    * Runs the query of an INSERT and stores nothing, so that its row can join a batch. Gives nothing
    * if there is not just one row, or if the query reads a table for which earlier rows are waiting.
    */
-  public CompletableFuture<Optional<Statement.Insert>> asValues(
+  public CompletableFuture<Optional<ListedRows>> asValues(
       Session session,
       Statement.InsertQuery insert,
       List<Argument> arguments,
@@ -207,7 +207,7 @@ public final class SqlEngine {
           queries.explain(Context.running(session, arguments), explain);
       case Statement.Insert insert -> {
         Inserts inserts = new Inserts(session);
-        String tag = inserts.add(insert, arguments, Context.clock(session));
+        String tag = inserts.add(new ListedRows(insert, null), arguments, Context.clock(session));
         yield inserts.store().thenApply(_ -> Result.done(tag));
       }
       case Statement.InsertQuery insert ->

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.sql.ListedRows;
 import io.tallow.sql.Load;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
@@ -332,12 +333,12 @@ final class Conversation implements Stage {
 
   private CompletableFuture<?> executeOrDefer(Portal portal, int mostRows) {
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
-      return defer(portal, insert);
+      return defer(portal, new ListedRows(insert, null));
     }
     if (!(portal.statement() instanceof Statement.InsertQuery insert) || !portal.isOpen()) {
       return storeBatch().thenCompose(_ -> execute(portal, mostRows));
     }
-    CompletableFuture<Optional<Statement.Insert>> values =
+    CompletableFuture<Optional<ListedRows>> values =
         insert.listsValues()
             ? use(portal)
                 .ahead((own, arguments) ->
@@ -357,8 +358,8 @@ final class Conversation implements Stage {
     });
   }
 
-  private CompletableFuture<?> defer(Portal portal, Statement.Insert insert) {
-    return portal.executeIn(batchFor(portal.batchBytes(insert)), insert);
+  private CompletableFuture<?> defer(Portal portal, ListedRows listed) {
+    return portal.executeIn(batchFor(portal.batchBytes(listed.insert())), listed);
   }
 
   private InsertBatch batchFor(long moreBytes) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TableSchema;
 import io.tallow.sql.Inserts;
+import io.tallow.sql.ListedRows;
+import io.tallow.sql.Sources;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
@@ -30,6 +32,7 @@ final class InsertBatch {
   /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(
       Statement insert,
+      @Nullable Sources sources,
       String text,
       List<Argument> arguments,
       long now,
@@ -62,23 +65,30 @@ final class InsertBatch {
   }
 
   /** Returns the command tag. The length is that of the statement and its arguments. */
-  String add(Statement.Insert insert, List<Argument> arguments, long length) {
-    add(insert, insert.table(), "INSERT", arguments, length);
+  String add(ListedRows listed, List<Argument> arguments, long length) {
+    Statement.Insert insert = listed.insert();
+    add(insert, listed.sources(), insert.table(), "INSERT", arguments, length);
     return Inserts.tag(insert.rows().size());
   }
 
   /** Returns a command tag that stands until the query has run. */
   String add(Statement.InsertQuery insert, String text, List<Argument> arguments, long length) {
-    add(insert, insert.into().table(), text, arguments, length);
+    add(insert, null, insert.into().table(), text, arguments, length);
     hasQueries = true;
     return Inserts.tag(0);
   }
 
   private void add(
-      Statement insert, TableName table, String text, List<Argument> arguments, long length) {
+      Statement insert,
+      @Nullable Sources sources,
+      TableName table,
+      String text,
+      List<Argument> arguments,
+      long length) {
     connection.transaction().admit(insert);
     waiting.add(
-        new Waiting(insert, text, arguments, nextNow(), replies.heldBytes(), prepared.size()));
+        new Waiting(
+            insert, sources, text, arguments, nextNow(), replies.heldBytes(), prepared.size()));
     tables.add(table);
     bytes += length;
   }
@@ -184,8 +194,11 @@ final class InsertBatch {
 
   private Inserts insertsOf(Session own, List<Waiting> part) {
     Inserts inserts = new Inserts(own);
-    part.forEach(
-        each -> inserts.add((Statement.Insert) each.insert(), each.arguments(), each.now()));
+    part.forEach(each ->
+        inserts.add(
+            new ListedRows((Statement.Insert) each.insert(), each.sources()),
+            each.arguments(),
+            each.now()));
     current = inserts;
     return inserts;
   }

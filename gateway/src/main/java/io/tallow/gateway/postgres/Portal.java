@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
+import io.tallow.sql.ListedRows;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
@@ -163,8 +164,8 @@ final class Portal {
   }
 
   /** Hands an INSERT over, in place of running it. */
-  CompletableFuture<?> executeIn(InsertBatch batch, Statement.Insert insert) {
-    return finish(batch.add(insert, arguments, batchBytes(insert)));
+  CompletableFuture<?> executeIn(InsertBatch batch, ListedRows listed) {
+    return finish(batch.add(listed, arguments, batchBytes(listed.insert())));
   }
 
   CompletableFuture<?> executeIn(InsertBatch batch, Statement.InsertQuery insert) {

@@ -46,6 +46,17 @@ public interface Backend {
 
   Collection<TableSchema> tables(Database database);
 
+  /** The table's present version, or null if it has changed by more than new columns and limits. */
+  default @Nullable TableSchema readingAlike(TableSchema old) {
+    for (Database database : databases()) {
+      TableSchema now = database.id() == old.databaseId() ? table(database, old.name()) : null;
+      if (now != null && now.id() == old.id() && now.readsAlikeSince() <= old.version()) {
+        return now;
+      }
+    }
+    return null;
+  }
+
   int regionCount(TableSchema table);
 
   /**

@@ -1,6 +1,5 @@
 package io.tallow.sql.run;
 
-import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -78,28 +77,15 @@ final class ScanPages implements Pages {
         .exceptionallyCompose(failure -> {
           TableSchema newer =
               TallowException.unwrap(failure) instanceof StaleSchemaException
-                  ? widenedTable()
+                  ? execution.backend().readingAlike(table)
                   : null;
-          if (newer == null) {
+          if (newer == null || newer.version() <= table.version()) {
             return CompletableFuture.failedFuture(failure);
           }
           table = newer;
           plan = plan.withoutSeriesOfNewTags(newer);
           return goOn(rest);
         });
-  }
-
-  private @Nullable TableSchema widenedTable() {
-    for (Database database : execution.backend().databases()) {
-      TableSchema current = execution.backend().table(database, table.name());
-      if (current != null
-          && current.id() == table.id()
-          && current.version() > table.version()
-          && current.readsAlikeSince() <= table.version()) {
-        return current;
-      }
-    }
-    return null;
   }
 
   private static long values(List<ScanResult> results) {

@@ -12,7 +12,21 @@ with its database. The token of all databases goes on, and so does a client of a
 and a script that sets up a database again under fixed keys needs it.
 
 **What was dropped.** A repeat and a reused key are the same bytes, so no rule is right for both. Refusing both would have broken the promise of the first outcome.
-A tester of the fix showed that a keyed `INSERT` still runs anew, and can undo a write in the new database. That stays: its first outcome would be a 200 that stores nothing, which was the bug before.
 
 **Tests.** `ReusedNameTest.aRepeatedChangeSparesTheNewDatabase` failed before the fix, as did the two seeds, which `SimulationTest` keeps.
-`ReusedNameTest.aRepeatedInsertSparesTheNewDatabase` shows the `INSERT`, and is expected to fail.
+
+## A repeated INSERT
+
+**Found by** a model-run outside test of that fix. A keyed `INSERT` still ran anew, and undid a write in the new database.
+
+**Cause.** A drop took the keys of its `INSERT`s with it.
+
+**Fix.** They are kept until they would have expired, outside any database. A tenant's token cannot have sent the first try, so it never meets them, and they take none of its own 10,000.
+A client of all databases gets a 409 that asks for a new key. The records keep their form, so no cluster version is needed.
+
+**Wrong guess.** We had weighed only two answers. Running it can undo a write, and the first outcome is a 200 that stores nothing. A refusal does neither.
+
+**Cost.** A script that makes a database again within 15 minutes, without a token of that database, needs new keys for its `INSERT`s. In 0.3.0 they got a 200 and stored nothing.
+A gateway of 0.3.0 does not say whose token it has, so a new tenant gets that 409 there too.
+
+**Test.** `ReusedNameTest.aRepeatedInsertSparesTheNewDatabase`. `aNewDatabaseInheritsNoKeys` now sends its `INSERT` with each tenant's own token.

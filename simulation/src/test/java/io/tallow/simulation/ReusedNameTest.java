@@ -4,24 +4,26 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.gateway.security.Secrets;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.StatementTry;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Reports;
+import io.tallow.wire.Token;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was meant for a database or a table does not reach a later one of its name. */
 final class ReusedNameTest {
   private static final String DATABASE = "south";
   private static final String TABLE = "CREATE TABLE t (time TIMESTAMP, n %s, PRIMARY KEY (time))";
+  private static final String INSERT = "INSERT INTO t VALUES ('2026-01-01', 1)";
 
   private final Stage stage = new Stage(1);
   private final TextClient client = new TextClient(stage.world, stage.cluster);
@@ -36,7 +38,7 @@ final class ReusedNameTest {
     for (int tenant = 0; tenant < 2; tenant++) {
       assertThat(keyed(TABLE.formatted("BIGINT")).error()).isEmpty();
       assertThat(keyed(TABLE.formatted("BIGINT")).error()).isEmpty();
-      assertThat(keyed("INSERT INTO t VALUES ('2026-01-01', 1)").error()).isEmpty();
+      assertThat(keyed(newTenant(), INSERT).error()).isEmpty();
       assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
       replaceDatabase();
     }
@@ -89,21 +91,58 @@ final class ReusedNameTest {
     assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a dropped database takes along the keys of every client's INSERTs",
-      withExceptions = AssertionError.class)
-  void aRepeatedInsertSparesTheNewDatabase() {
-    String insert = "INSERT INTO t VALUES ('2026-01-01', 1)";
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRepeatedInsertSparesTheNewDatabase(int drops) {
     run(TABLE.formatted("BIGINT"));
-    assertThat(keyed(insert).error()).isEmpty();
-    replaceDatabase();
+    assertThat(keyed(INSERT).error()).isEmpty();
+    for (int drop = 0; drop < drops; drop++) {
+      replaceDatabase();
+    }
     run(TABLE.formatted("BIGINT"));
     run("INSERT INTO t VALUES ('2026-01-01', 50)");
 
-    keyed(insert);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      Answer answer = keyed(INSERT);
+      assertThat(run("SELECT n FROM t")).isEqualTo("[[50]]");
+      assertThat(answer.status()).isEqualTo(409);
+      assertThat(answer.error()).contains("was dropped", "use a new key");
+    }
+    run(INSERT);
+    assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+  }
 
-    assertThat(run("SELECT n FROM t")).isEqualTo("[[50]]");
+  @Test
+  void anInsertThatStoredNothingRunsInTheNewDatabase() {
+    assertThat(keyed(INSERT).status()).isEqualTo(404);
+    replaceDatabase();
+    assertThat(keyed(TABLE.formatted("BIGINT")).error()).isEmpty();
+    assertThat(keyed(INSERT).error()).isEmpty();
+    assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aSuccessThatIsReportedAfterTheDropIsNotTheNewTenants() {
+    StatementTry first = StatementTry.begun(1);
+    stage.await(stage.ask(new CoordinatorRequest.NoteTry(DATABASE, INSERT, first, 0)));
+    replaceDatabase();
+    var success = first.ended(StatementTry.Phase.SUCCEEDED, "INSERT 0 1");
+    stage.await(stage.ask(new CoordinatorRequest.NoteTry(DATABASE, INSERT, success, 0)));
+    assertThat(stage.state().statementKeys().countOf(DATABASE)).isZero();
+
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed(newTenant(), INSERT).error()).isEmpty();
+    assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void theKeysOfADroppedDatabaseExpire() {
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed(INSERT).error()).isEmpty();
+    run("DROP DATABASE south");
+    assertThat(keyed(INSERT).status()).isEqualTo(404);
+    stage.world.runFor(Duration.ofMinutes(20));
+    assertThat(stage.state().statementKeys().count()).isZero();
   }
 
   @Test
@@ -187,8 +226,21 @@ final class ReusedNameTest {
     return answers.stream().map(stage::await).toList();
   }
 
+  private TextClient newTenant() {
+    String secret = "secret" + stage.state().catalog().database(DATABASE).id();
+    stage.await(
+        stage.ask(
+            new AdminRequest.CreateToken(
+                secret, DATABASE, Token.Right.WRITE, Secrets.hash(secret))));
+    return new TextClient(stage.world, stage.cluster).withToken(secret);
+  }
+
   private Answer keyed(String statement) {
-    return stage.await(client.sql(DATABASE, statement, statement, () -> completedFuture(null)));
+    return keyed(client, statement);
+  }
+
+  private Answer keyed(TextClient sender, String statement) {
+    return stage.await(sender.sql(DATABASE, statement, statement, () -> completedFuture(null)));
   }
 
   private String run(String statement) {

@@ -45,6 +45,7 @@ import java.util.function.Supplier;
 /** Sends line protocol and SQL through the gateways' real writers and SQL engines. */
 final class TextClient {
   static final int NO_REPLY = 0;
+  private static final String ROOT = "root";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** An HTTP status, with the rows of a query or the text of an error. */
@@ -61,6 +62,7 @@ final class TextClient {
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final Map<Router, Front> fronts = new HashMap<>();
   private int keys;
+  private String token = ROOT;
 
   TextClient(World world, SimulatedCluster cluster) {
     this.world = world;
@@ -75,6 +77,12 @@ final class TextClient {
           Router router = cluster.router(gateway);
           router.loop().execute(() -> request.accept(router));
         };
+  }
+
+  /** Sends its later statements with this token. */
+  TextClient withToken(String secret) {
+    token = secret;
+    return this;
   }
 
   CompletableFuture<Answer> write(String database, String lines) {
@@ -104,7 +112,7 @@ final class TextClient {
     return send(router ->
         frontOf(router)
             .backends()
-            .open(null)
+            .open(token)
             .thenCompose(backend ->
                 engine
                     .execute(new Session(backend, database), statement, key)
@@ -125,7 +133,7 @@ final class TextClient {
     return send(router ->
         frontOf(router)
             .backends()
-            .open(null)
+            .open(token)
             .thenCompose(backend -> {
               backend.begin(database, statement, Duration.ZERO);
               return backend
@@ -197,13 +205,13 @@ final class TextClient {
         _ -> {
           var door = new Door(router.loop(), 2);
           var writer = new Writer(router, door);
-          var anyone = new Authenticator(router.mirror(), null);
+          var tokens = new Authenticator(router.mirror(), ROOT);
           Loop loop = router.loop();
           var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
           var resources =
               new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
           var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
-          return new Front(writer, new Backends(router, writer, anyone, resources, statements));
+          return new Front(writer, new Backends(router, writer, tokens, resources, statements));
         });
   }
 }

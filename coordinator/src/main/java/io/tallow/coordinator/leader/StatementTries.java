@@ -50,7 +50,7 @@ final class StatementTries {
 
   CompletableFuture<StatementTry> note(CoordinatorRequest.NoteTry request) {
     Tenancies.requireSame(workspace.state().catalog(), request.database(), request.databaseId());
-    var key = new StatementKeys.Key(request.database(), request.idempotencyKey());
+    StatementKeys.Key key = keyOf(request);
     StatementTry known = keys.find(key);
     boolean isLate = noteIfGivenUp(request.attempt());
     if (known != null && (isLate || !request.attempt().replaces(known))) {
@@ -61,6 +61,29 @@ final class StatementTries {
     }
     workspace.change(new Change.StatementTried(key, request.attempt()));
     return workspace.answer(request::attempt);
+  }
+
+  /**
+   * A client of all databases outlives a drop, so its try may repeat one in the dropped database,
+   * or mean the new one. Running it could undo a write, and the first outcome could lose its rows.
+   */
+  private StatementKeys.Key keyOf(CoordinatorRequest.NoteTry request) {
+    var key = new StatementKeys.Key(request.database(), request.idempotencyKey());
+    StatementTry orphan = request.databaseId() == 0 ? keys.find(key.orphaned()) : null;
+    if (orphan == null || orphan.phase() == StatementTry.Phase.HARMLESS) {
+      return key;
+    }
+    if (request.attempt().phase() != StatementTry.Phase.BEGUN) {
+      return key.orphaned();
+    }
+    requireDatabase(request);
+    throw new TallowException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "this statement was not run again, since its database was dropped after its first try under this Idempotency-Key; use a new key to run it in the present one");
+  }
+
+  private void requireDatabase(CoordinatorRequest.NoteTry request) {
+    var _ = workspace.state().catalog().database(request.database());
   }
 
   /** Says whether this is the beginning of a try that has already given up. */
@@ -75,14 +98,18 @@ final class StatementTries {
 
   private void requireRoom(CoordinatorRequest.NoteTry request) {
     // Only databases that exist have room, which bounds the names too.
-    var _ = workspace.state().catalog().database(request.database());
+    requireDatabase(request);
     CatalogLimits.checkCount(
         "characters in an idempotency key",
         request.idempotencyKey().length(),
         CatalogLimits.NAME_LENGTH);
 
     // None may hold more than is left free, so that a newcomer finds room.
-    int assured = ASSURED_KEYS / workspace.state().catalog().databases().size();
+    // Each drop would renew the assurance, so it ends once orphans alone fill the room.
+    int assured =
+        keys.countOfOrphans() < MOST_KEYS
+            ? ASSURED_KEYS / workspace.state().catalog().databases().size()
+            : 0;
     int most = Math.clamp(MOST_KEYS - keys.count(), assured, MOST_KEYS_OF_A_DATABASE);
     if (keys.countOf(request.database()) >= most) {
       throw new TallowException(

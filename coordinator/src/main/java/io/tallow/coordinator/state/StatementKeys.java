@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
  * counted generations, so that no jump of a clock can expire one early.
  */
 public final class StatementKeys {
+  private static final String NO_DATABASE = "";
+
   /** Scoped by database, so that one tenant can neither see nor pre-empt another's outcome. */
-  public record Key(String database, String text) {}
+  public record Key(String database, String text) {
+    /** What it is kept as once its database is dropped, where no tenant sees it or pays for it. */
+    public Key orphaned() {
+      return new Key(NO_DATABASE, database + '\0' + text);
+    }
+  }
 
   public record Noted(Key key, StatementTry attempt, long generation) {}
 
@@ -53,6 +60,10 @@ public final class StatementKeys {
     return countByDatabase.getOrDefault(database, 0);
   }
 
+  public int countOfOrphans() {
+    return countOf(NO_DATABASE);
+  }
+
   void put(Key key, StatementTry attempt) {
     put(new Noted(key, attempt, generation));
   }
@@ -63,10 +74,20 @@ public final class StatementKeys {
     }
   }
 
-  /** A later database of that name starts with no keys. */
-  void forget(String database) {
-    if (countByDatabase.remove(database) != null) {
-      noted.keySet().removeIf(key -> key.database().equals(database));
+  /** A later database of that name starts with no keys. The orphans expire when they would have. */
+  void orphan(String database) {
+    if (countOf(database) == 0) {
+      return;
+    }
+    List<Noted> all = List.copyOf(noted.values());
+    noted.clear();
+    countByDatabase.clear();
+    for (Noted each : all) {
+      if (!each.key().database().equals(database)) {
+        put(each);
+      } else if (each.attempt().phase() != StatementTry.Phase.HARMLESS) {
+        put(new Noted(each.key().orphaned(), each.attempt(), each.generation()));
+      }
     }
   }
 

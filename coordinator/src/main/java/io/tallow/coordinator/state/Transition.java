@@ -305,7 +305,7 @@ final class Transition {
         removeToken(token.id());
       }
     }
-    state.statementKeys().forget(database.name());
+    state.statementKeys().orphan(database.name());
     catalog.remove(database);
     observer.published(database.id());
   }

@@ -11,7 +11,7 @@ Its own children opened the same manifest. One that was clear of the straddling 
 **Fix.** A region that has given up objects of its own keys writes a manifest before it hands any down.
 A stricter rule at opening would have been shorter, but a node of 0.3.0 would then want what a newer node had deleted.
 
-**Cost.** Such a split writes and commits one more manifest while the region is not serving. A region that an earlier release has left in that state is not repaired.
+**Cost.** Such a split writes and commits one more manifest while the region is not serving.
 
 **Test.** `SplitTwiceTest`; two of its three cases failed before the fix. It was not shown on real processes.
-Its `aRegionThatAnEarlierReleaseSplitGivesItsLastValues` shows the region that is not repaired, and is expected to fail.
+[Regions that an earlier release has left in that state](a-digest-that-an-earlier-release-lost.md) are repaired too.

@@ -47,10 +47,11 @@ final class ColumnarRegion implements RegionStore {
   private final MemtableMemory.Share memory;
   private final MemtableReaders readers;
   private final MinuteKeeper minutes;
+  private final DigestCheck digestCheck;
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
   private @Nullable ObjectName manifest;
-  private boolean listsLostObjects;
+  private boolean listsObjectsGivenUp;
   private @Nullable RunRewriter rewriter;
   private volatile boolean closed;
 
@@ -76,10 +77,11 @@ final class ColumnarRegion implements RegionStore {
     // The child of a split starts from its parent's manifest.
     Predicate<Extent> isOwn = extent -> range.overlaps(extent.keys());
     Manifest own = contents.keeping(isOwn);
-    listsLostObjects =
+    listsObjectsGivenUp =
         contents.allObjects().stream().map(StoredObject::extent).filter(isOwn).count()
             > own.allObjects().size();
     versions = new Versions(resources.caches(), own);
+    digestCheck = new DigestCheck(folder);
     active = newMemtable();
   }
 
@@ -88,7 +90,7 @@ final class ColumnarRegion implements RegionStore {
    * the first scan waits only for pages. If one fails, the scan that needs it asks again.
    */
   void prefetchIndexes() {
-    List<StoredObject> objects = versions.current().manifest.objects();
+    List<StoredObject> objects = readable().objects();
     long newest = objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(0);
     objects.reversed().stream()
         .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
@@ -97,6 +99,12 @@ final class ColumnarRegion implements RegionStore {
     versions.current().manifest.minutes().objects().stream()
         .limit(MOST_EARLY_INDEXES)
         .forEach(StoredObject::index);
+  }
+
+  /** Returns what scans and rewrites start from. They do not wait for the check. */
+  private Manifest readable() {
+    var _ = digestCheck.run(manifest, versions.current().manifest);
+    return digestCheck.withoutLostDigest(versions.current().manifest);
   }
 
   private Memtable newMemtable() {
@@ -123,7 +131,7 @@ final class ColumnarRegion implements RegionStore {
     Versions.Version version = versions.current();
     var stamp =
         new RegionView.Stamp(number, version.number, active.position(), flushes, minutes.asked);
-    return new RegionView(range, stamp, version.manifest, viewsOf(memtables));
+    return new RegionView(range, stamp, readable(), viewsOf(memtables));
   }
 
   @Override
@@ -190,7 +198,7 @@ final class ColumnarRegion implements RegionStore {
       frozen.add(active);
       replaceActive();
     }
-    Manifest contents = versions.current().manifest;
+    Manifest contents = readable();
     int end = contents.runs().size();
     RewritePlan plan =
         new RewritePlan(
@@ -201,13 +209,20 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full) {
     RewritePlan plan =
-        new CompactionPolicy(range, versions.current().manifest, schema, nowNanos, mostRuns)
-            .plan(full);
+        new CompactionPolicy(range, readable(), schema, nowNanos, mostRuns).plan(full);
     if (active.isEmpty() && active.knownSeries() > 0) {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
     }
     return plan == null ? null : new Replacement(plan, null);
+  }
+
+  @Override
+  public Rewrite relist(TableSchema schema, long nowNanos) {
+    return new Replacement(
+        new RewritePlan(
+            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), schema, nowNanos),
+        null);
   }
 
   private void replaceActive() {
@@ -223,8 +238,11 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public boolean listsLostObjects() {
-    return listsLostObjects;
+  public CompletableFuture<Boolean> listsLostObjects() {
+    Manifest contents = versions.current().manifest;
+    return listsObjectsGivenUp
+        ? completedFuture(true)
+        : digestCheck.run(manifest, contents).thenApply(_ -> digestCheck.hasLostDigest(contents));
   }
 
   @Override
@@ -380,7 +398,7 @@ final class ColumnarRegion implements RegionStore {
       Written outcome = requireNonNull(written);
       rewriter = null;
       manifest = outcome.manifest();
-      listsLostObjects = false;
+      listsObjectsGivenUp = false;
       flushes = flushes.followedBy(plan.memtables());
       versions.install(outcome.contents());
       letGo(frozen.subList(0, plan.memtables().size()), true);

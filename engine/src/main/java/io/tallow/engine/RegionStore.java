@@ -74,10 +74,13 @@ public interface RegionStore {
   List<ObjectName> liveObjects();
 
   /**
-   * Whether the installed manifest is a parent's, and lists objects of this region's keys that it
-   * has given up. A part of its range might want them. A flush, even of nothing, ends that.
+   * Gives whether the installed manifest lists objects of this region's keys that it does without:
+   * a parent's that it has given up, or a digest that is gone. A split or a backup might want them.
    */
-  boolean listsLostObjects();
+  CompletableFuture<Boolean> listsLostObjects();
+
+  /** Starts a rewrite of only the manifest, which then lists no lost objects. */
+  Rewrite relist(TableSchema schema, long nowNanos);
 
   /** Loads the {@link #hotParts} into the cache, in the background. */
   CompletableFuture<?> warm(long nowNanos, BitSet fields);

@@ -1,6 +1,7 @@
 package io.tallow.simulation;
 
 import static io.tallow.simulation.CostlyEngine.intercept;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.engine.Engine;
 import io.tallow.engine.EngineMemory;
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.Operation;
@@ -25,13 +27,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region whose digest has several objects is split again and again, with no write between. */
 final class SplitTwiceTest {
   private static final EngineMemory SMALL_OBJECTS =
       new EngineMemory(
           128 << 20, 256 << 10, 64 << 10, 1 << 20, 340 << 10, 128 << 10, 64 << 20, 1 << 20);
+
+  /** So many series make a digest that one of the splits gives up. */
+  private static final int LEFT_WITHOUT_DIGEST = 1100;
 
   @TempDir Path folder;
 
@@ -41,35 +45,68 @@ final class SplitTwiceTest {
     Stage stage = splitThrice(series, UnaryOperator.identity());
 
     assertLastValues(stage, series);
+    assertBacksUp(stage);
+  }
+
+  @Test
+  void aRegionThatAnEarlierReleaseSplitGivesItsLastValues() {
+    assertLastValues(upgradedAfterSplits(), LEFT_WITHOUT_DIGEST);
+  }
+
+  @Test
+  void aRegionThatAnEarlierReleaseSplitCanBeBackedUp() {
+    Stage stage = upgradedAfterSplits();
+
+    assertBacksUp(stage);
+    assertLastValues(stage, LEFT_WITHOUT_DIGEST);
+  }
+
+  @Test
+  void aRegionThatAnEarlierReleaseSplitCanSplitAgain() {
+    Stage stage = upgradedAfterSplits();
+
+    splitAll(stage);
+    assertLastValues(stage, LEFT_WITHOUT_DIGEST);
+  }
+
+  private void assertBacksUp(Stage stage) {
     assertThat(stage.run(new Operation.Backup("south", folder.toString(), false, 0)).failure())
         .isNull();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a region that 0.3.0 has left without objects of its digest is not repaired",
-      withExceptions = AssertionError.class)
-  void aRegionThatAnEarlierReleaseSplitGivesItsLastValues() {
-    int series = 1100;
-    Stage stage = splitThrice(series, SplitTwiceTest::blindToLostObjects);
+  private static Stage upgradedAfterSplits() {
+    Stage stage = splitThrice(LEFT_WITHOUT_DIGEST, SplitTwiceTest::blindToLostObjects);
+    assertThat(lastValues(stage).error()).contains("this disk lacks");
 
     stage.cluster.engines = UnaryOperator.identity();
     for (Machine node : stage.cluster.machines(Role.STORAGE)) {
       stage.killForAWhile(node, Duration.ofSeconds(1));
       stage.world.runFor(Stage.LIMIT);
     }
-
-    assertLastValues(stage, series);
+    return stage;
   }
 
-  /** Its regions split as those of 0.3.0 did, with no manifest of their own. */
+  /** Its regions split as those of 0.3.0 did, with no manifest of their own, and check nothing. */
   private static Engine blindToLostObjects(Engine engine) {
     return intercept(
         Engine.class,
         engine,
-        (method, _, real) ->
-            method.equals("open")
-                ? ((CompletableFuture<?>) real.get()).thenApply(store -> blind((RegionStore) store))
+        (method, arguments, real) -> {
+          if (!method.equals("open")) {
+            return real.get();
+          }
+          arguments[2] = blind((RegionObjects) arguments[2]);
+          return ((CompletableFuture<?>) real.get()).thenApply(store -> blind((RegionStore) store));
+        });
+  }
+
+  private static RegionObjects blind(RegionObjects objects) {
+    return intercept(
+        RegionObjects.class,
+        objects,
+        (method, arguments, real) ->
+            method.equals("read") && arguments[2].equals(1)
+                ? completedFuture(new byte[1])
                 : real.get());
   }
 
@@ -77,7 +114,8 @@ final class SplitTwiceTest {
     return intercept(
         RegionStore.class,
         store,
-        (method, _, real) -> method.equals("listsLostObjects") ? false : real.get());
+        (method, _, real) ->
+            method.equals("listsLostObjects") ? completedFuture(false) : real.get());
   }
 
   private static Stage splitThrice(int series, UnaryOperator<Engine> engines) {
@@ -94,26 +132,38 @@ final class SplitTwiceTest {
     client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
     client.decide(
         "south", "CREATE TABLE t (time TIMESTAMP, k TEXT, v TEXT, PRIMARY KEY (k, time))");
-    long database = stage.state().catalog().database("south").id();
-    TableSchema table = stage.state().catalog().findTable(database, "t").schema();
+    TableSchema table = tableOf(stage);
     assertThat(stage.await(client.write("south", lines(table, series))).status()).isEqualTo(204);
     stage.world.runFor(Duration.ofMinutes(1));
 
     for (int round = 0; round < 3; round++) {
-      for (Region region : stage.state().regions().ofTable(table.id())) {
-        assertThat(stage.run(new Operation.SplitRegion(region.id())).failure()).isNull();
-      }
+      splitAll(stage);
     }
 
     return stage;
   }
 
+  private static TableSchema tableOf(Stage stage) {
+    long database = stage.state().catalog().database("south").id();
+    return stage.state().catalog().findTable(database, "t").schema();
+  }
+
+  private static void splitAll(Stage stage) {
+    for (Region region : stage.state().regions().ofTable(tableOf(stage).id())) {
+      assertThat(stage.run(new Operation.SplitRegion(region.id())).failure()).isNull();
+    }
+  }
+
+  private static TextClient.Answer lastValues(Stage stage) {
+    return stage.await(
+        new TextClient(stage.world, stage.cluster)
+            .sql(
+                "south",
+                "SELECT count(v) FROM (SELECT DISTINCT ON (k) k, v FROM t ORDER BY k, time DESC) x"));
+  }
+
   private static void assertLastValues(Stage stage, int series) {
-    var client = new TextClient(stage.world, stage.cluster);
-    var last =
-        client.decide(
-            "south",
-            "SELECT count(v) FROM (SELECT DISTINCT ON (k) k, v FROM t ORDER BY k, time DESC) x");
+    var last = lastValues(stage);
     assertThat(last.error()).isEmpty();
     assertThat(last.rows().rows()).containsExactly(List.of((long) series));
   }

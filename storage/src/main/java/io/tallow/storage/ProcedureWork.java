@@ -42,7 +42,7 @@ final class ProcedureWork {
       case RegionRequest.HandDown handDown -> handDown(handDown);
       case RegionRequest.Export export -> {
         Region region = require(export.region(), RegionState.SERVING);
-        yield copies.export(export, region, () -> flush(region, Rewriter::flushUnlessHeld));
+        yield copies.export(export, region, () -> flush(region, Rewriter::flushForCopy));
       }
       case RegionRequest.FindOldest find -> copies.findOldest(find);
       case RegionRequest.Import copy -> copies.importObject(copy);
@@ -61,7 +61,7 @@ final class ProcedureWork {
     Region parent = require(request.parent(), RegionState.RELEASED);
     return flush(
             parent,
-            request.children().isEmpty() ? Rewriter::flushUnlessHeld : Rewriter::flushForSplit)
+            request.children().isEmpty() ? Rewriter::flushUnlessHeld : Rewriter::flushForCopy)
         .thenCompose(_ -> {
           Placement placement = parent.spec().placement();
           List<ObjectName> objects = parent.store().liveObjects();

@@ -52,14 +52,21 @@ final class Rewriter {
     return inTurn(() -> region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow());
   }
 
-  /** Leaves a manifest from which any part of the region's range can open with its live objects. */
-  CompletableFuture<Boolean> flushForSplit() {
+  /** Leaves live objects that all exist, and from which any part of the region's range can open. */
+  CompletableFuture<Boolean> flushForCopy() {
     return flushUnlessHeld()
-        .thenCompose(flushed ->
-            flushed && region.store().listsLostObjects()
-                ? inTurn(
-                    () -> run(region.store().flush(region.schema(), expiryClock(), false), null))
-                : CompletableFuture.completedFuture(flushed));
+        .thenCompose(
+            flushed -> flushed ? relistIfLost() : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> relistIfLost() {
+    return services
+        .loop()
+        .adopt(region.store().listsLostObjects())
+        .thenCompose(isLost ->
+            isLost
+                ? inTurn(() -> run(region.store().relist(region.schema(), expiryClock()), null))
+                : CompletableFuture.completedFuture(true));
   }
 
   private CompletableFuture<Boolean> flushNow() {

@@ -119,7 +119,7 @@ public final class DiskCondition {
   }
 
   /** The tail of a sealed log goes deeper than objects can, as all else waits for its failover. */
-  public void claimRoomInReserve(int bytes) {
+  public void claimRoomForLogTail(int bytes) {
     claim(bytes, reserveBytes / 16);
   }
 

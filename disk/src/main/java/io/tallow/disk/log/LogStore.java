@@ -104,7 +104,7 @@ public final class LogStore {
         Directory directory = EntryFormat.verify(bytes);
         directory.requireIdentity(lease, firstEntry + verified.size());
         if (urgent) {
-          condition.claimRoomInReserve(bytes.length);
+          condition.claimRoomForLogTail(bytes.length);
         } else {
           condition.claimRoomForLog(bytes.length);
         }

@@ -10,8 +10,13 @@ public final class TallowException extends RuntimeException {
   private static final int LONGEST_MESSAGE = 16 << 10;
 
   private final ErrorCode code;
+  private final boolean withoutEffect;
 
   public TallowException(ErrorCode code, String message) {
+    this(code, message, false);
+  }
+
+  private TallowException(ErrorCode code, String message, boolean withoutEffect) {
     super(
         message.length() > LONGEST_MESSAGE
             ? message.substring(0, LONGEST_MESSAGE) + "..."
@@ -20,6 +25,7 @@ public final class TallowException extends RuntimeException {
         false,
         false);
     this.code = code;
+    this.withoutEffect = withoutEffect;
   }
 
   /** Returns the coded error behind a future's failure. Any other failure is INTERNAL. */
@@ -34,6 +40,15 @@ public final class TallowException extends RuntimeException {
   public static Throwable unwrap(Throwable failure) {
     Throwable cause = failure.getCause();
     return failure instanceof CompletionException && cause != null ? unwrap(cause) : failure;
+  }
+
+  /** The same failure, of a change that surely was not made. No other node learns that. */
+  public TallowException withoutEffect() {
+    return new TallowException(code, getMessage(), true);
+  }
+
+  public boolean isWithoutEffect() {
+    return withoutEffect;
   }
 
   public ErrorCode code() {

@@ -90,6 +90,32 @@ final class RepeatedInsertTest {
     assertThat(answer).isCompletedWithValueMatching(reply -> reply.status() == 503);
   }
 
+  /** The storage nodes answer in 0.2 s, so a write that is begun too late is left in doubt. */
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 2400, 2600, 3350, 3450})
+  void aKeyThatComesLateIsNotSpoiled(int lateMillis) {
+    start(1);
+    stage.world.links().allowRelays(false);
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    var slow = new TextClient(stage.world, stage.cluster, gateway);
+    String insert = "INSERT INTO t VALUES (now(), 'f1', 1)";
+    stage.world.runFor(Duration.ofSeconds(1));
+    delayReplies(Role.COORDINATOR, gateway, lateMillis);
+    delayReplies(Role.STORAGE, gateway, 200);
+    stage.await(slow.timed(DATABASE, insert, "key of " + insert));
+    delayReplies(Role.COORDINATOR, gateway, 0);
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(decide(insert).error()).isEmpty();
+    assertThat(run("SELECT sum(n)::bigint FROM t")).isEqualTo("[[1]]");
+  }
+
+  private void delayReplies(Role from, Machine gateway, int millis) {
+    for (Machine node : stage.cluster.machines(from)) {
+      stage.world.links().impair(node.address(), gateway.address(), Duration.ofMillis(millis), 0);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void noFaultDuringTheFirstTryMakesARowCountTwice(long seed) {

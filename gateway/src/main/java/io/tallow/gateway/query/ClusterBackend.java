@@ -9,6 +9,7 @@ import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.InsertEncoder;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ColumnUse;
@@ -191,12 +192,17 @@ final class ClusterBackend implements Backend {
     if (router.mirror().table(table.id()) == null) {
       return failedFuture(new StaleSchemaException());
     }
+    Job job = statement().changing(Latencies.Kind.INSERT);
+    // Cut short, it would be left in doubt, and no later try under its key could run.
+    if (job.heldUpNanos() > Door.LONGEST_WAIT.toNanos()) {
+      return failedFuture(
+          new TallowException(
+                  ErrorCode.UNAVAILABLE,
+                  "the statement waited too long for its turn or for a coordinator to begin a write")
+              .withoutEffect());
+    }
     return new InsertEncoder(table, rows)
-        .writeTo(
-            shared.writer,
-            statement().changing(Latencies.Kind.INSERT),
-            databaseOf(table).name(),
-            router.loop());
+        .writeTo(shared.writer, job, databaseOf(table).name(), router.loop());
   }
 
   private Database databaseOf(TableSchema table) {

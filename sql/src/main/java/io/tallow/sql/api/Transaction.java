@@ -106,8 +106,9 @@ public final class Transaction {
 
   /** Whether a change that failed so may have been made all the same. */
   public static boolean leavesDoubt(Throwable failure) {
-    ErrorCode code = TallowException.of(failure).code();
-    return code.httpStatus() >= 500 || code == ErrorCode.CANCELLED;
+    TallowException error = TallowException.of(failure);
+    return !error.isWithoutEffect()
+        && (error.code().httpStatus() >= 500 || error.code() == ErrorCode.CANCELLED);
   }
 
   /** Whether any statement has changed something, or may have. */

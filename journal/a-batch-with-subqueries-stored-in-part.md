@@ -10,7 +10,7 @@ arguments, and its constant values are checked (`SqlEngine.check`). Only then do
 
 **Test.** `BatchesTest`.
 
-**Left.** An error that only the query's run can show, or a row past its TTL, comes after the earlier rows are stored, since queries see only stored rows.
+**Left.** Other queries are now [rehearsed](a-bad-argument-in-a-batchs-query.md). One that reads the batch's own rows still fails only after those are stored, since queries see only stored rows.
 `aBadValueThatComesFromTheBatchsOwnRowsStopsIt` is expected to fail.
 
 | Not built | Why |

@@ -69,9 +69,9 @@ public final class Inserts {
     return "INSERT 0 " + rows;
   }
 
-  /** Fails as {@link #store} would for a bad value, and stores nothing. */
+  /** Fails as {@link #store} would for a bad value or a refused row, and stores nothing. */
   public CompletableFuture<?> check() {
-    return inTurn((_, _, values) -> completedFuture(values));
+    return inTurn((run, table, values) -> session.backend().rehearse(table, joined(run, values)));
   }
 
   public CompletableFuture<?> store() {

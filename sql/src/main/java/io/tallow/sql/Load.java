@@ -59,6 +59,7 @@ public final class Load {
   private long heldBytes;
   private long stored;
   private boolean writing;
+  private boolean rehearsing;
 
   /**
    * The session is the statement's own. The load must end by {@link #finish} or {@link #abandon}.
@@ -140,14 +141,27 @@ public final class Load {
     return new TallowException(error.code(), error.getMessage() + "; " + outcome);
   }
 
+  /** Fails as {@link #addAll} would, and stores nothing. */
+  CompletableFuture<Long> rehearse(Result result) {
+    rehearsing = true;
+    return takeAll(result)
+        .thenCompose(_ -> storeHeld())
+        .thenApply(_ -> stored)
+        .whenComplete((_, _) -> memory.close());
+  }
+
   /** Stores all rows of a query's result. */
   CompletableFuture<Long> addAll(Result result) {
-    CompletableFuture<?> first = completedFuture(result.first()).thenCompose(this::checkAndAdd);
-    return (result.first().last()
-            ? first
-            : first.thenCompose(_ -> Draining.forEach(result.rest(), this::checkAndAdd)))
+    return takeAll(result)
         .thenCompose(_ -> finish())
         .exceptionallyCompose(failure -> failedFuture(abandon(failure)));
+  }
+
+  private CompletableFuture<?> takeAll(Result result) {
+    CompletableFuture<?> first = completedFuture(result.first()).thenCompose(this::checkAndAdd);
+    return result.first().last()
+        ? first
+        : first.thenCompose(_ -> Draining.forEach(result.rest(), this::checkAndAdd));
   }
 
   private CompletableFuture<?> checkAndAdd(Page page) {
@@ -218,7 +232,9 @@ public final class Load {
           sources.requireStorable(session.backend());
           return () -> {
             writing = true;
-            return session.backend().write(table, piece).thenApply(_ -> piece);
+            Backend backend = session.backend();
+            return (rehearsing ? backend.rehearse(table, piece) : backend.write(table, piece))
+                .thenApply(_ -> piece);
           };
         });
   }

@@ -90,28 +90,39 @@ final class Queries {
    * No row is stored before every table's version is confirmed, so until then it can start again.
    */
   CompletableFuture<Result> insert(Context context, Statement.InsertQuery insert) {
+    return load(context, insert, Load::addAll).thenApply(count -> Result.done(Inserts.tag(count)));
+  }
+
+  private <T> CompletableFuture<T> load(
+      Context context,
+      Statement.InsertQuery insert,
+      BiFunction<Load, Result, CompletableFuture<T>> use) {
     var latest = new AtomicReference<InsertSelect>();
     return run(context, planning(insert, latest::set))
         .thenCompose(rows -> {
           InsertSelect bound = requireNonNull(latest.get());
-          return new Load(context.session(), insert.into().table(), bound.targets(), bound.read())
-              .addAll(rows);
-        })
-        .thenApply(count -> Result.done(Inserts.tag(count)));
+          return use.apply(
+              new Load(context.session(), insert.into().table(), bound.targets(), bound.read()),
+              rows);
+        });
   }
 
   /** See {@link SqlEngine#check}. */
-  CompletableFuture<?> check(Context context, Statement.InsertQuery insert) {
-    return withPlan(
-        context,
-        planning(
-            insert,
-            bound -> {
-              if (insert.listsValuesAlways()) {
-                bound.checkConstants();
-              }
-            }),
-        CompletableFuture::completedFuture);
+  CompletableFuture<?> check(
+      Context context, Statement.InsertQuery insert, Predicate<TableSchema> awaitsRows) {
+    var latest = new AtomicReference<InsertSelect>();
+    Consumer<InsertSelect> onBound =
+        bound -> {
+          latest.set(bound);
+          if (insert.listsValuesAlways()) {
+            bound.checkConstants();
+          }
+        };
+    return withPlan(context, planning(insert, onBound), CompletableFuture::completedFuture)
+        .thenCompose(_ ->
+            requireNonNull(latest.get()).read().stream().anyMatch(awaitsRows)
+                ? completedFuture(0L)
+                : load(context, insert, Load::rehearse));
   }
 
   /** See {@link SqlEngine#asValues}. */

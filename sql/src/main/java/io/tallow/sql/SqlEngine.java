@@ -119,10 +119,18 @@ public final class SqlEngine {
     });
   }
 
-  /** Fails if the INSERT would fail whatever the tables hold. It reads and stores no row. */
+  /**
+   * Fails if the INSERT would fail now, and stores no row. If it reads a table for which earlier
+   * rows are waiting, it fails only for what is wrong whatever the tables hold.
+   */
   public CompletableFuture<?> check(
-      Session session, Statement.InsertQuery insert, List<Argument> arguments, long now) {
-    return guarded(() -> queries.check(Context.running(session, arguments, now), insert));
+      Session session,
+      Statement.InsertQuery insert,
+      List<Argument> arguments,
+      long now,
+      Predicate<TableSchema> awaitsRows) {
+    return guarded(
+        () -> queries.check(Context.running(session, arguments, now), insert, awaitsRows));
   }
 
   /** Runs an INSERT that has waited in a batch since {@code now}. */

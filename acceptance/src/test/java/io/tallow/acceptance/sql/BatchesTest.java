@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,16 +99,41 @@ class BatchesTest extends InDatabase {
         "[[1.0], [2.0], [3.0], [4.0], [5.0], [6.0], [7.0]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT NULL::timestamptz, 2, rated FROM assets",
+        "SELECT to_timestamp(2), 1 / (rated - 2050), 0 FROM assets",
+        "SELECT to_timestamp(2), turbine::float8, 0 FROM assets",
+        "SELECT to_timestamp(g), 1 / (g - 500000), 0 FROM generate_series(1, 500000) g"
+      })
+  void aBadValueInAQueryWithFromStopsTheWholeBatch(String bad) throws SQLException {
+    assertThatThrownBy(() -> batch("SELECT to_timestamp(1), 1, rated FROM assets", bad))
+        .hasMessageContainingAll("entry 1", "no INSERT")
+        .hasMessageNotContaining("rows were stored");
+    expect("SELECT count(*) FROM readings", "[[0]]");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a value is bad only if the query gives a row, which only its run shows",
-      withExceptions = AssertionError.class)
-  void aBadValueInAQueryWithFromStopsTheWholeBatch() throws SQLException {
-    assertThatThrownBy(() ->
+  void aBadValueThatNoRowTakesStopsNothing() throws SQLException {
+    assertThat(
             batch(
                 "SELECT to_timestamp(1), 1, rated FROM assets",
-                "SELECT NULL::timestamptz, 2, rated FROM assets"))
-        .isInstanceOf(SQLException.class);
+                "SELECT NULL::timestamptz, 2, rated FROM assets WHERE rated < 0"))
+        .containsExactly(1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES ('2001-01-01', 1)",
+        "VALUES ('2001-01-01', " + RATED + ")",
+        "SELECT timestamptz '2001-01-01', rated FROM assets"
+      })
+  void aRowPastAnotherTablesTtlStopsTheWholeBatch(String expired) throws SQLException {
+    run("CREATE TABLE recent (time TIMESTAMP PRIMARY KEY, n FLOAT8) WITH (ttl = '1 day')");
+    assertThatThrownBy(() -> batchInto("readings VALUES (now(), 1, 0)", "recent " + expired))
+        .hasMessageContainingAll("TTL", "no INSERT");
     expect("SELECT count(*) FROM readings", "[[0]]");
   }
 
@@ -133,9 +159,13 @@ class BatchesTest extends InDatabase {
   }
 
   private int[] batch(String... sources) throws SQLException {
+    return batchInto(Stream.of(sources).map(source -> "readings " + source).toArray(String[]::new));
+  }
+
+  private int[] batchInto(String... inserts) throws SQLException {
     try (var statement = connection.createStatement()) {
-      for (String source : sources) {
-        statement.addBatch("INSERT INTO readings " + source);
+      for (String insert : inserts) {
+        statement.addBatch("INSERT INTO " + insert);
       }
       return statement.executeBatch();
     }

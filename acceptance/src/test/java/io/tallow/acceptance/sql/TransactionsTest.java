@@ -185,9 +185,15 @@ class TransactionsTest {
   void aBatchThatIsStoredInPartSaysHowMuch() throws SQLException {
     run("CREATE TABLE brief (time TIMESTAMP PRIMARY KEY, note TEXT) WITH (ttl = '1 day')");
     String expired = "INSERT INTO brief VALUES ('2001-01-01', 'old')";
-    assertFails(GOOD_ROW + ";" + expired, "22023")
+    assertFails(GOOD_ROW + ";" + expired, "22023").hasMessageContaining("no INSERT");
+    assertThat(rows()).isEqualTo(1);
+
+    // Either row fits alone.
+    run("ALTER DATABASE " + database + " SET (max_series = 1)");
+    assertFails(GOOD_ROW + ";INSERT INTO brief VALUES (now(), 'new')", "22023")
         .hasMessageContainingAll("1 earlier statement took effect", "the last 1 of");
     assertThat(rows()).isEqualTo(2);
+    run("ALTER DATABASE " + database + " SET (max_series = 2)");
 
     String large = "INSERT INTO brief VALUES (now(), '" + "x".repeat(30_000) + "');";
     assertFails(large.repeat(20) + expired, "22023").hasMessageNotContaining("effect");

@@ -11,8 +11,9 @@ import io.tallow.wire.fair.Job;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Writes the rows of an INSERT. If one of them is refused, none is stored. */
-public record InsertEncoder(TableSchema planned, InsertedRows rows) implements RowSource {
+/** Writes the rows of an INSERT. If one of them is refused, or in a rehearsal, none is stored. */
+public record InsertEncoder(TableSchema planned, InsertedRows rows, boolean isRehearsal)
+    implements RowSource {
   public CompletableFuture<?> writeTo(Writer writer, Job job, String database, Executor encoder) {
     return writer
         .write(job, database, this, encoder)
@@ -60,6 +61,9 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows) implements R
         table.discardRows();
         throw refusal;
       }
+    }
+    if (isRehearsal) {
+      table.discardRows();
     }
   }
 }

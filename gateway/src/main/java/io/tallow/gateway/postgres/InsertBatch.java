@@ -13,9 +13,9 @@ import io.tallow.sql.bind.Context;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -44,7 +44,10 @@ final class InsertBatch {
   private final Replies replies;
   private final Registry registry;
   private final List<Waiting> waiting = new ArrayList<>();
-  private final Set<TableName> tables = new HashSet<>();
+
+  /** The {@code now()} of the first INSERT into each table, which gives its place in the batch. */
+  private final Map<TableName, Long> firstWrites = new HashMap<>();
+
   private final List<String> prepared = new ArrayList<>();
   private @Nullable Session running;
   private @Nullable Inserts current;
@@ -89,7 +92,7 @@ final class InsertBatch {
     waiting.add(
         new Waiting(
             insert, sources, text, arguments, nextNow(), replies.heldBytes(), prepared.size()));
-    tables.add(table);
+    firstWrites.putIfAbsent(table, latestNow);
     bytes += length;
   }
 
@@ -101,7 +104,13 @@ final class InsertBatch {
 
   /** Goes by the name alone, so it may also say so of another database's table. */
   boolean mayWrite(TableSchema table) {
-    return tables.stream().anyMatch(each -> each.name().text().equalsIgnoreCase(table.name()));
+    return mayWriteBefore(Long.MAX_VALUE, table);
+  }
+
+  private boolean mayWriteBefore(long now, TableSchema table) {
+    return firstWrites.entrySet().stream()
+        .anyMatch(first ->
+            first.getValue() < now && first.getKey().name().text().equalsIgnoreCase(table.name()));
   }
 
   void notePrepared(String name) {
@@ -174,8 +183,10 @@ final class InsertBatch {
   }
 
   private CompletableFuture<?> check(Session own, List<Waiting> part) {
-    if (part.getFirst().insert() instanceof Statement.InsertQuery insert) {
-      return engine.check(own, insert, part.getFirst().arguments(), part.getFirst().now());
+    Waiting first = part.getFirst();
+    if (first.insert() instanceof Statement.InsertQuery insert) {
+      return engine.check(
+          own, insert, first.arguments(), first.now(), table -> mayWriteBefore(first.now(), table));
     }
     return insertsOf(own, part).check();
   }

@@ -189,6 +189,16 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
+    return write(new InsertEncoder(table, rows, false));
+  }
+
+  @Override
+  public CompletableFuture<?> rehearse(TableSchema table, InsertedRows rows) {
+    return write(new InsertEncoder(table, rows, true));
+  }
+
+  private CompletableFuture<?> write(InsertEncoder rows) {
+    TableSchema table = rows.planned();
     if (router.mirror().table(table.id()) == null) {
       return failedFuture(new StaleSchemaException());
     }
@@ -201,8 +211,7 @@ final class ClusterBackend implements Backend {
                   "the statement waited too long for its turn or for a coordinator to begin a write")
               .withoutEffect());
     }
-    return new InsertEncoder(table, rows)
-        .writeTo(shared.writer, job, databaseOf(table).name(), router.loop());
+    return rows.writeTo(shared.writer, job, databaseOf(table).name(), router.loop());
   }
 
   private Database databaseOf(TableSchema table) {

@@ -82,6 +82,11 @@ public interface Backend {
    */
   CompletableFuture<?> write(TableSchema table, InsertedRows rows);
 
+  /** Fails as {@link #write} would now for a row's time, size or series, and stores nothing. */
+  default CompletableFuture<?> rehearse(TableSchema table, InsertedRows rows) {
+    return CompletableFuture.completedFuture(rows);
+  }
+
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
 

@@ -11,4 +11,4 @@
 
 **Cost.** An `INSERT` that has waited for over 2.5 s gets a 503 where it might have succeeded.
 
-**Tests.** `RepeatedInsertTest.aKeyThatComesLateIsNotSpoiled`.
+**Tests.** `RepeatedInsertTest.aKeyThatComesLateIsNotSpoiled`. `aTryWhoseWriteNeverLeftDoesNotSpoilItsKey` shows the same from a database's quota of samples alone.

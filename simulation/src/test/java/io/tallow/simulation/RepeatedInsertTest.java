@@ -110,6 +110,19 @@ final class RepeatedInsertTest {
     assertThat(run("SELECT sum(n)::bigint FROM t")).isEqualTo("[[1]]");
   }
 
+  @Test
+  void aTryWhoseWriteNeverLeftDoesNotSpoilItsKey() {
+    start(1);
+    run("ALTER DATABASE south SET (max_samples_per_second = 1)");
+    client =
+        new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getFirst());
+    assertThat(decide("INSERT INTO t SELECT * FROM t").error()).isEmpty();
+    assertThat(stage.await(send(INCREMENT)).error()).contains("quota");
+
+    assertThat(decide(INCREMENT).error()).isEmpty();
+    assertThat(run("SELECT min(n), max(n) FROM t")).isEqualTo("[[1, 1]]");
+  }
+
   private void delayReplies(Role from, Machine gateway, int millis) {
     for (Machine node : stage.cluster.machines(from)) {
       stage.world.links().impair(node.address(), gateway.address(), Duration.ofMillis(millis), 0);

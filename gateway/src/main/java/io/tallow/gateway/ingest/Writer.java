@@ -106,6 +106,7 @@ public final class Writer {
     final Set<Target> stored = new LinkedHashSet<>();
     @Nullable Shipment shipped;
     boolean confirmed;
+    boolean sent;
     long chargedAtRate;
     @Nullable String waitingFor = "admission; the cluster is overloaded";
     Door.@Nullable Pass pass;
@@ -220,7 +221,7 @@ public final class Writer {
     void ship(Shipment shipment, List<RegionBatch> batches) {
       waitingFor = null;
       then(
-          router.write(job, batches, deadline),
+          send(batches),
           delivered -> {
             stored.addAll(delivered.stored());
             shipment.noteStored(delivered);
@@ -277,12 +278,24 @@ public final class Writer {
     }
 
     CompletableFuture<Delivered> storeUntilRefused(Rounds rounds) {
-      return router
-          .write(job, rounds.next(), deadline)
+      return send(rounds.next())
           .thenCompose(delivered ->
               !delivered.stale() && rounds.hasNext()
                   ? storeUntilRefused(rounds)
                   : CompletableFuture.completedFuture(delivered));
+    }
+
+    CompletableFuture<Delivered> send(List<RegionBatch> batches) {
+      sent = true;
+      return router.write(job, batches, deadline);
+    }
+
+    /** A write that never left is in no doubt, so a try under the same key may run. */
+    void fail(Throwable failure) {
+      result.completeExceptionally(
+          !sent && TallowException.unwrap(failure) instanceof TallowException error
+              ? error.withoutEffect()
+              : failure);
     }
 
     <T extends @Nullable Object> void then(CompletableFuture<T> step, Consumer<T> next) {
@@ -294,7 +307,7 @@ public final class Writer {
               })
           .whenComplete((_, failure) -> {
             if (failure != null) {
-              result.completeExceptionally(stored.isEmpty() ? failure : partlyStored(failure));
+              fail(stored.isEmpty() ? failure : partlyStored(failure));
             }
           });
     }
@@ -311,8 +324,7 @@ public final class Writer {
     /** A delivery ends by itself at the same deadline, and names the region that held it up. */
     void expire() {
       if (waitingFor != null) {
-        result.completeExceptionally(
-            new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
+        fail(new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
       }
     }
   }

@@ -19,7 +19,7 @@
 
 **Wrong guess.** That any title with the word "zone" describes the times. `# Bidding zone: Germany` was then refused, so such a value is judged as a cell under `zone` is.
 
-**Left.** So a zone in free prose that uses no known name still passes for UTC: `CsvUnclearTest.aZoneInFreeProseIsNotTakenForUtc` is expected to fail.
+**Left.** [Some zones in free prose](a-zone-told-in-prose.md).
 
 **Cost.** Times without seconds or a `T`, in several zones west of UTC, need `--dash offset`. `Time (logger)` and a column `offset` of `-5` need `--zone`.
 Loading the zones' names in nine languages takes about 0.4 s, for files with a title or an unusual heading.

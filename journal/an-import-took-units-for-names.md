@@ -13,9 +13,6 @@
 
 **Rejected.** Taking the comment for the names, as 0.3.0 did: `# Site,North` above `time,kW` has the same form.
 
-**Left.** No fix was tried for these, which 0.3.0 shares. Each has a test in `CsvUnclearTest` that is expected to fail.
-
-- `Time interval,10 minutes` above `Timestamp,kW`, and `Turbine,WT01` above `# measured,power`: the title gives the names.
-- `PM UTC` in a column of its own is left out of the time.
+**Since.** [A later fix](an-import-took-a-title-for-names.md) reads the first file again, and covers the titles and the `PM UTC` that this one left.
 
 **Cost.** A comment without spaces after its commas, right above as many names that look like units, needs `--header`.

@@ -42,7 +42,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     List<Line> units = UnitLines.under(top, best.line(), time, certain);
     var header = new CsvHeader(top, best.line(), names, time, units);
     if (options.header == null && options.time == null) {
-      UnitLines.requireNotToBeNames(header, claims);
+      UnitLines.requireNotToBeTitle(header, best, claims);
     }
     if (options.header == null && options.time == null && !options.hasTypeLine) {
       UnitLines.requireNotToBeUnits(best, claims);

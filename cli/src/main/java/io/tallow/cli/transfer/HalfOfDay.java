@@ -28,6 +28,10 @@ final class HalfOfDay {
       Pattern.compile("(?i)" + MARK + "|[AP]\\.?").asMatchPredicate();
   private static final Predicate<String> HAS_MARK =
       Pattern.compile("(?i)(?<!\\p{L})" + MARK + "(?!\\p{L})").asPredicate();
+  private static final Pattern MARK_AND_MORE =
+      Pattern.compile(
+          "(?i)(?<first>%1$s)[\\h(,]+(?<after>[^()]{1,40})\\)?|(?<before>[^()]{1,40})\\h(?<last>%1$s)"
+              .formatted(MARK));
   private static final Pattern HEADING =
       Pattern.compile(
           "(?i)^(?:half(?:.?of)?(?:.?day)?)?$|(?<!\\p{L})a\\.?m.{0,4}p\\.?m|meridi[ae]|^a\\P{L}?p$");
@@ -119,16 +123,38 @@ final class HalfOfDay {
   }
 
   static boolean isMark(String cell) {
-    return IS_MARK.test(spelledOut(cell));
+    return IS_MARK.test(spelledOut(cell)) || zoneBeside(cell) != null;
   }
 
-  /** The cell as AM or PM if it spells one of them, and otherwise as it is. */
+  /** The zone in a cell such as "PM UTC", and null for any other cell. */
+  static @Nullable String zoneBeside(String cell) {
+    if (cell.length() < 4 || (cell.indexOf(' ') < 0 && cell.indexOf('\u00A0') < 0)) {
+      return null;
+    }
+    Matcher both = MARK_AND_MORE.matcher(cell);
+    if (!both.matches()) {
+      return null;
+    }
+    String rest = both.group(both.group("first") == null ? "before" : "after").strip();
+    return (ZoneNames.isUtc(rest) && rest.matches("\\p{L}.*"))
+            || rest.matches("[-+]\\d\\d(?::?\\d\\d)?")
+            || ZoneNames.isZone(rest)
+            || (rest.matches("\\p{Lu}.*") && ZoneNames.isOwnName(rest))
+        ? rest
+        : null;
+  }
+
+  /** The cell as AM or PM, before any zone, if it spells one of them, and otherwise as it is. */
   static String spelledOut(String cell) {
     if (cell.isEmpty() || Character.isDigit(cell.charAt(0))) {
       return cell;
     }
     if (cell.charAt(0) > 0xFF) {
       return Translated.MARKS.getOrDefault(cell, cell);
+    }
+    String zone = zoneBeside(cell);
+    if (zone != null) {
+      return spelledOut(cell.replace(zone, "").replaceAll("\\P{L}", "")) + " " + zone;
     }
     return IS_MARK.test(cell) ? Character.toUpperCase(cell.charAt(0)) + "M" : cell;
   }
@@ -184,7 +210,7 @@ final class HalfOfDay {
     if (hasMark(line)) {
       marks++;
       joinable = joinable && header.top().isTime(joined.text(line));
-      boolean afternoon = spelledOut(cell).equals("PM");
+      boolean afternoon = spelledOut(cell).startsWith("PM");
       hasMoreThanA |= afternoon || cell.length() > 1;
       // A date without a clock reads as midnight.
       boolean moves =
@@ -242,6 +268,7 @@ final class HalfOfDay {
     if (firstMoved == null || isPlainlyAValue()) {
       return;
     }
+    String end = zoneBeside(firstMoved.cell(position)) == null ? "'a'" : "'a z', and --zone";
     throw new TransferException(
         ("line %d: %s in column %s would move %s by 12 hours, if it is part of the time; give"
                 + " --time %s if so%s, or else --types %s")
@@ -251,7 +278,7 @@ final class HalfOfDay {
                 quote(name()),
                 quote(header.time().text(firstMoved)),
                 quote(joined.positions().stream().map(header.names()::get).collect(joining(","))),
-                joinable ? "" : ", with hours from 1 to 12 and a --time-format that ends in 'a'",
+                joinable ? "" : ", with hours from 1 to 12 and a --time-format that ends in " + end,
                 quote(name() + "=text")));
   }
 

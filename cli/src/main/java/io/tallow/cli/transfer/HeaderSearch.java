@@ -42,8 +42,18 @@ final class HeaderSearch {
       return timeColumns.stream().anyMatch(at -> TimeChoice.isTimeName(line.cell(at)));
     }
 
+    /**
+     * A vaguer word for the time will do if the line is neither prose nor a label and its value.
+     */
+    boolean headsItsTime() {
+      boolean isList = valueNames().size() > 1 && !UnitLines.isSpaced(line);
+      return timeColumns.stream()
+          .map(line::cell)
+          .anyMatch(cell -> TimeWords.nameATime(cell) || (isList && TimeWords.mayNameATime(cell)));
+    }
+
     private Kind kind() {
-      boolean timed = timeColumns.stream().anyMatch(at -> TimeWords.nameATime(line.cell(at)));
+      boolean timed = headsItsTime();
       if (UnitLines.areUnits(valueNames())) {
         return timed ? Kind.TIME_AND_UNITS : Kind.UNITS;
       }

@@ -55,53 +55,105 @@ final class UnitLines {
   }
 
   /**
-   * Columns may be called kW, so a line of units can be the names, under a title. That is open if
-   * the line above does not name its time, and is a comment, or this one has a name in that place
-   * or names the table's columns.
+   * A title can be as wide as the rows, with the names under it as a comment or looking like units.
+   * So a line is surely the names only if it heads the time, and holds no time beside that.
    */
-  static void requireNotToBeNames(CsvHeader header, ColumnClaims claims) throws TransferException {
-    Line names = header.line();
-    if (header.units().isEmpty() || TimeWords.nameATime(header.time().text(names))) {
-      return;
-    }
-    Line units = header.units().getFirst();
-    String timeCell = header.time().text(units);
-    if (names.cell(0).startsWith("#")
-        || TimeWords.nameATime(timeCell)
-        || (!TimeWords.areAll(timeCell) && ZoneNames.inHeading(timeCell).isEmpty())
-        || units.cells().stream().anyMatch(claims::isColumn)) {
-      throw unclear(names, units);
+  static void requireNotToBeTitle(CsvHeader header, Candidate names, ColumnClaims claims)
+      throws TransferException {
+    Line line = names.line();
+    for (Line below : header.top().below(line)) {
+      if (!header.isDecoration(below)) {
+        return;
+      }
+      boolean mayBeNames = header.units().contains(below) || isCommentLike(below, line);
+      if (mayBeNames
+          && (tellsOfATime(header, names, below, claims) || isOpen(header, names, below, claims))) {
+        throw unclear(line, below);
+      }
     }
   }
 
+  /** As "Time interval,10 minutes" does, but not "time,hours" above "UTC,h". */
+  private static boolean tellsOfATime(
+      CsvHeader header, Candidate names, Line below, ColumnClaims claims) {
+    List<Integer> values =
+        IntStream.range(0, names.line().cells().size())
+            .filter(at -> !header.time().contains(at) && !names.timeColumns().contains(at))
+            .boxed()
+            .toList();
+    if (values.isEmpty()) {
+      return false;
+    }
+    String first = names.line().cell(values.getFirst());
+    String timeCell = header.time().text(below);
+    boolean isAmount = first.matches("\\d.*");
+    return (isAmount || names.valueNames().size() == 1)
+        && (mayBeAName(timeCell) || (isAmount && timeCell.isBlank()))
+        && !claims.isColumn(first)
+        && !below.cell(values.getFirst()).matches("(?i)\\W?(?:h|min|m?s|sec)\\W?")
+        && TimeWords.tellOfATime(first);
+  }
+
   /**
-   * Names that read as units may be those of a comment above them, if it has a word for each. It is
-   * prose if only it has spaces after its separators.
+   * Where the upper line does not head the time, units may be the names if only it is a comment, or
+   * they have a name in that place or name the table's columns.
    */
+  private static boolean isOpen(
+      CsvHeader header, Candidate names, Line below, ColumnClaims claims) {
+    if (names.headsItsTime() || TimeWords.nameATime(header.time().text(names.line()))) {
+      return false;
+    }
+    if (!header.units().contains(below)) {
+      return header.units().isEmpty() && !names.valueNames().stream().allMatch(claims::isColumn);
+    }
+    return below.equals(header.units().getFirst())
+        && ((isComment(names.line()) && !isComment(below))
+            || mayBeAName(header.time().text(below))
+            || below.cells().stream().anyMatch(claims::isColumn));
+  }
+
+  /** A line of units has a format or a zone above the times, or nothing. */
+  private static boolean mayBeAName(String timeCell) {
+    return TimeWords.nameATime(timeCell)
+        || (!TimeWords.areAll(timeCell) && ZoneNames.inHeading(timeCell).isEmpty());
+  }
+
+  private static boolean isComment(Line line) {
+    return line.cell(0).startsWith("#");
+  }
+
+  /** Names that read as units may be those of a comment above them. */
   static void requireNotToBeUnits(Candidate names, ColumnClaims claims) throws TransferException {
     Line line = names.line();
     if (!areUnits(names.valueNames()) || names.valueNames().stream().allMatch(claims::isColumn)) {
       return;
     }
     for (Line above : names.top().lines()) {
-      if (above.number() == line.number() - 1
-          && above.cell(0).startsWith("#")
-          && above.filledCells() == line.filledCells()
-          && above.cells().stream().noneMatch(NumberStyle::isNumber)
-          && (isSpaced(line) || !isSpaced(above))) {
+      if (above.number() == line.number() - 1 && isCommentLike(above, line)) {
         throw unclear(above, line);
       }
     }
   }
 
-  private static boolean isSpaced(Line line) {
+  /**
+   * A comment with a word for each name. It is prose if only it has spaces after its separators.
+   */
+  private static boolean isCommentLike(Line comment, Line names) {
+    return isComment(comment)
+        && comment.filledCells() == names.filledCells()
+        && !comment.cells().equals(names.cells())
+        && comment.cells().stream().noneMatch(NumberStyle::isNumber)
+        && (isSpaced(names) || !isSpaced(comment));
+  }
+
+  static boolean isSpaced(Line line) {
     return line.cells().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
   }
 
   private static TransferException unclear(Line upper, Line lower) {
     return new TransferException(
-        ("line %d may be a title, or the names with their units under them (%s); give --header %d"
-                + " if the names are in line %3$d, or else --header %1$d")
+        ("line %d may be a title, or the names with units or a remark under them (%s); give"
+                + " --header %d if the names are in line %3$d, or else --header %1$d")
             .formatted(upper.number(), quote(String.join(",", lower.cells())), lower.number()));
   }
 }

@@ -78,11 +78,12 @@ final class ZoneColumn {
     if (ruledOut && heading == Heading.OTHER) {
       return;
     }
-    String cell = row.cell(position);
-    if (!cell.equals(previous)) {
-      previous = cell;
+    if (!row.cell(position).equals(previous)) {
+      previous = row.cell(position);
+      String besideMark = HalfOfDay.zoneBeside(previous);
+      String cell = besideMark == null ? previous : besideMark;
       previousCounts = !ZoneNames.isUtc(cell) && !CsvOptions.USUAL_MISSING.contains(cell);
-      surely = previousCounts && isSurelyAZone(cell);
+      surely = previousCounts && ((besideMark != null && !tag) || isSurelyAZone(cell));
       previousCounts = surely || (previousCounts && !PLACEHOLDER.matcher(cell).matches());
       ruledOut = ruledOut || (previousCounts && !surely && !mayBeZone(cell));
     }

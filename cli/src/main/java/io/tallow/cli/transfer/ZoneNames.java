@@ -201,12 +201,17 @@ final class ZoneNames {
             .allMatch(name -> Known.OWN_NAMES.contains(name) && !EVERYDAY_WORDS.contains(name));
   }
 
+  /** As "EST" or "Eastern", but not a place. */
+  static boolean isOwnName(String cell) {
+    String words = words(cell);
+    return Known.OWN_NAMES.contains(words) && !EVERYDAY_WORDS.contains(words);
+  }
+
   /** For a cell of a column that is called "zone" or the like, as "Eastern" or "plant time". */
   static boolean mayBeZone(String cell) {
-    String words = words(cell);
     return (ENDS_IN_TIME.matcher(cell).matches() && !saysUtc(cell))
-        || words.equals("local")
-        || (Known.OWN_NAMES.contains(words) && !EVERYDAY_WORDS.contains(words))
+        || words(cell).equals("local")
+        || isOwnName(cell)
         || inProse(cell).filter(name -> !EVERYDAY_WORDS.contains(words(name))).isPresent();
   }
 

@@ -37,6 +37,14 @@ final class ZoneTitles {
           "(?i:\\b(?:times?|time.?stamps?)\\b(?:\\h(?:are|is|given|shown|in)\\b|:){1,3})\\h"
               + "(?:((?:\\p{L}+\\h){1,3})(?i:time)\\b|(?<=\\hin\\h)(\\p{Lu}\\p{L}+))");
 
+  private static final Pattern CLOCK = Pattern.compile("(?i)(?<!\\bo.)\\bclocks?\\b");
+
+  /** The "two hours ahead" of a clock, and the "add 5 h" to its times. */
+  private static final Pattern SHIFT =
+      Pattern.compile(
+          "(?i)(?:\\b(?:hours?|hrs?)|\\d\\h?h)\\h(?:ahead|behind|east|west|earlier|later|fast|slow)\\b"
+              + "|\\b(?:(?:ahead|behind|shifted)\\hby|add|subtract)\\h\\S+\\h?(?:hours?|hrs?|h)\\b");
+
   private ZoneTitles() {}
 
   static Stream<String> in(List<Line> titles) {
@@ -83,6 +91,8 @@ final class ZoneTitles {
                 .filter(_ -> speaksOfZone(text))
                 .flatMap(caption -> ZoneNames.inCaption(caption).stream())
                 .findFirst())
+        .or(() ->
+            clauses.stream().filter(ZoneTitles::shiftsTheTimes).map(String::strip).findFirst())
         .or(() -> labelled(clauses))
         .or(() -> perhapsLabelled(String.join(",", title.cells())))
         .or(() -> ZoneNames.saysUtc(text) ? Optional.empty() : whoseTime(text));
@@ -90,6 +100,13 @@ final class ZoneTitles {
 
   private static boolean speaksOfZone(String text) {
     return SPEAKS_OF_ZONE.matcher(text).find();
+  }
+
+  private static boolean shiftsTheTimes(String clause) {
+    boolean ofClock = CLOCK.matcher(clause).find();
+    return (ofClock && ZoneNames.inCaption(clause).isPresent())
+        || ((ofClock || speaksOfZone(clause) || ZoneNames.saysUtc(clause))
+            && SHIFT.matcher(clause).find());
   }
 
   /** Whatever follows "time zone" is one, known or not. */

@@ -42,6 +42,7 @@ class CsvHalfOfDayTest {
           Date,Time,AM/PM,Offset,x\\2023-07-01,02:30,PM,+01:00,1 | --time=Date,Time,Offset | 13:30 1
           Date,Time,AM/PM,Offset,x\\2023-07-01,02:30,PM,-0500,1 | --time=Date,Time,AM/PM,Offset | 19:30 1
           d,h,ap,x\\2023-07-01,1,p,1 | --time=d,h,ap --time-format=yyyy-MM-dd h a | 13:00 1
+          d,h,ap,x\\2023-07-01,1:30,PM EDT,1 | --time=d,h,ap --time-format=yyyy-MM-dd h:mm a z --zone=America/New_York | 17:30 1
           time,phase,x\\2023-07-01 12:10,A,1 | | 12:10 A 1
           time,x,flag\\2023-07-01 02:10,1,P | | 02:10 1 P
           time,AM/PM,x\\2023-07-01T02:00:00Z,PM,1 | | 02:00 PM 1

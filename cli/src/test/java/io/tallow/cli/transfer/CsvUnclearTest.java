@@ -23,7 +23,31 @@ class CsvUnclearTest {
           Site,North\\time,kW\\2025-01-13 01:30,5 | --header 2
           Exported,version 2\\Stichzeit,kWh\\2025-01-13 01:30,5 | --header 2
           '# Exported, version 2\\,kWh\\2025-01-13 01:30,5' | --header 2
-          '#Logged,power,speed\\TS,kW,m/s\\2025-01-13 01:30,5,6' | or else --header 1
+          '#Site,north,roof\\TS,kW,m/s\\2025-01-13 01:30,5,6' | or else --header 1
+          '#Logged,10 minutes,roof\\TS,kW,m/s\\2025-01-13 01:30,5,6' | or else --header 1
+          Time interval,10 minutes\\Timestamp,kW\\2025-01-13 01:30,5 | --header 2
+          Time interval,hourly\\datetime,kW\\2025-01-13 01:30,5 | --header 2
+          Time interval,1 h,Site,North\\Timestamp,kW,V,A\\2025-01-13 01:30,5,6,7 | --header 2
+          Time format,ISO\\Timestamp,kW\\2025-01-13 01:30,5 | --header 2
+          Time,14:30\\Timestamp,kW\\2025-01-13 01:30,5 | --header 2
+          Date,13 January\\Zeit,power\\2025-01-13 01:30,5 | --header 2
+          Date,13 January\\measured,power\\2025-01-13 01:30,5 | --header 2
+          Datum;Januar 2025\\Zeit;kWh\\2025-01-13 01:30;5 | --header 2
+          Date,Monday\\time,kWh\\2025-01-13 01:30,5 | --header 2
+          Turbine,WT01\\# measured,power\\2025-01-13 01:30,5 | --header 2
+          Farm,North,WT01\\#moment,power,speed\\2025-01-13 01:30,5,6 | --header 2
+          Turbine,WT01\\Owner,Acme\\# measured,power\\2025-01-13 01:30,5 | --header
+          Date,13 January\\# measured,power\\2025-01-13 01:30,5 | --header 2
+          '# The clock runs two hours ahead of London\\time,v\\2025-01-13 01:30,1' | --zone
+          '# The clock is set to Berlin\\time,v\\2025-01-13 01:30,1' | --zone
+          '# Times are five hours behind UTC\\time,v\\2025-01-13 01:30,1' | --zone
+          '# Add 5 h to get GMT\\time,v\\2025-01-13 01:30,1' | --zone
+          '# Timestamps are ahead by an hour\\time,v\\2025-01-13 01:30,1' | --zone
+          Date,Time,half,v\\1/13/2025,2:30,PM EST,1 | --zone
+          Date,Time,x,v\\1/13/2025,2:30,AM EST,1 | --zone
+          Date,Time,x,v\\1/13/2025,2:30,PM UTC,1 | --time
+          Date,Time,x,v\\1/13/2025,2:30,PM (Eastern),1 | --time
+          Date,Time,x,v\\1/13/2025,2:30,UTC PM,1 | --time
           '# Messzeit;power\\Zeit;kW\\2025-01-13 01:30;5' | or else --header 1
           '# TimeOfReading, power\\datetime, kW\\2025-01-13 01:30, 5' | or else --header 1
           Source,Time Zone\\NSRDB,-7\\time,GHI\\2025-01-13 01:30,5 | --zone
@@ -115,6 +139,18 @@ class CsvUnclearTest {
           '# Exported, version 2\\Stichzeit,energy' | energy
           '# Date and time,energy\\,kWh' | energy
           Timestamp,energy\\datetime,kWh | energy
+          Start time,P\\datetime,kW | P
+          Timestamp,10m_wind\\datetime,m/s | 10m_wind
+          time,hours\\datetime,h | hours
+          time,min\\UTC,degC | min
+          time,month\\,- | month
+          '#when,energy\\#utc,kWh' | energy
+          '# Clock set by NTP, standard sensors\\time,v' | v
+          when,energy\\# started, by hand | energy
+          when,energy\\#,kWh | energy
+          time,energy\\#run,first | energy
+          '# Forecast 6 hours ahead, times in UTC\\time,v' | v
+          '# Clock rate: fast\\time,v' | v
           """)
   void aCommentWithACommaIsNotTakenForTheNames(String top, String name) throws IOException {
     assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5", null).getFirst().value())
@@ -134,32 +170,34 @@ class CsvUnclearTest {
     assertThat(CsvText.lines(text)).contains("power=5", nanosOf("2025-01-13T01:30:00Z"));
   }
 
-  @Test
-  @ExpectedToFail(value = "the title passes for the names", withExceptions = AssertionError.class)
-  void aTitleThatNamesATimeIsNotTakenForTheNames() {
-    expectOrRefusal("Time interval,10 minutes\nTimestamp,kW\n2025-01-13 01:30,5\n", "kW=5");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '#Logged,power,speed\\TS,kW,m/s'
+          '# Messzeit,power,speed\\Zeit,kW,m/s'
+          '# TimeOfReading,power,speed\\datetime,kW,m/s'
+          '# Logged, by hand, v2\\time,power,speed'
+          """)
+  void severalNamesMayHaveAnUnusualOneForTheTime(String top) throws IOException {
+    assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5,6", null).getFirst().value())
+        .startsWith("t power=5,speed=6 ");
   }
 
-  @Test
-  @ExpectedToFail(value = "the title passes for the names", withExceptions = AssertionError.class)
-  void aTitleAboveNamesInACommentIsNotTakenForThem() {
-    expectOrRefusal("Turbine,WT01\n# measured,power\n2025-01-13 01:30,5\n", "power=5");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only a cell that is just PM counts",
-      withExceptions = AssertionError.class)
-  void aHalfOfTheDayMayShareItsCellWithAZone() {
-    expectOrRefusal("Date,Time,,v\n1/13/2025,2:30,PM UTC,1\n", nanosOf("2025-01-13T14:30:00Z"));
-  }
-
-  private static void expectOrRefusal(String text, String part) {
-    try {
-      assertThat(CsvText.lines(text)).contains(part);
-    } catch (IOException refusal) {
-      assertThat(refusal).hasMessageContaining("--");
-    }
+  @ParameterizedTest
+  @CsvSource({
+    "PM UTC,14:30",
+    "p.m. GMT,14:30",
+    "PM +01:00,13:30",
+    "PM (UTC),14:30",
+    "AM UTC,02:30",
+    "PM 2.5,02:30",
+    "PM peak,02:30"
+  })
+  void aHalfOfTheDayMayShareItsCellWithAZone(String cell, String clock) throws IOException {
+    assertThat(CsvText.lines("Date,Time,,v\n1/13/2025,2:30," + cell + ",1\n"))
+        .contains(nanosOf("2025-01-13T" + clock + ":00Z"));
   }
 
   @Test
@@ -173,8 +211,7 @@ class CsvUnclearTest {
       value = "prose is searched, not understood",
       withExceptions = AssertionError.class)
   void aZoneInFreeProseIsNotTakenForUtc() {
-    String text =
-        "# The logger's clock runs two hours ahead of London\ntime,v\n2025-01-13 01:30,1\n";
+    String text = "# Read off the dial in the control room\ntime,v\n2025-01-13 01:30,1\n";
     assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--zone");
   }
 

@@ -162,6 +162,18 @@ class LimitsTest {
     assertThat(client.run(sql)).isNotEmpty().isEqualTo(roomy.run(sql));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WHERE power > 1500"})
+  void rowsWithTiesNeedNotFitInMemoryUnderAnAggregate(String filter) {
+    Client roomy = new Client();
+    roomy.backend.rows.addAll(client.backend.rows);
+    String ties = "SELECT * FROM fleet ORDER BY farm, power > 1200 FETCH FIRST 1300 ROWS WITH TIES";
+    String sql = "SELECT count(*), sum(power) FROM (" + ties + ") s " + filter;
+
+    assertThat(client.run(sql))
+        .isEqualTo(roomy.run("SELECT count(*), sum(power) FROM fleet " + filter));
+  }
+
   @Test
   void aSortInPassesLeavesOutRowsOfLaterTimes() {
     Result result = client.start("SELECT power FROM fleet ORDER BY farm, power");

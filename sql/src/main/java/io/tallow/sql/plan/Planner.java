@@ -1,7 +1,5 @@
 package io.tallow.sql.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
@@ -74,9 +72,10 @@ public final class Planner {
         if (series != null) {
           yield series.rows(wanted, limits);
         }
-        Layout input = input(filter, filter.input(), wanted);
-        Expression all = requireNonNull(Expressions.all(input.resolve(filter.conditions())));
-        yield input.from(new Plan.Filter(input.plan(), all));
+        FirstRanks first = FirstRanks.of(filter, wanted);
+        yield first != null
+            ? ranked(first, wanted)
+            : filtered(input(filter, filter.input(), wanted), filter.conditions());
       }
       case Node.Values(var columns, Page rows) ->
           new Layout(new Plan.Values(typesOf(columns), rows), columns);
@@ -90,7 +89,11 @@ public final class Planner {
       case Node.Group group -> group(group, null);
       case Node.Top top -> {
         FirstRanks first = FirstRanks.under(top, wanted);
-        yield first == null ? top(top, wanted) : ranked(top, first, wanted);
+        if (first == null) {
+          yield top(top, wanted);
+        }
+        Layout rows = ranked(first, wanted);
+        yield rows.from(new Plan.Limit(rows.plan(), top.offset(), top.count(), List.of()));
       }
       case Node.Window window -> window(window, wanted);
       case Node.Union(var columns, var branches) -> {
@@ -199,10 +202,16 @@ public final class Planner {
   }
 
   /** The rows up to a rank come in order, and the later ones need not be read. */
-  private Layout ranked(Node.Top top, FirstRanks first, Set<Column> wanted) {
-    Layout rows = top(new Node.Top(first.input(), top.order(), 0, 0, Node.NO_LIMIT), wanted);
-    Plan within = new Plan.Limit(rows.plan(), 0, first.reach(), rows.sortKeys(top.order()));
-    return rows.from(new Plan.Limit(within, top.offset(), top.count(), List.of()));
+  private Layout ranked(FirstRanks first, Set<Column> wanted) {
+    Set<Column> needed = Expressions.columns(Expressions.concat(wanted, first.others()));
+    Layout rows = top(new Node.Top(first.input(), first.order(), 0, 0, Node.NO_LIMIT), needed);
+    Plan within = new Plan.Limit(rows.plan(), 0, first.reach(), rows.sortKeys(first.order()));
+    return filtered(rows.from(within), first.others());
+  }
+
+  private static Layout filtered(Layout rows, List<Expression> conditions) {
+    Expression all = Expressions.all(rows.resolve(conditions));
+    return all == null ? rows : rows.from(new Plan.Filter(rows.plan(), all));
   }
 
   private Layout window(Node.Window window, Set<Column> wanted) {

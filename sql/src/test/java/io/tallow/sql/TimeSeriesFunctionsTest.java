@@ -22,6 +22,22 @@ class TimeSeriesFunctionsTest {
     client.backend.add(2, "marge", "t02", 7.0);
   }
 
+  /** PostgreSQL gives "-1 mons +30 days 23:20:00" for the first. */
+  @ParameterizedTest
+  @CsvSource({
+    "02:10+01, 02:50+02, 00:20:00",
+    "02:50+02, 02:10+01, -00:20:00",
+    "02:50+01, 02:10+02, 00:40:00",
+    "02:10+01, 02:10+02, 00:00:00"
+  })
+  void anAgeKeepsItsSignInAnHourThatRepeats(String later, String earlier, String age) {
+    client.run("SET timezone = 'Europe/Paris'");
+    String sql =
+        "SELECT age(timestamptz '2024-10-27 %s', timestamptz '2024-10-27 %s')::text"
+            .formatted(later, earlier);
+    assertThat(client.run(sql)).containsExactly(age);
+  }
+
   @Test
   void gapsAreFilledWithinEachSeries() {
     assertThat(

@@ -171,11 +171,25 @@ final class TimeSignatures {
         values.size() == 2
             ? values.getFirst()
             : Calls.cast(Constant.of(TIMESTAMP, context.now()), DATE, zone);
+    Expression earlier = values.getLast();
+    Expression from = Calls.cast(earlier, LOCAL_TIMESTAMP, zone);
+    Expression to = Calls.cast(later, LOCAL_TIMESTAMP, zone);
+    Expression byClock = Calls.call(Operation.AGE, INTERVAL, to, from);
+    if (earlier.type() != TIMESTAMP || zone.getRules().isFixedOffset()) {
+      return byClock;
+    }
+    // In an hour that repeats, the later time can read as the earlier one.
+    later = Calls.cast(later, TIMESTAMP, zone);
+    Expression isReversed =
+        Calls.test(
+            Operation.AND,
+            Calls.test(Operation.NOT_EQUAL, from, to),
+            Calls.test(
+                Operation.NOT_EQUAL,
+                Calls.test(Operation.LESS, from, to),
+                Calls.test(Operation.LESS, earlier, later)));
     return Calls.call(
-        Operation.AGE,
-        INTERVAL,
-        Calls.cast(later, LOCAL_TIMESTAMP, zone),
-        Calls.cast(values.getLast(), LOCAL_TIMESTAMP, zone));
+        Operation.CASE, INTERVAL, isReversed, difference(List.of(later, earlier)), byClock);
   }
 
   private static Expression isFinite(Expression value) {

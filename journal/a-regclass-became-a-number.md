@@ -8,5 +8,10 @@
 
 **Test.** `CatalogQueriesTest.aRegclassStaysANameOnItsWayToAText`.
 
-**Left.** Arrays, aggregates and window functions of a `regclass` give numbers: `anArrayOfRegclassShowsNames` is expected to fail. No fix was tried, since a label cannot yet describe an array's elements.
-A model-run outside test of the fix found the same through `WITH RECURSIVE`: `aRegclassKeepsItsNameThroughARecursiveQuery`. Cast to text first. `'a'::regclass` directly in an INSERT's `VALUES` is refused.
+**Again.** A model-run outside test of that fix found numbers in arrays, aggregates, windows and recursive queries, and a `CASE` with a `regclass` and a literal refused.
+A label may now describe an array's elements, which `LOOKUP` turns into names. It also passes through any `WITH` query that is used twice, and a literal beside it is read as a name.
+`catalog-queries.sql` compares these with PostgreSQL.
+
+**Wrong guess.** That a plain oid wins over a `regclass`. In PostgreSQL the first one does, and in a `CASE` that is the `ELSE`.
+
+**Refused.** A cast to `regclass[]`, and `'a'::regclass` directly in an INSERT's `VALUES`.

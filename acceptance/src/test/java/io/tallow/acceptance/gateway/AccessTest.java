@@ -129,6 +129,19 @@ class AccessTest {
   }
 
   @Test
+  void aTenantIsToldOfNoRightsToAnothersDatabase() throws IOException {
+    String rights =
+        """
+        SELECT has_database_privilege('victim', 'connect'), has_database_privilege('none', 'connect'),
+          has_database_privilege('intruder', 'connect'), has_table_privilege('own', 'insert'),
+          has_table_privilege(name, 'select') IS TRUE, has_database_privilege(home, 'connect') IS TRUE
+        FROM (VALUES ('victim.secrets', 'victim')) other (name, home)\
+        """;
+    assertThat(intruder.execute("intruder", rights).rows())
+        .containsExactly(List.of(false, false, true, true, false, false));
+  }
+
+  @Test
   void noStatementReachesAnotherTenant() throws IOException {
     for (String statement :
         List.of(

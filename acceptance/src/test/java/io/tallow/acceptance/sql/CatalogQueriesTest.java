@@ -11,7 +11,6 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The kinds of query by which Grafana, DBeaver and Metabase find tables. PostgreSQL has the right
@@ -76,13 +75,11 @@ class CatalogQueriesTest extends WithSampleTables {
   }
 
   @Test
-  @ExpectedToFail(value = "only a single oid has a name", withExceptions = AssertionError.class)
   void anArrayOfRegclassShowsNames() throws SQLException {
     expect("SELECT ARRAY['assets'::regclass]::text", "[[{assets}]]");
   }
 
   @Test
-  @ExpectedToFail(value = "a recursive query keeps no name", withExceptions = AssertionError.class)
   void aRegclassKeepsItsNameThroughARecursiveQuery() throws SQLException {
     expect(
         """
@@ -91,6 +88,15 @@ class CatalogQueriesTest extends WithSampleTables {
         SELECT x::text FROM w\
         """,
         "[[assets], [assets]]");
+  }
+
+  @Test
+  void nobodyHasRightsToWhatDoesNotExist() {
+    refuse("SELECT has_table_privilege('none', 'select')", "42P01", "does not exist");
+    refuse("SELECT has_column_privilege('assets', 'none', 'select')", "42703", "does not exist");
+    refuse("SELECT has_schema_privilege('none', 'usage')", "42704", "does not exist");
+    refuse("SELECT has_database_privilege('none', 'connect')", "3D000", "does not exist");
+    refuse("SELECT has_table_privilege('nobody', 'assets', 'select')", "42704", "does not exist");
   }
 
   @Test

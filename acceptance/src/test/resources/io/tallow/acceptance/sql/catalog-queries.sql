@@ -77,3 +77,32 @@ SELECT relname, trim(BOTH '"' FROM pg_get_indexdef(indexrelid, place, false)), (
 FROM (SELECT r.relname, i.indexrelid, (information_schema._pg_expandarray(i.indkey)).n AS place, information_schema._pg_expandarray(i.indkey) AS pair
       FROM pg_class r JOIN pg_index i ON i.indrelid = r.oid WHERE r.relnamespace = 'public'::regnamespace) parts
 WHERE place = 1 ORDER BY 1;
+
+-- An oid keeps its name through arrays, aggregates, windows and named queries, and loses it where PostgreSQL's does.
+SELECT ARRAY['assets'::regclass, NULL, '"Odd.one"', 0, 7]::text, (ARRAY['assets'::regclass])[1], (ARRAY['int4'::regtype, 'float8'])[2:]::text,
+       array_to_string(ARRAY['assets'::regclass] || 'busy'::regclass, ' '), array_remove(ARRAY['assets'::regclass, 'busy'], 'busy'::regclass)::text[]::text,
+       ARRAY['pg_class'::regclass]::oid[]::text, (ARRAY['pg_class'::regclass] || 7::oid)::text, (ARRAY['pg_class'::regclass] || 7)::text;
+
+SELECT array_agg(oid::regclass ORDER BY relname)::text, (array_agg(DISTINCT relnamespace::regnamespace) FILTER (WHERE relkind = 'r'))::text,
+       mode() WITHIN GROUP (ORDER BY relnamespace::regnamespace), percentile_disc(0) WITHIN GROUP (ORDER BY relnamespace::regnamespace), max(relnamespace::regnamespace)
+FROM pg_class WHERE oid = ANY (ARRAY['assets'::regclass, 'busy']);
+
+SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relname = 'assets')::text, ARRAY(SELECT oid::regclass FROM pg_class WHERE false)::text,
+       unnest(ARRAY['assets'::regclass]), u FROM unnest(ARRAY['busy'::regclass]) u;
+
+SELECT lag(oid::regclass) OVER w, lead(oid::regclass, 1, 'readings') OVER w, first_value(oid::regclass) OVER w, (array_agg(oid::regclass) OVER w)::text
+FROM pg_class WHERE relname IN ('assets', 'busy') WINDOW w AS (ORDER BY relname) ORDER BY relname;
+
+WITH twice (x) AS (SELECT 'assets'::regclass UNION SELECT 'assets') SELECT x, b.x FROM twice a FULL JOIN twice b USING (x);
+
+SELECT oid::regclass::text, CASE relkind WHEN 'r' THEN oid::regclass ELSE 'readings' END, coalesce(to_regclass('none'), 0),
+       coalesce('pg_class'::regclass, 7::oid), CASE WHEN true THEN 'pg_class'::regclass ELSE 7::oid END, nullif('pg_class'::regclass, 0), pg_typeof(oid::regclass)::text, json_build_object('a', oid::regclass)::text
+FROM pg_class WHERE relname IN ('assets', 'busy') ORDER BY relname;
+
+SELECT x::text, 'busy'::regclass FROM (SELECT oid::regclass FROM pg_class WHERE relname = 'assets') s (x) GROUP BY ROLLUP (x, 2) ORDER BY 1, 2;
+
+-- Rights to what exists, and to oids of nothing.
+SELECT has_table_privilege('assets', 'select'), has_table_privilege(7::oid, 'select'), has_table_privilege(NULL, 'select'), has_table_privilege('pg_class'::regclass, 'select'),
+       has_column_privilege('"Odd.one"', 'select', 'select'), has_column_privilege(current_user, '"Odd.one"', 2::int2, 'select'), has_column_privilege('assets', 99::int2, 'select'),
+       has_schema_privilege(2200::oid, 'usage'), has_database_privilege(current_database(), 'connect'),
+       (SELECT bool_and(has_database_privilege(10::oid, oid, 'connect') AND has_database_privilege(datname, 'connect')) FROM pg_database);

@@ -1,9 +1,12 @@
 package io.tallow.model.expression;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logic and branches. A later operand sees only the rows that are still undecided, so a guard such
@@ -123,9 +126,19 @@ final class Conditionals {
     }
     Vector keys = Evaluator.evaluate(call.argument(0), rows);
     VectorBuilder found = new VectorBuilder(call.type(), rows.size());
+    ValueType type = call.argument(0).type();
     for (int row = 0; row < rows.size(); row++) {
-      Expression result = results.get(Expression.Constant.at(call.argument(0).type(), keys, row));
-      found.addValue(result == null ? null : Values.of((Expression.Constant) result));
+      if (type.isArray() && Values.at(type, keys, row) instanceof List<?> elements) {
+        List<@Nullable Object> replaced = new ArrayList<>();
+        for (Object element : elements) {
+          Expression key = Values.constant(type.element(), element);
+          replaced.add(Values.of((Expression.Constant) results.getOrDefault(key, key)));
+        }
+        found.addValue(replaced);
+      } else {
+        Expression result = results.get(Expression.Constant.at(type, keys, row));
+        found.addValue(result == null ? null : Values.of((Expression.Constant) result));
+      }
     }
     return found.build();
   }

@@ -25,7 +25,10 @@ public enum Operation {
   COALESCE(CHOICE),
   /** A value, and a constant that says how it is shown. It gives the value. */
   LABEL(CHOICE),
-  /** A value, then pairs of a constant and the constant to give for it. Without a match, null. */
+  /**
+   * A value, then pairs of a constant and the constant to give for it. Without a match, null. In an
+   * array each element is looked up, and stays without a match.
+   */
   LOOKUP(CHOICE),
 
   EQUAL(COMPARISON),

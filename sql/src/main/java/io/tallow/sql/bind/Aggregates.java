@@ -71,7 +71,10 @@ final class Aggregates {
       case "time_weighted_avg" -> timeWeighted();
       case "mode" -> mode();
       case "approx_percentile" -> approximatePercentile();
-      case "array_agg" -> collected(one().get(0), Constant.TRUE);
+      case "array_agg" -> {
+        Expression value = one().get(0);
+        yield Label.carryNames(value, collected(value, Constant.TRUE));
+      }
       case "string_agg" -> joined();
       default -> Regression.NAMES.contains(call.name()) ? regression() : null;
     };
@@ -128,10 +131,10 @@ final class Aggregates {
       throw new TallowException(
           ErrorCode.UNKNOWN_FUNCTION, "first and last also take the time, as in last(power, time)");
     }
-    arguments.expect(2, 2);
-    return add(
-        new Reduction.Plain(
-            function, List.of(arguments.get(0), arguments.get(1, TIMESTAMP)), false));
+    Expression value = arguments.expect(2, 2).get(0);
+    return Label.carry(
+        value,
+        add(new Reduction.Plain(function, List.of(value, arguments.get(1, TIMESTAMP)), false)));
   }
 
   private Expression regression() {
@@ -152,7 +155,7 @@ final class Aggregates {
   private Expression mode() {
     arguments.expect(0, 0);
     Expression input = arguments.binder().bind(withinGroup().value());
-    return add(new Reduction.Mode(List.of(input), withinGroup().descending()));
+    return Label.carry(input, add(new Reduction.Mode(List.of(input), withinGroup().descending())));
   }
 
   private Expression percentile(boolean continuous) {
@@ -161,10 +164,14 @@ final class Aggregates {
     ValueType type = Types.widens(value.type(), INTERVAL) ? INTERVAL : DOUBLE;
     List<Expression> input =
         List.of(continuous ? binder.require(value, type, arguments.function()) : value);
-    return atFractions(
-        0,
-        fraction ->
-            add(new Reduction.Percentile(input, fraction, continuous, withinGroup().descending())));
+    return Label.carryNames(
+        input.getFirst(),
+        atFractions(
+            0,
+            fraction ->
+                add(
+                    new Reduction.Percentile(
+                        input, fraction, continuous, withinGroup().descending()))));
   }
 
   /**

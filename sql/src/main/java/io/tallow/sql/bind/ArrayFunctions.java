@@ -43,7 +43,8 @@ final class ArrayFunctions {
                 .map(each -> binder.convert(scalar(binder.bindPreferring(each, stated)), stated))
                 .toList();
     ValueType type = stated == null ? elements.getFirst().type() : stated;
-    return Calls.call(Operation.ARRAY, type.array(), elements);
+    Expression listed = Calls.call(Operation.ARRAY, type.array(), elements);
+    return stated == null ? Label.carryNames(elements.getFirst(), listed) : listed;
   }
 
   Expression element(Syntax.Subscript subscript) {
@@ -52,7 +53,8 @@ final class ArrayFunctions {
     if (Label.of(array) == Label.VECTOR) {
       index = Calls.call(Operation.ADD, BIGINT, index, Calls.integer(1));
     }
-    return Calls.call(Operation.ELEMENT, array.type().element(), array, index);
+    return Label.carryNames(
+        array, Calls.call(Operation.ELEMENT, array.type().element(), array, index));
   }
 
   Expression slice(Syntax.Slice slice) {
@@ -60,12 +62,14 @@ final class ArrayFunctions {
       throw Errors.unsupported("an array of several dimensions");
     }
     Expression array = array(binder.bind(slice.array()), "a subscript");
-    return Calls.call(
-        Operation.SLICE,
-        array.type(),
+    return Label.carryNames(
         array,
-        index(slice.first(), 1),
-        index(slice.last(), Integer.MAX_VALUE));
+        Calls.call(
+            Operation.SLICE,
+            array.type(),
+            array,
+            index(slice.first(), 1),
+            index(slice.last(), Integer.MAX_VALUE)));
   }
 
   private Expression index(@Nullable Syntax syntax, long absent) {
@@ -97,7 +101,7 @@ final class ArrayFunctions {
             : array(binder.bindPreferring(test.candidates(), wanted.array()), "ANY or ALL");
     Expression left =
         value == null ? binder.bindPreferring(test.value(), array.type().element()) : value;
-    List<Expression> elements = knownElements(array);
+    List<Expression> elements = knownElements(Label.strip(array));
     if (elements == null) {
       return overRows(symbol, left, array, test.all());
     }
@@ -180,10 +184,12 @@ final class ArrayFunctions {
                     : Calls.call(Operation.ARRAY, side.type().array(), side))
             .toList();
     ValueType type = Types.common(arrays, "||");
-    return Calls.call(
-        Operation.ARRAY_CAT,
-        type,
-        arrays.stream().map(each -> binder.convert(each, type)).toList());
+    return Label.onIfAny(
+        Label.ofNames(List.of(left, right)),
+        Calls.call(
+            Operation.ARRAY_CAT,
+            type,
+            arrays.stream().map(each -> binder.convert(each, type)).toList()));
   }
 
   /** Returns null if the function is not one of these. */
@@ -216,7 +222,8 @@ final class ArrayFunctions {
           Calls.call(Operation.ARRAY_POSITION, INTEGER, withElement(arguments, 0));
       case "array_remove" -> {
         List<Expression> both = withElement(arguments, 0);
-        yield Calls.call(Operation.ARRAY_REMOVE, both.getFirst().type(), both);
+        yield Label.carryNames(
+            both.getFirst(), Calls.call(Operation.ARRAY_REMOVE, both.getFirst().type(), both));
       }
       case "array_to_string" ->
           join(
@@ -239,15 +246,21 @@ final class ArrayFunctions {
   private List<Expression> withElement(Arguments arguments, int arrayIndex) {
     List<Syntax> written = arguments.expect(2, 2).call().arguments();
     Syntax element = written.get(1 - arrayIndex);
-    ValueType guess =
-        binder.isUntyped(written.get(arrayIndex)) ? binder.bind(element).type() : TEXT;
-    Expression array =
-        array(binder.bindPreferring(written.get(arrayIndex), guess.array()), arguments.function());
-    Expression value = binder.bindPreferring(element, array.type().element());
+    Expression model = binder.isUntyped(written.get(arrayIndex)) ? binder.bind(element) : null;
+    Expression given =
+        model == null
+            ? binder.bind(written.get(arrayIndex))
+            : binder.bindPreferring(
+                written.get(arrayIndex), model.type().array(), Label.ofNames(model));
+    Expression array = array(given, arguments.function());
+    Expression value = binder.bindPreferring(element, array.type().element(), Label.ofNames(array));
     ValueType type =
         Types.common(
             List.of(new Expression.Column(0, array.type().element()), value), arguments.function());
-    return List.of(binder.convert(array, type.array()), binder.convert(value, type));
+    Label label = Label.ofNames(List.of(array, value));
+    return List.of(
+        Label.onIfAny(label, binder.convert(array, type.array())),
+        Label.onIfAny(label, binder.convert(value, type)));
   }
 
   /** An empty array has no dimension, and others have only the first. */

@@ -10,6 +10,7 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -96,6 +97,16 @@ final class Binder {
     return isUntyped(syntax) ? Literals.bind(this, syntax, type) : bind(syntax);
   }
 
+  /** The same beside values with a label, which a literal then has too. */
+  Expression bindPreferring(Syntax syntax, ValueType type, @Nullable Label label) {
+    if (label == null || !isUntyped(syntax)) {
+      return bindPreferring(syntax, type);
+    }
+    return syntax instanceof Syntax.Untyped literal && literal.text() != null && !type.isArray()
+        ? new CatalogValues(this).cast(syntax, TypeName.of(label.name()))
+        : label.on(Literals.bind(this, syntax, type));
+  }
+
   /** Binds a value that must have the type, or one that converts to it without a cast. */
   Expression bind(Syntax syntax, ValueType type, String place) {
     return require(bindPreferring(syntax, type), type, place);
@@ -138,11 +149,14 @@ final class Binder {
     for (Syntax syntax : all) {
       typed.add(isUntyped(syntax) ? null : bind(syntax));
     }
-    ValueType type = commonType(typed.stream().filter(Objects::nonNull).toList(), place);
+    List<Expression> known = typed.stream().filter(Objects::nonNull).toList();
+    ValueType type = commonType(known, place);
+    Label label = Label.ofNames(known);
     List<Expression> unified = new ArrayList<>();
     for (Syntax syntax : all) {
       Expression value = typed.get(unified.size());
-      unified.add(convert(value == null ? Literals.bind(this, syntax, type) : value, type));
+      value = value == null ? bindPreferring(syntax, type, label) : value;
+      unified.add(Label.onIfAny(label, convert(value, type)));
     }
     return unified;
   }
@@ -169,9 +183,9 @@ final class Binder {
   /** Converts as CAST does, in the session's zone. */
   Expression convert(Expression value, ValueType type) {
     Label label = type == ValueType.TEXT ? Label.of(value) : null;
-    return label != null
-        ? new CatalogValues(this).text(label, Label.strip(value))
-        : Calls.cast(value, type, context.zone());
+    label = type == ValueType.TEXT_ARRAY && value.type().isArray() ? Label.ofNames(value) : label;
+    return Calls.cast(
+        label == null ? value : new CatalogValues(this).text(label, value), type, context.zone());
   }
 
   Expression convert(Syntax syntax, Expression value, ValueType type) {

@@ -48,7 +48,10 @@ final class Casts {
       value = Values.constant(type, IntervalText.parse(text, target.fields()));
     } else {
       value = binder.bindPreferring(syntax, type);
-      value = binder.convert(type.isNumber() ? Label.strip(value) : value, type);
+      boolean toNumbers =
+          type.isNumber()
+              || (type.isArray() && type.element().isNumber() && Label.ofNames(value) != null);
+      value = binder.convert(toNumbers ? Label.strip(value) : value, type);
     }
     return withModifiers(withFields(value, target.fields()), target);
   }

@@ -5,16 +5,12 @@ import static io.tallow.model.expression.ValueType.BOOLEAN;
 import static io.tallow.model.expression.ValueType.OID;
 import static io.tallow.model.expression.ValueType.TEXT;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
-import io.tallow.sql.api.Backend;
-import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.pgcatalog.Oids;
@@ -102,7 +98,7 @@ final class CatalogFunctions {
       return always(Constant.nullOf(ABOUT_NOTHING.contains(name) ? TEXT : BIGINT));
     }
     if (name.matches("has_(table|(any_)?column|schema|database)_privilege")) {
-      return privilege();
+      return new Privileges(arguments).bind();
     }
     return switch (name) {
       case "format_type" -> values.text(Label.REGTYPE, arguments.expect(2, 2).get(0, OID));
@@ -194,37 +190,6 @@ final class CatalogFunctions {
     return inSql("a NOT IN (" + hidden + ")", arguments.expect(1, 1).get(0, OID));
   }
 
-  /**
-   * A token has the same rights to all of its database. Any one of a list of privileges will do.
-   */
-  private Expression privilege() {
-    String asked =
-        arguments.expect(2, 4).text(arguments.count() - 1, "select").toLowerCase(Locale.ROOT);
-    Session session = binder.context().session();
-    for (String privilege : asked.split(" *, *", -1)) {
-      Backend.Access access =
-          switch (privilege) {
-            case "select", "usage", "connect" -> Backend.Access.READ;
-            case "insert" -> Backend.Access.WRITE;
-            case "truncate", "create" -> Backend.Access.ADMIN;
-            default -> null;
-          };
-      if (access != null && may(session, access)) {
-        return always(Constant.TRUE);
-      }
-    }
-    return always(Constant.FALSE);
-  }
-
-  private static boolean may(Session session, Backend.Access access) {
-    try {
-      session.backend().authorize(requireNonNullElse(session.database(), ""), access);
-      return true;
-    } catch (TallowException refused) {
-      return false;
-    }
-  }
-
   /** A query may be planned twice or run for no row, so it is not the place for a change. */
   private Expression setConfig() {
     String name = arguments.expect(3, 3).text(0, "jit").toLowerCase(Locale.ROOT);
@@ -242,17 +207,21 @@ final class CatalogFunctions {
     }
     List<Expression> members = new ArrayList<>();
     for (int i = 0; i < arguments.count(); i += 2) {
-      Expression value = arguments.get(i + 1);
+      Expression value = shown(arguments.get(i + 1));
       boolean bare = value.type().isNumber() || value.type() == BOOLEAN;
       members.add(
           inSql(
               "a || ' : ' || coalesce(b, 'null')",
-              inSql(JSON_TEXT, arguments.get(i)),
+              inSql(JSON_TEXT, shown(arguments.get(i))),
               inSql(bare ? "a::text" : JSON_TEXT, value)));
     }
     return inSql(
         "'{' || array_to_string(a, ', ') || '}'",
         Calls.call(Operation.ARRAY, ValueType.TEXT_ARRAY, members));
+  }
+
+  private Expression shown(Expression value) {
+    return Label.of(value) == null ? value : binder.convert(value, TEXT);
   }
 
   /** Binds an expression in which the operands are called a and b. */

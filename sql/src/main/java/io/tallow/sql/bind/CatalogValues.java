@@ -114,8 +114,9 @@ final class CatalogValues {
         OID);
   }
 
-  /** How a value with a label is shown. */
-  Expression text(Label label, Expression value) {
+  /** How a value with a label is shown. An array of oids gives one of names. */
+  Expression text(Label label, Expression labelled) {
+    Expression value = Label.strip(labelled);
     if (label == Label.VECTOR || label == Label.PAIR) {
       Expression joined =
           new ArrayFunctions(binder)
@@ -144,7 +145,17 @@ final class CatalogValues {
       }
       default -> plainNames(label).forEach((name, oid) -> names.put(oid, Identifiers.quote(name)));
     }
-    return Operators.orElse(textByOid(value, names), binder.convert(value, TEXT));
+    // It may be a key of GROUP BY, which must stay as it was written.
+    Expression oids = value instanceof Constant ? value : labelled;
+    ValueType type = value.type().isArray() ? ValueType.TEXT_ARRAY : TEXT;
+    Expression digits = Calls.cast(oids, type, binder.context().zone());
+    if (type == TEXT) {
+      return Operators.orElse(textByOid(oids, names), digits);
+    }
+    Map<Constant, Constant> pairs = new LinkedHashMap<>();
+    names.forEach((oid, name) -> pairs.put(Constant.of(oid.toString()), Constant.of(name)));
+    // A storage node of 0.3.0 finds no match for an array.
+    return Operators.orElse(lookUp(digits, pairs, type), digits);
   }
 
   Expression field(Syntax.Field field) {
@@ -168,7 +179,7 @@ final class CatalogValues {
         : new TreeMap<>(Oids.NAMESPACES);
   }
 
-  private static Expression lookUp(Expression key, Map<Constant, Constant> pairs, ValueType type) {
+  static Expression lookUp(Expression key, Map<Constant, Constant> pairs, ValueType type) {
     List<Expression> arguments = new ArrayList<>(List.of(key));
     pairs.forEach((from, to) -> Collections.addAll(arguments, from, to));
     return Calls.call(Operation.LOOKUP, type, arguments);

@@ -66,7 +66,7 @@ final class Functions {
       case "mod" ->
           new ArithmeticOperators(binder).bind("%", arguments.expect(2, 2).call().arguments());
       case "concat", "concat_ws", "format" -> new Concatenation(arguments).bind();
-      case "pg_typeof" -> Constant.of(arguments.expect(1, 1).get(0).type().sqlName());
+      case "pg_typeof" -> Constant.of(typeOf(arguments.expect(1, 1).get(0)));
       case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz" ->
           binder.bind(
               new Syntax.Cast(arguments.expect(1, 1).call().argument(0), TypeName.of(name)));
@@ -90,6 +90,13 @@ final class Functions {
         yield onArrays == null ? new TimeFunctions(arguments).bind() : onArrays;
       }
     };
+  }
+
+  private static String typeOf(Expression value) {
+    Label label = Label.ofNames(value);
+    return label == null
+        ? value.type().sqlName()
+        : label.name().toLowerCase(Locale.ROOT) + (value.type().isArray() ? "[]" : "");
   }
 
   private static Operation operationNamed(String function) {

@@ -148,7 +148,8 @@ final class JoinBinder {
           switch (written.kind()) {
             case INNER, LEFT -> values.getFirst();
             case RIGHT -> values.getLast();
-            case FULL -> Expressions.orElse(values.getFirst(), values.getLast());
+            case FULL ->
+                Label.carry(values, Expressions.orElse(values.getFirst(), values.getLast()));
           };
       merged.add(new Relation.Named(one.name(), value));
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * nothing after the binder needs to know of them.
  */
 enum Label {
-  /** An oid that is shown as the name of its object. */
+  /** An oid that is shown as the name of its object, or an array of such. */
   REGCLASS,
   REGTYPE,
   REGNAMESPACE,
@@ -33,14 +34,44 @@ enum Label {
         : null;
   }
 
+  /** The label by which an oid, or each in an array, is shown as a name. */
+  static @Nullable Label ofNames(Expression value) {
+    Label label = of(value);
+    return label == VECTOR || label == PAIR ? null : label;
+  }
+
+  /** As in PostgreSQL, the first oid decides for the others, and for whole numbers beside them. */
+  static @Nullable Label ofNames(List<Expression> values) {
+    if (!values.stream().allMatch(each -> elementOf(each).isInteger())) {
+      return null;
+    }
+    return values.stream()
+        .filter(each -> elementOf(each) == ValueType.OID || ofNames(each) != null)
+        .findFirst()
+        .map(Label::ofNames)
+        .orElse(null);
+  }
+
+  private static ValueType elementOf(Expression value) {
+    return value.type().isArray() ? value.type().element() : value.type();
+  }
+
+  static Expression onIfAny(@Nullable Label label, Expression value) {
+    return label == null ? value : label.on(value);
+  }
+
+  /** For an array that is made of a value, or a value that is taken from an array. */
+  static Expression carryNames(Expression original, Expression replacement) {
+    return onIfAny(ofNames(original), replacement);
+  }
+
   static Expression strip(Expression value) {
     return requireNonNullElse(Calls.operand(value, Operation.LABEL, 0), value);
   }
 
   /** Gives a value the label, if any, of the one that it stands for. */
   static Expression carry(Expression original, Expression replacement) {
-    Label label = of(original);
-    return label == null ? replacement : label.on(replacement);
+    return onIfAny(of(original), replacement);
   }
 
   /** Gives a value the label, if any, that all which it may stand for share. A NULL needs none. */

@@ -12,6 +12,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +144,10 @@ final class Operators {
         results.add(binder.boundIfTyped(operand));
       }
     }
-    List<Expression> values = binder.unify(results, "CASE");
+    // ELSE has the first say in the type.
+    Collections.rotate(results, 1);
+    List<Expression> values = new ArrayList<>(binder.unify(results, "CASE"));
+    Collections.rotate(values, -1);
     List<Expression> arguments = new ArrayList<>();
     for (int i = 0; i < conditions.size(); i++) {
       arguments.add(conditions.get(i));
@@ -200,10 +204,9 @@ final class Operators {
   private Expression concatenate(List<Syntax> operands) {
     boolean isLeftUntyped = binder.isUntyped(operands.get(0));
     Expression left = binder.bind(operands.get(0));
-    Expression right =
-        binder.bindPreferring(operands.get(1), left.type().isArray() ? left.type() : TEXT);
+    Expression right = besideInConcatenation(left, operands.get(1));
     if (isLeftUntyped) {
-      left = binder.bindPreferring(operands.get(0), right.type().isArray() ? right.type() : TEXT);
+      left = besideInConcatenation(right, operands.get(0));
     }
     if (left.type().isArray() || right.type().isArray()) {
       return new ArrayFunctions(binder).concatenate(left, right);
@@ -213,6 +216,12 @@ final class Operators {
     }
     return Calls.call(
         Operation.CONCATENATE, TEXT, binder.convert(left, TEXT), binder.convert(right, TEXT));
+  }
+
+  private Expression besideInConcatenation(Expression other, Syntax syntax) {
+    return other.type().isArray()
+        ? binder.bindPreferring(syntax, other.type(), Label.ofNames(other))
+        : binder.bindPreferring(syntax, TEXT);
   }
 
   static Expression not(Expression condition) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
@@ -52,9 +53,14 @@ public final class QueryBinder {
     return Relation.of(
         rows.node(),
         rows.names(),
-        rows.values().stream()
-            .map(value -> Label.of(value) == null ? value : binder.convert(value, ValueType.TEXT))
-            .toList());
+        rows.values().stream().map(value -> shown(binder, value)).toList());
+  }
+
+  private static Expression shown(Binder binder, Expression value) {
+    boolean areNames = value.type().isArray() && Label.ofNames(value) != null;
+    return Label.of(value) == null
+        ? value
+        : binder.convert(value, areNames ? ValueType.TEXT_ARRAY : ValueType.TEXT);
   }
 
   static Relation bind(Scope outer, Query query) {

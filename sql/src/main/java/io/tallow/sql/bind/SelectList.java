@@ -99,7 +99,7 @@ final class SelectList {
     for (int position : keys) {
       Expression value = values.get(position);
       while (value instanceof Constant || !taken.add(value)) {
-        value = Expressions.orElse(value, Constant.nullOf(value.type()));
+        value = Label.carry(value, Expressions.orElse(value, Constant.nullOf(value.type())));
         binder.context().charge(value, 0);
       }
       columns.set(position, new Relation.Named(columns.get(position).name(), value));

@@ -97,7 +97,10 @@ final class SetFunctions {
               fromZero ? Syntax.Operator.of("-", index, ONE) : index, TypeName.of("int4"));
       values.add(
           elements
-              ? binder.bind(new Syntax.Subscript(new Syntax.Bound(Label.strip(given)), subscript))
+              ? Label.carryNames(
+                  given,
+                  binder.bind(
+                      new Syntax.Subscript(new Syntax.Bound(Label.strip(given)), subscript)))
               : Expressions.onlyIf(
                   Expressions.test(Operation.LESS_OR_EQUAL, binder.bind(index), count),
                   binder.bind(subscript)));

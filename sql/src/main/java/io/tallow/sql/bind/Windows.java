@@ -82,7 +82,9 @@ final class Windows {
           case NTILE -> ValueType.INTEGER;
           default -> arguments.getFirst().type();
         };
-    return add(sorting, new WindowCall(kind, arguments, written.ignoreNulls(), null, frame), type);
+    Column result =
+        add(sorting, new WindowCall(kind, arguments, written.ignoreNulls(), null, frame), type);
+    return kind.picksAValue() ? Label.carry(arguments.getFirst(), result) : result;
   }
 
   /** They come first: they may hold aggregates of the query itself, or give parameters types. */

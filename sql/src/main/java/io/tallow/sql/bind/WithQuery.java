@@ -2,7 +2,6 @@ package io.tallow.sql.bind;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
-import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
@@ -64,8 +63,9 @@ final class WithQuery {
     Binder binder = new Clause(scope).binder("UNION");
     List<Expression> values = new ArrayList<>();
     for (Relation.Named column : step.columns()) {
-      ValueType type = rows.columns().get(values.size()).value().type();
-      values.add(binder.bind(column.syntax(), type, "a recursive UNION"));
+      Expression start = rows.columns().get(values.size()).value();
+      Expression next = binder.bindPreferring(column.syntax(), start.type(), Label.ofNames(start));
+      values.add(binder.require(next, start.type(), "a recursive UNION"));
     }
     return new Projection(step.node(), values);
   }
@@ -87,8 +87,11 @@ final class WithQuery {
     if (!shared) {
       return uses == 1 ? rows : bind(written.query());
     }
-    List<Column> columns = scope.ids().like(rows.values());
-    return Relation.of(new Node.Shared(slot, columns), rows.names(), columns);
+    List<Expression> values = rows.values();
+    List<Column> columns = scope.ids().like(values);
+    List<Expression> shown = new ArrayList<>();
+    columns.forEach(column -> shown.add(Label.carry(values.get(shown.size()), column)));
+    return Relation.of(new Node.Shared(slot, columns), rows.names(), shown);
   }
 
   /** The step that makes its rows for a body which uses them. */

@@ -19,6 +19,7 @@ import io.tallow.sql.pgcatalog.CatalogTable;
 import io.tallow.sql.pgcatalog.Snapshot;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.TableName;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,14 +98,7 @@ public final class Tables {
       return null;
     }
     if (catalogRows == null) {
-      catalogRows =
-          new CatalogRows(
-              session,
-              this::snapshot,
-              () -> {
-                requireFresh();
-                return backend.databases();
-              });
+      catalogRows = new CatalogRows(session, this::snapshot, this::databases);
     }
     return catalogRows.read(table).thenApply(rows -> new Listed(table.columns(), rows, table));
   }
@@ -120,6 +114,12 @@ public final class Tables {
           Snapshot.of(backend, own == null ? backend.databases() : List.of(catalog.readable(own)));
     }
     return snapshot;
+  }
+
+  /** Those that the client may read, as the coordinator has confirmed them. */
+  public Collection<Database> databases() {
+    requireFresh();
+    return backend.databases();
   }
 
   /** A table or view that a view reads. Both are in one copy of the catalog, so it exists. */

@@ -20,7 +20,7 @@ public final class Oids {
   /**
    * For a database, a table or a view. The two after a table's are its key's index and constraint.
    */
-  static long of(long id) {
+  public static long of(long id) {
     return FIRST_OF_USERS + 3 * id;
   }
 }

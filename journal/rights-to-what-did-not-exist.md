@@ -1,0 +1,12 @@
+# Rights to what did not exist
+
+**Found by** a lead from model-run testing of the clients. `has_table_privilege` and `has_database_privilege` were true for missing objects and for another tenant's. No access followed from it.
+
+**Cause.** They ignored every argument but the privilege, and answered for the session's database.
+
+**Fix.** `Privileges` looks up the role, the object and the column. As in PostgreSQL, an unknown name is an error and an unknown oid gives NULL. So does an unknown name that is not constant.
+Another tenant's database gives false, whether or not it exists. A token that only writes is not told which tables exist.
+
+**Tests.** `CatalogQueriesTest`, against PostgreSQL, and `AccessTest.aTenantIsToldOfNoRightsToAnothersDatabase`.
+
+**Cost.** Like the catalog, these functions now need the coordinators to answer about a table.

@@ -13,6 +13,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Timestamps;
@@ -100,8 +101,7 @@ final class MemoryBackend implements Backend {
         current.columns().stream()
             .map(c -> new ResultColumn(c.name(), ValueType.of(c.type())))
             .toList();
-    Page all =
-        new SystemTable(columns, rows.stream().filter(row -> inRange(row, plan)).toList()).toPage();
+    Page all = new SystemTable(columns, rowsOf(plan)).toPage();
     for (Expression filter : Arrays.asList(plan.seriesFilter(), plan.rowFilter())) {
       all = filter == null ? all : all.take(Evaluator.select(filter, all));
     }
@@ -114,9 +114,24 @@ final class MemoryBackend implements Backend {
     return scan(table, plan);
   }
 
+  List<List<Object>> rowsOf(ScanPlan plan) {
+    return rows.stream().filter(row -> inRange(row, plan)).toList();
+  }
+
+  private static long keyOf(List<Object> row) {
+    var series = new RowBuilder();
+    for (int id : List.of(1, 2)) {
+      if (row.get(id) instanceof String value) {
+        series.tag(id, value);
+      }
+    }
+    return series.key(1);
+  }
+
   private static boolean inRange(List<Object> row, ScanPlan plan) {
     long time = (Long) row.getFirst();
-    return time >= plan.minTime()
+    return (plan.resume() == null || plan.resume().keys().contains(keyOf(row)))
+        && time >= plan.minTime()
         && time <= plan.maxTime()
         && plan.tagFilters().stream()
             .allMatch(

@@ -35,7 +35,7 @@ final class ScanPages implements Pages {
   public CompletableFuture<Page> next() {
     Resume resume = unfinished.poll();
     return round(resume)
-        .exceptionallyCompose(this::inPagesIfTooLarge)
+        .exceptionallyCompose(this::inPartsIfTooLarge)
         .thenCompose(
             results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
         .thenApply(page -> {
@@ -49,22 +49,32 @@ final class ScanPages implements Pages {
   }
 
   private CompletableFuture<List<ScanResult>> round(@Nullable Resume rest) {
-    return execution.isConfirmed(table) ? goOn(rest) : execution.scan(table, plan);
+    return execution.isConfirmed(table) ? goOn(rest) : scan(rest);
+  }
+
+  private CompletableFuture<List<ScanResult>> scan(@Nullable Resume rest) {
+    return execution.scan(table, rest == null ? plan : plan.resuming(rest));
+  }
+
+  static boolean isTooLarge(Throwable failure) {
+    return TallowException.unwrap(failure) instanceof TallowException refusal
+        && refusal.code() == ErrorCode.LIMIT_EXCEEDED;
   }
 
   /** The first rows of an order come in one reply. The sort above can find them in pages too. */
-  private CompletableFuture<List<ScanResult>> inPagesIfTooLarge(Throwable failure) {
+  private CompletableFuture<List<ScanResult>> inPartsIfTooLarge(Throwable failure) {
     if (plan.output() instanceof ScanPlan.RawRows rows
         && !rows.orderToCutBy().isEmpty()
-        && TallowException.unwrap(failure) instanceof TallowException refusal
-        && refusal.code() == ErrorCode.LIMIT_EXCEEDED) {
+        && isTooLarge(failure)) {
       plan =
           plan.giving(
               new ScanPlan.RawRows(
                   rows.columns(), List.of(), ScanPlan.RawRows.NO_LIMIT, rows.pageRows()));
       return round(null);
     }
-    return CompletableFuture.failedFuture(failure);
+    return isTooLarge(failure) && LastValueParts.suit(plan)
+        ? new LastValueParts(execution, this::round).read()
+        : CompletableFuture.failedFuture(failure);
   }
 
   /**
@@ -72,8 +82,7 @@ final class ScanPages implements Pages {
    * version can name.
    */
   private CompletableFuture<List<ScanResult>> goOn(@Nullable Resume rest) {
-    return execution
-        .scan(table, rest == null ? plan : plan.resuming(rest))
+    return scan(rest)
         .exceptionallyCompose(failure -> {
           TableSchema newer =
               TallowException.unwrap(failure) instanceof StaleSchemaException

@@ -2,8 +2,6 @@ package io.tallow.sql.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
@@ -66,7 +64,8 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
         .thenCompose(rows -> rows.isTime() ? byTime(rows, key.descending()) : byTag(rows, key))
         .handle((found, failure) -> {
           if (failure != null) {
-            return isTooLarge(failure)
+            // A tag may have more values than can be listed. Passes need no list.
+            return ScanPages.isTooLarge(failure)
                 ? untilNewestRow(source.scan)
                 : CompletableFuture.<List<ScanPlan>>failedFuture(failure);
           }
@@ -84,12 +83,6 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
 
   private static boolean isFixed(@Nullable Source source) {
     return source != null && (source.isTime() || source.isTag());
-  }
-
-  /** A tag may have more values than can be listed. Passes need no list. */
-  private static boolean isTooLarge(Throwable failure) {
-    return TallowException.unwrap(failure) instanceof TallowException refusal
-        && refusal.code() == ErrorCode.LIMIT_EXCEEDED;
   }
 
   /** Leaves out the rows of times to come, which would disturb {@link SortPasses}. */

@@ -14,4 +14,6 @@ Whether a pact counts is decided as before, so S15 is unchanged.
 **What was dropped.** Holding the old pact until the new one vouches would close the last gap, a second or so after a real change of witnesses.
 But the partner voids only the pact that it last heard of, so the old one could vouch after that.
 
-**Tests.** Three cases of `AbsencesTest` failed before the fix. The test that found it is unchanged.
+**A wrong guess.** 3 of 250 runs still failed, in ten processes at once, and looked like a second fault in S15. Two processes had picked the same ports, and their members had met. The tests now claim their ports.
+
+**Tests.** Three cases of `AbsencesTest` failed before the fix. The test that found it is unchanged, and then passed 240 of 240 runs.

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog is bounded in bytes, and travels in pages. */
 final class CatalogSizeTest {
@@ -52,6 +54,43 @@ final class CatalogSizeTest {
     assertThat(stage.state().catalogCharges().total()).isBetween(1L << 20, 2L << 20);
     change(Stage.addColumn("fits"));
     stage.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PURGE TABLE t", "ALTER DATABASE greedy SET (undrop_window = 'none')"})
+  void keptTruncationsLeaveRoomForPresentTablesAndCanBeFreed(String wayOut) {
+    join(Role.GATEWAY, 2 << 20);
+    var client = new TextClient(stage.world, stage.cluster);
+    assertThat(client.untilDecided(() -> client.write(GREEDY, "t,farm=a n=1i 1")).error())
+        .isEmpty();
+
+    String refusal = "";
+    for (int kept = 0; kept < 200 && refusal.isEmpty(); kept++) {
+      refusal = client.decide(GREEDY, "TRUNCATE t").error();
+    }
+
+    assertThat(client.untilDecided(() -> client.write(GREEDY, "u,farm=a n=1i 1")).error())
+        .as("a write that makes a table")
+        .isEmpty();
+    assertThat(client.decide(GREEDY, "ALTER TABLE t ADD COLUMN more BIGINT").error()).isEmpty();
+    assertThat(refusal).contains("the catalog is full", "PURGE TABLE", "undrop_window");
+    assertThat(client.decide(GREEDY, "UNDROP TABLE t AS last").error()).isEmpty();
+
+    assertThat(client.decide(GREEDY, wayOut).error()).isEmpty();
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(client.decide(GREEDY, "TRUNCATE t").error()).isEmpty();
+  }
+
+  @Test
+  void aCatalogFullOfDroppedTablesSaysHowToFreeThem() {
+    join(Role.GATEWAY, 32 << 20);
+    makeWideTables(4);
+    for (int table = 0; table < 4; table++) {
+      change(new SchemaChange.DropTable(GREEDY, "wide" + table, false, false, false));
+    }
+
+    assertThatThrownBy(() -> change(wideTable(4)))
+        .hasMessageContainingAll("kept for UNDROP take 168", "PURGE TABLE", "undrop_window");
   }
 
   @Test

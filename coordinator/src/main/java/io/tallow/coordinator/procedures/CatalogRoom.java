@@ -2,9 +2,11 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Charges;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Role;
 
 /**
@@ -15,26 +17,48 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
   /** A coordinator needs several times the charge, for its second copy and a snapshot. */
   private static final int PARTS_OF_A_HEAP = 8;
 
+  private static final String FREE_TABLES = "drop tables with PURGE";
+  private static final String FREE_KEPT_TABLES =
+      "free some with PURGE TABLE, shorten the database's undrop_window";
+
+  private record Share(long bytes, String rule) {}
+
   /** Every coordinator and gateway holds the whole catalog. */
   public long limit() {
     return Math.min(coordinatorShare(), state.smallestHeap(Role.GATEWAY) / PARTS_OF_A_HEAP);
   }
 
-  /** A database may use half of what the others leave. One storage node may hold all its tables. */
   public void require(long databaseId, long growth) {
     requireInAll(growth);
-    Charges<Long> charges = state.catalogCharges();
-    long own = charges.of(databaseId);
-    long half = (limit() - (charges.total() - own)) / 2;
-    long onStorage = state.smallestHeap(Role.STORAGE) / PARTS_OF_A_HEAP;
-    if (growth > 0 && own + growth > Math.min(half, onStorage)) {
+    Share share = shareOf(databaseId);
+    long wanted = state.catalogCharges().of(databaseId) + growth;
+    if (growth > 0 && wanted > share.bytes()) {
+      long kept = keptBytes(databaseId);
       throw refusal(
           "this database's tables",
-          own + growth,
-          Math.min(half, onStorage),
-          half < onStorage
-              ? "half of what other databases leave of an eighth of the smallest coordinator's or gateway's heap"
-              : "an eighth of the smallest storage node's heap");
+          wanted,
+          share,
+          kept == 0
+              ? FREE_TABLES
+              : "those kept for UNDROP take %d: %s".formatted(kept, FREE_KEPT_TABLES));
+    }
+  }
+
+  /**
+   * For the rows that a truncation keeps. It is refused first, so that present tables can still
+   * grow: a write that needs a new column would be refused for good.
+   */
+  void requireToKeep(long databaseId, long growth) {
+    require(databaseId, growth);
+    long kept = keptBytes(databaseId);
+    long left = shareOf(databaseId).bytes() - (state.catalogCharges().of(databaseId) - kept);
+    long most = left - left / 8;
+    if (kept + growth > most) {
+      throw refusal(
+          "the tables kept for UNDROP",
+          kept + growth,
+          new Share(most, "seven eighths of the room that this database's present tables leave"),
+          "truncate with PURGE, " + FREE_KEPT_TABLES);
     }
   }
 
@@ -45,8 +69,8 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
       throw refusal(
           "all databases",
           wanted,
-          limit(),
-          "an eighth of the smallest coordinator's or gateway's heap");
+          new Share(limit(), "an eighth of the smallest coordinator's or gateway's heap"),
+          FREE_TABLES);
     }
   }
 
@@ -60,10 +84,31 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
     return Math.min(config.heapBytes(), state.smallestHeap(Role.COORDINATOR)) / PARTS_OF_A_HEAP;
   }
 
-  private static TallowException refusal(String what, long bytes, long limit, String rule) {
+  /** A database may use half of what the others leave. One storage node may hold all its tables. */
+  private Share shareOf(long databaseId) {
+    Charges<Long> charges = state.catalogCharges();
+    long half = (limit() - (charges.total() - charges.of(databaseId))) / 2;
+    long onStorage = state.smallestHeap(Role.STORAGE) / PARTS_OF_A_HEAP;
+    return half < onStorage
+        ? new Share(
+            half,
+            "half of what other databases leave of an eighth of the smallest coordinator's or gateway's heap")
+        : new Share(onStorage, "an eighth of the smallest storage node's heap");
+  }
+
+  private long keptBytes(long databaseId) {
+    long bytes = 0;
+    for (Table kept : state.catalog().droppedOf(databaseId)) {
+      int regions = state.regions().ofTable(kept.id()).size();
+      bytes += CatalogBytes.of(kept.schema()) + (long) regions * CatalogBytes.REGION;
+    }
+    return bytes;
+  }
+
+  private static TallowException refusal(String what, long bytes, Share share, String remedy) {
     return new TallowException(
         ErrorCode.LIMIT_EXCEEDED,
-        "the catalog is full: %s would take %d bytes, limit %d (%s); drop tables with PURGE, or give those nodes more memory"
-            .formatted(what, bytes, limit, rule));
+        "the catalog is full: %s would take %d bytes, limit %d (%s); %s, or give the nodes more memory"
+            .formatted(what, bytes, share.bytes(), share.rule(), remedy));
   }
 }

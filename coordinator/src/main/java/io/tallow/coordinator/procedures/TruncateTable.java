@@ -38,7 +38,7 @@ sealed interface TruncateTable extends Task {
       if (dropped.keeps(request.purge())) {
         context
             .room()
-            .require(
+            .requireToKeep(
                 dropped.databaseId(),
                 CatalogBytes.of(table.schema()) + (long) ranges.size() * CatalogBytes.REGION);
       }

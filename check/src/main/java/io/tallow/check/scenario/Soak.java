@@ -16,9 +16,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /**
- * Under steady load with a short TTL, nothing may keep growing. A quantity has levelled off if its
- * peak in the last third of the run is at most 20% (and 32 units) above its peak in the middle one.
- * Steady growth from zero would put it 50% above.
+ * Under steady load with a short TTL and as short an undrop window, nothing may keep growing. A
+ * quantity has levelled off if its peak in the last third of the run is at most 20% (and 32 units)
+ * above its peak in the middle one. Steady growth from zero would put it 50% above.
  */
 @Command(
     name = "soak",
@@ -42,6 +42,7 @@ final class Soak extends Scenario {
   }
 
   private Assessment play(Run run) throws IOException {
+    shortenUndropWindows(run);
     var bulk = new BulkLoad(run, TIME_TO_LIVE);
     var samples = new ArrayList<Map<String, Long>>();
     long count = Duration.ofMinutes(minutes).dividedBy(SAMPLE_PERIOD);
@@ -50,9 +51,10 @@ final class Soak extends Scenario {
       bulk.offer(BATCHES_PER_SECOND, 100, SAMPLE_PERIOD);
       bulk.check();
       Map<String, Long> sample = Parallel.results(List.of(sampling)).getFirst();
-      sample.put(
-          "procedures listed",
-          run.gateways().execute(null, "SELECT count(*) FROM system.procedures").integer(0, 0));
+      sample.put("procedures listed", count(run, "system.procedures"));
+      long kept = count(run, "system.dropped_tables");
+      run.expect(kept > 0, "no dropped table is kept");
+      sample.put("dropped tables kept", kept);
       samples.add(sample);
       run.say(sample.toString());
     }
@@ -66,6 +68,21 @@ final class Soak extends Scenario {
       figure.add("%s %d and %d".formatted(quantity, middle, last));
     }
     return (_, _) -> figure.toString();
+  }
+
+  /** Under the default of an hour, what is kept for UNDROP must grow until the run ends. */
+  private static void shortenUndropWindows(Run run) throws IOException {
+    for (String database : run.admin().texts("SHOW DATABASES")) {
+      run.gateways()
+          .executeDespiteCancels(
+              null,
+              "ALTER DATABASE %s SET (undrop_window = '%d seconds')"
+                  .formatted(database, TIME_TO_LIVE.toSeconds()));
+    }
+  }
+
+  private static long count(Run run, String table) throws IOException {
+    return run.gateways().execute(null, "SELECT count(*) FROM " + table).integer(0, 0);
   }
 
   private static long peak(List<Map<String, Long>> samples, String quantity) {

@@ -97,6 +97,18 @@ public final class Gateways {
     return untilDecided(Duration.ofMillis(100), attempt);
   }
 
+  /** Runs a schema change again if {@link Upkeep} cancels it, and throws if it fails otherwise. */
+  public void executeDespiteCancels(@Nullable String database, String statement)
+      throws IOException {
+    Call call;
+    do {
+      call = untilDecided(client -> client.sql(database, statement)).call();
+    } while (call.status() == 400 && call.error().contains("cancel"));
+    if (!call.succeeded()) {
+      throw new IOException(statement + " failed: " + call.describe());
+    }
+  }
+
   /** Runs a statement exactly once, whichever gateways are up, and throws if it fails. */
   public Rows execute(@Nullable String database, String statement) throws IOException {
     Exchange exchange =

@@ -1,6 +1,5 @@
 package io.tallow.check.promises.load;
 
-import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.Recorder;
 import io.tallow.check.promises.load.Gateways.Exchange;
@@ -59,15 +58,7 @@ final class TablePair {
   /** Calls must not overlap. */
   void nextRound(int gateway) throws IOException {
     for (String table : TABLES) {
-      Call truncation;
-      do {
-        // Upkeep cancels some procedures.
-        truncation =
-            gateways.untilDecided(client -> client.sql(database, "TRUNCATE " + table)).call();
-      } while (truncation.status() == 400 && truncation.error().contains("cancel"));
-      if (!truncation.succeeded()) {
-        throw new IOException("TRUNCATE " + table + " failed: " + truncation.describe());
-      }
+      gateways.executeDespiteCancels(database, "TRUNCATE " + table);
     }
     long number = round + 1;
     round = number;

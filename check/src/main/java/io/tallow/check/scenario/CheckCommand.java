@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       StalledNode.class,
       LostReplies.class,
       Truncations.class,
+      PendingLimits.class,
+      LostRegion.class,
       CoordinatorBurst.class,
       LostDisks.class,
       LookAlikes.class,

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A subcommand of {@code tallow check}: runs its trials, and exits with 1 if any fails. */
@@ -65,6 +66,14 @@ abstract class Scenario implements Callable<Integer> {
       say("%d of %d runs passed, with %d faults in all".formatted(passed, trials.size(), faults));
     }
     return passed == trials.size() ? 0 : 1;
+  }
+
+  /** For a scenario that means nothing without dropped packets. */
+  void requirePrivateNetwork() {
+    if (!PrivateNetwork.isEntered()) {
+      throw new ParameterException(
+          spec.commandLine(), "this scenario needs network namespaces, ip and nft");
+    }
   }
 
   Path outputFolder() throws IOException {

@@ -3,17 +3,22 @@ package io.tallow.acceptance.platform;
 import static io.tallow.acceptance.platform.Tallow.refusal;
 import static io.tallow.acceptance.platform.Tallow.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.check.cluster.LocalCluster;
 import io.tallow.client.ClusterFile;
+import io.tallow.client.Folders;
 import io.tallow.client.Pause;
 import io.tallow.client.Ports;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,6 +157,79 @@ class ClusterFolderTest {
 
     cluster.run("roll", "--role=coordinator", "--settle=1ms");
     assertThat(ask(cluster, "state = 'up'")).isEqualTo(4);
+  }
+
+  @Test
+  void aResumedRollOfAReleaseThatCannotRunInTheClusterRestartsNothing() throws IOException {
+    Path old = new Releases(Files.createDirectory(top.resolve("opt"))).installOneThatSpeaksLess();
+    LocalCluster cluster = up("own");
+    long gateway = cluster.file().node("gateway-1").pid();
+    // As left by a roll that was interrupted just before its signal.
+    Files.writeString(cluster.folder().resolve("stopped-by-roll"), "gateway-1\n" + gateway + "\n");
+
+    assertThatThrownBy(() ->
+            Programs.run(
+                List.of(old + "/bin/tallow", "cluster", "roll", "--dir=" + cluster.folder())))
+        .hasMessageContaining("the cluster runs at version");
+    assertThat(cluster.file().node("gateway-1").pid()).isEqualTo(gateway);
+    assertThat(cluster.isAlive("gateway-1")).isTrue();
+  }
+
+  @Test
+  void aLostRegionLeavesTheClusterRunningAndIsNamed() throws IOException {
+    LocalCluster cluster = up("own");
+    cluster.client().execute(null, "CREATE DATABASE north WITH (regions = 1)");
+    cluster.client().store("north", "lost,k=a v=1 1\nsound,k=a v=1 1");
+    cluster.client().post("/admin/flush?db=north&table=lost&wait=60", new byte[0]).orThrow();
+    String query = "SELECT region_id FROM system.regions WHERE table_name = 'lost'";
+    String region = cluster.client().execute(null, query).text(0, 0);
+    cluster.down();
+    Folders.delete(Path.of(cluster.file().node("disk-1").dir(), "objects", region));
+
+    assertThat(refusal("cluster", "up", "--dir", cluster.folder()))
+        .contains("north.lost", "left running");
+    assertThat(cluster.client().execute("north", "SELECT * FROM sound").size()).isEqualTo(1);
+
+    long gateway = cluster.file().node("gateway-1").pid();
+    Path log = top.resolve("roll.log");
+    Process roll =
+        Tallow.start(
+            log, "cluster", "roll", "--role=gateway", "--settle=1ms", "--dir", cluster.folder());
+    started.add(roll.toHandle());
+    Pause.until("the roll's reason", LIMIT, () -> Files.readString(log).contains("north.lost"));
+    assertThat(cluster.file().node("gateway-1").pid()).isEqualTo(gateway);
+    cluster.client().execute("north", "DROP TABLE lost PURGE");
+    assertThat(roll.onExit().join().exitValue()).isZero();
+  }
+
+  @Test
+  void aRestartWaitsUntilItsCoordinatorHasReadItsLog() throws Exception {
+    LocalCluster cluster = up("own", "--coordinators=3");
+    cluster.kill("coordinator-1", "coordinator-2");
+    Path members;
+    try (var files = Files.walk(Path.of(cluster.file().node("coordinator-1").dir()))) {
+      members = files.filter(file -> file.endsWith("raft-meta.conf")).findAny().orElseThrow();
+    }
+    // Reading a pipe takes until someone writes to it.
+    Path content = Files.move(members, top.resolve("members"));
+    Programs.run(List.of("mkfifo", members.toString()));
+
+    long begun = System.nanoTime();
+    Process restart =
+        Tallow.start(
+            top.resolve("log"), "cluster", "restart", "coordinator-1", "--dir", cluster.folder());
+    started.add(restart.toHandle());
+    try (var pipe = Files.newOutputStream(members)) {
+      if (restart.waitFor(3, TimeUnit.SECONDS)) {
+        assertThat(Duration.ofNanos(System.nanoTime() - begun))
+            .as("the command returned, which it may only once its patience has run out")
+            .isGreaterThan(Duration.ofSeconds(10));
+      }
+      byte[] bytes = Files.readAllBytes(content);
+      Files.move(content, members, StandardCopyOption.ATOMIC_MOVE);
+      pipe.write(bytes);
+    }
+    assertThat(restart.waitFor()).isZero();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -52,14 +53,14 @@ final class RollCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Layout layout = folder.read();
     try (var health = new Health(folder, layout)) {
-      finishInterruptedRestart(health);
-      int version = health.raiseVersion(0).version();
+      int version = clusterVersion(health);
       if (!VersionRange.OF_THIS_BUILD.contains(version)) {
         throw new IOException(
             "the cluster runs at version %d, and this build speaks %s"
                 .formatted(version, VersionRange.OF_THIS_BUILD));
       }
       new Supervisor(folder).requireFollowsReleases();
+      finishInterruptedRestart(health);
       if (Files.exists(note())) {
         String name = Files.readString(note()).strip();
         putBack(health, name, _ -> {}, true);
@@ -112,7 +113,19 @@ final class RollCommand implements Callable<Integer> {
     ClusterFolder.stop(node);
   }
 
-  /** It comes before any question to the leader, which may be that node. */
+  /** There may be no leader without the node that an interrupted roll has stopped. */
+  private int clusterVersion(Health health) throws IOException {
+    try {
+      return health.raiseVersion(0).version();
+    } catch (IOException unanswered) {
+      if (!Files.exists(stopNote())) {
+        throw unanswered;
+      }
+      finishInterruptedRestart(health);
+      return health.raiseVersion(0).version();
+    }
+  }
+
   private void finishInterruptedRestart(Health health) throws IOException {
     if (!Files.exists(stopNote())) {
       return;
@@ -140,7 +153,8 @@ final class RollCommand implements Callable<Integer> {
   private static void awaitWhole(Health health) throws IOException {
     long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
     for (int round = 1; ; round++) {
-      List<String> unsettled = health.unsettled();
+      List<String> unsettled = new ArrayList<>(health.unsettled());
+      ClosedRegions.describe(health.regions()).ifPresent(unsettled::add);
       if (unsettled.isEmpty()) {
         return;
       }

@@ -117,6 +117,15 @@ final class UpCommand implements Callable<Integer> {
     try (var health = new Health(folder, layout)) {
       health.awaitServing(layout.nodes());
     } catch (IOException failure) {
+      Optional<String> closed = closedRegionsOfReadyNodes(layout);
+      if (closed.isPresent()) {
+        // The other tables serve, and only a running cluster can drop or restore these.
+        throw new IOException(
+            closed.get()
+                + ". The nodes are left running: bring those regions' files back, or drop the"
+                + " tables and restore a backup",
+            failure);
+      }
       ClusterFolder.stop(
           layout.nodes().stream().filter(node -> !alreadyRunning.contains(node.name())).toList());
       throw failure;
@@ -125,6 +134,16 @@ final class UpCommand implements Callable<Integer> {
     System.out.println("HTTP:       " + String.join(" ", layout.http()));
     System.out.println("PostgreSQL: " + String.join(" ", layout.postgres()));
     return 0;
+  }
+
+  private Optional<String> closedRegionsOfReadyNodes(Layout layout) {
+    try (var health = new Health(folder, layout)) {
+      return layout.nodes().stream().allMatch(node -> health.isReady(node).orElse(false))
+          ? ClosedRegions.describe(health.regions())
+          : Optional.empty();
+    } catch (IOException noLeader) {
+      return Optional.empty();
+    }
   }
 
   Layout plan(Optional<Layout> current) throws IOException {

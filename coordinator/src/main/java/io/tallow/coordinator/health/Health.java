@@ -133,6 +133,8 @@ final class Health {
           showedLife(node, hold);
           node.reply = reply;
           node.gone = false;
+          // A storage node is back only with a new lease.
+          node.hasDied &= node.identity.role() == Role.STORAGE;
           node.dueAt = now + hold;
           node.vouchedUntil = Math.min(uptime, node.dueAtUptime) + hold;
           node.dueAtUptime = uptime + hold;

@@ -55,7 +55,7 @@ final class NodeWatch {
   /** Whether it has restarted, and has been given no clients since. */
   boolean isHeldBack;
 
-  /** Whether this life or lease has been found dead. A death counts during probation too. */
+  /** Whether it has been found dead, and has not come back. A death counts during probation too. */
   boolean hasDied;
 
   /** Whether nothing listens at the node's address. */

@@ -200,6 +200,19 @@ class HealthTest {
   }
 
   @Test
+  void aDiskNodeThatStallsAgainDuringProbationWaitsTwiceAsLong() {
+    for (int stall = 1; stall <= 3; stall++) {
+      silent.add("d2");
+      millisUntil("d2", Verdict.DEAD);
+      run(1000);
+      silent.clear();
+      run(STEP_MILLIS);
+    }
+
+    assertThat(millisUntil("d2", Verdict.HEALTHY)).isBetween(3900, 4000);
+  }
+
+  @Test
   void aNodeWaitsFourTimesAsLongAfterEachSpellOfSlowness() {
     List<Integer> waits = new ArrayList<>();
     for (int spell = 1; spell <= 3; spell++) {

@@ -7,4 +7,4 @@
 
 **Fix.** For a coordinator the command also waits, for up to 10 s, until that port answers.
 
-**Test.** That one. It is a race, and was not made to fail again.
+**Test.** `ClusterFolderTest.aRestartWaitsUntilItsCoordinatorHasReadItsLog` holds up the reading with a pipe. It fails without the fix.

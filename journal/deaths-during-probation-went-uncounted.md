@@ -17,6 +17,9 @@ The test passed where the second victim held none of the first one's regions.
 
 **Tests.** `HealthTest.eachDeathDuringProbationCountsOnce`, and `DetectionTest.aRegionDoesNotGoHomeToANodeThatKeepsLosingItsLease`, which failed on 60 seeds of 60.
 
+**A second find**, by reading. A disk node or a gateway keeps its life through a stall, so its further deaths during probation still went uncounted. Its answer to a probe now ends a death.
+`HealthTest.aDiskNodeThatStallsAgainDuringProbationWaitsTwiceAsLong` failed before that.
+
 ## The tests
 
 | Case | Flaw | Now |

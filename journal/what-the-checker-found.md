@@ -56,8 +56,12 @@ Each was a small patch to a copy of the source, run with one seed after another 
 | No mark before a commit | 2 (and 4 others, tried later) | One gateway shows the new columns, and the other then shows the old ones |
 | A commit's changes are replicated without its checkpoint | 1 | A rename fails with "already exists", and has taken effect |
 | The log is trimmed without waiting for flushes | 0 | A row that a query had returned is missing after a failover |
+| A region that is marked for new limits never asks | 0, in `pending-limits` | A write is judged by the old limit after the commit, under each of four changes |
+| New limits take the mark of a drop | 0, in `pending-limits` | Writes that both limits allow get 503 |
+| An owner that cannot open a region confirms orders that it has not got | 0, in `lost-region` | A rename is acknowledged while the owner is cut off |
+| Such an owner confirms nothing | 0, in `lost-region` | A rename never finishes |
 
 The missing mark is the hardest to catch, at one seed in seven: it shows only in the two seconds before a cut-off node loses its lease. A single seed is thus a smoke test, and fifty are the check.
 
-A seventh patch left out the sync of files, and ran on nine hosts through a cut of all power. Objects came back empty on all their disks and regions could not open, so those cuts do
+A further patch left out the sync of files, and ran on nine hosts through a cut of all power. Objects came back empty on all their disks and regions could not open, so those cuts do
 drop unsynced data. The hosts were released before the checker's time-outs had run out, so there is no printed verdict for it.

@@ -1,0 +1,14 @@
+# A lost region kept its cluster down
+
+**Found** by reading, and shown on real processes.
+
+**How it showed.** With the objects of one region gone, `cluster up` waited 130 s and then stopped every node. So no other table served for long, and that one could not be dropped.
+By the code, `roll` restarted one node, and failed after as long. Neither named the table.
+
+**Cause.** `up` took any failure of its wait for a failed start.
+
+**Fix.** If all nodes are ready, `up` leaves them running, names the tables and exits with 1. `roll` counts such a region among its reasons to wait, before it restarts anything.
+
+**Left.** `up` still waits its two minutes, since a slow opening looks the same. `roll` goes on only once the table is dropped or opens; `cluster restart` does not wait.
+
+**Test.** `ClusterFolderTest.aLostRegionLeavesTheClusterRunningAndIsNamed`, which failed before the fix.

@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Argument;
@@ -36,6 +37,7 @@ public final class Context {
   private final Map<Integer, ValueType> openParameters = new HashMap<>();
   private long work;
   private int steps;
+  private boolean settling;
   private int particularsRead;
   private @Nullable ViewBinder view;
 
@@ -178,6 +180,41 @@ public final class Context {
   void leaveOpen(int index, ValueType fallback) {
     usedParameters.add(index);
     openParameters.putIfAbsent(index, fallback);
+  }
+
+  /** Whether a use may leave a parameter's type to later ones. */
+  boolean mayLeaveOpen() {
+    return describing || settling;
+  }
+
+  /**
+   * Binds, and does so again if a use left a parameter open. A run thus gives it the type that a
+   * description would.
+   */
+  <T> T settled(Supplier<T> binding) {
+    if (describing || view != null || !infersParameters()) {
+      return binding.get();
+    }
+    openParameters.clear();
+    long workBefore = work;
+    int stepsBefore = steps;
+    settling = true;
+    try {
+      T bound = binding.get();
+      if (openParameters.isEmpty()) {
+        return bound;
+      }
+    } catch (TallowException failure) {
+      // A stand-in for the open parameter may have caused it. If not, it comes again.
+      if (openParameters.isEmpty()) {
+        throw failure;
+      }
+    } finally {
+      settling = false;
+    }
+    work = workBefore;
+    steps = stepsBefore;
+    return binding.get();
   }
 
   /** Counts a SELECT, a join or a window, those in views too. */

@@ -20,7 +20,7 @@ public final class QueryBinder {
 
   public static Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
     Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
-    return withoutLabels(scope, bind(scope, query));
+    return context.settled(() -> withoutLabels(scope, bind(scope, query)));
   }
 
   /** A query of which only FROM and WHERE are bound yet. */
@@ -36,9 +36,11 @@ public final class QueryBinder {
       return null;
     }
     Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
-    SelectBinder binder = selectBinder(scope, select);
-    return new Filtered(
-        binder.bindWhere(), select.where(), () -> withoutLabels(scope, binder.bindRest(query)));
+    return context.settled(() -> {
+      SelectBinder binder = selectBinder(scope, select);
+      return new Filtered(
+          binder.bindWhere(), select.where(), () -> withoutLabels(scope, binder.bindRest(query)));
+    });
   }
 
   private static boolean isOneName(@Nullable From from) {

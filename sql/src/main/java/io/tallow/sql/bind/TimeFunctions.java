@@ -164,9 +164,10 @@ final class TimeFunctions {
     int count = arguments.expect(2, 4).count();
     Interval width = width();
     if (count == 3
-        && context.describing()
+        && context.mayLeaveOpen()
         && arguments.call().argument(2) instanceof Syntax.Parameter parameter
-        && binder.isUntyped(parameter)) {
+        && binder.isUntyped(parameter)
+        && (context.describing() || !isZone(2))) {
       // It may be a zone, an origin or an offset. Local times and dates have no use for a zone.
       Expression value = time(1, LOCAL_TIMESTAMP, DATE);
       // The origin of dates may have a clock too.

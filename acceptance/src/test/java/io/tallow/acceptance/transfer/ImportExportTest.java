@@ -395,6 +395,20 @@ class ImportExportTest {
   }
 
   @Test
+  void aViewIsExportedInOrderOfTime() throws IOException {
+    client.store("d", "falling v=2 1000000000\nfalling v=1 2000000000");
+    client.execute("d", "CREATE VIEW turned AS SELECT v, time AS at FROM falling");
+    Path file = folder.resolve("turned.csv");
+    tallow("export", file, "--table=turned", "--with-types");
+    assertThat(Files.readAllLines(file))
+        .endsWith("v,at", "2.0,1970-01-01T00:00:01Z", "1.0,1970-01-01T00:00:02Z");
+
+    tallow("import", file, "--table=turned_back");
+    assertThat(client.execute("d", "SELECT v FROM turned_back ORDER BY at").rows())
+        .containsExactly(List.of(2.0), List.of(1.0));
+  }
+
+  @Test
   void theSeriesOfOneMomentAreExportedInPages() throws IOException {
     var lines = new StringBuilder();
     for (int series = 0; series < 110_000; series++) {

@@ -141,7 +141,8 @@ final class TableReader {
 
   private Spelled fetch(String condition, Speller speller) throws IOException {
     int firstTag = shape.time() == null ? 0 : 1;
-    Rows page = table.select(shape.quotedColumns(), condition + " ORDER BY 1");
+    int order = 1 + shape.timeOfView().map(shape.fields()::indexOf).orElse(0);
+    Rows page = table.select(shape.quotedColumns(), condition + " ORDER BY " + order);
     var rows = new ArrayList<Row>(page.size());
     int firstField = firstTag + shape.tags().size();
     Instant time = Instant.EPOCH;

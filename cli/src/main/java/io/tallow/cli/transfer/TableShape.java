@@ -8,6 +8,7 @@ import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -58,6 +59,13 @@ record TableShape(
     names.addAll(tags);
     fields.forEach(field -> names.add(field.name()));
     return names;
+  }
+
+  /** A view's columns have no roles, so its time is the one of that name or else the first. */
+  Optional<Field> timeOfView() {
+    return fields.stream()
+        .filter(field -> time == null && tags.isEmpty() && field.type() == ValueType.TIMESTAMP)
+        .min(Comparator.comparing(field -> !field.name().equalsIgnoreCase("time")));
   }
 
   List<String> textColumns() {

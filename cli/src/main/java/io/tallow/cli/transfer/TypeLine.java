@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** A line above the column names that gives each column's role or type. */
 final class TypeLine {
@@ -18,7 +19,13 @@ final class TypeLine {
       cells.add("time");
     }
     shape.tags().forEach(tag -> cells.add(tag.equals(shape.firstTag()) ? "first-tag" : "tag"));
-    shape.fields().forEach(field -> cells.add(field.type().name().toLowerCase(Locale.ROOT)));
+    for (TableShape.Field field : shape.fields()) {
+      if (field.type() != ValueType.TIMESTAMP) {
+        cells.add(field.type().name().toLowerCase(Locale.ROOT));
+      } else {
+        cells.add(shape.timeOfView().equals(Optional.of(field)) ? "time" : "text");
+      }
+    }
     return MARK + String.join(",", cells) + "\n";
   }
 

@@ -21,7 +21,7 @@ enum ValueType {
       case "DOUBLE PRECISION", "REAL", "NUMERIC" -> DOUBLE;
       case "BIGINT", "INTEGER", "SMALLINT" -> BIGINT;
       case "BOOLEAN" -> BOOLEAN;
-      default -> TEXT;
+      default -> upper.startsWith("TIMESTAMP") || upper.equals("DATE") ? TIMESTAMP : TEXT;
     };
   }
 

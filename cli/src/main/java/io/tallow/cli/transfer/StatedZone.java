@@ -21,7 +21,8 @@ final class StatedZone {
     columns =
         IntStream.range(0, header.names().size())
             .filter(at -> assumesUtc && !header.time().contains(at))
-            .mapToObj(at -> new ZoneColumn(at, header.names().get(at), tags.contains(at)))
+            .mapToObj(at ->
+                new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing))
             .toList();
     inHeading = assumesUtc ? inHeading(header) : Optional.empty();
     localTimes = new LocalTimes(options);

@@ -128,22 +128,29 @@ final class UnitLines {
     if (!areUnits(names.valueNames()) || names.valueNames().stream().allMatch(claims::isColumn)) {
       return;
     }
-    for (Line above : names.top().lines()) {
-      if (above.number() == line.number() - 1 && isCommentLike(above, line)) {
+    for (Line above : names.top().lines().reversed()) {
+      if (above.number() >= line.number() || above.filledCells() == 0) {
+        continue;
+      }
+      if (!isComment(above)) {
+        return;
+      }
+      if (isCommentLike(above, line)) {
         throw unclear(above, line);
       }
     }
   }
 
   /**
-   * A comment with a word for each name. It is prose if only it has spaces after its separators.
+   * A comment with a word for each name. It is prose if only it has spaces after its separators,
+   * and it does not start like the heading of a time.
    */
   private static boolean isCommentLike(Line comment, Line names) {
     return isComment(comment)
         && comment.filledCells() == names.filledCells()
         && !comment.cells().equals(names.cells())
         && comment.cells().stream().noneMatch(NumberStyle::isNumber)
-        && (isSpaced(names) || !isSpaced(comment));
+        && (isSpaced(names) || !isSpaced(comment) || TimeWords.mayNameATime(comment.cell(0)));
   }
 
   static boolean isSpaced(Line line) {

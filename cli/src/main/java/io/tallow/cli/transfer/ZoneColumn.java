@@ -47,6 +47,7 @@ final class ZoneColumn {
   private final int position;
   private final String name;
   private final boolean tag;
+  private final List<String> missing;
   private final Heading heading;
   private final boolean mayHoldHours;
   private @Nullable Line first;
@@ -55,7 +56,8 @@ final class ZoneColumn {
   private boolean surely;
   private boolean ruledOut;
 
-  ZoneColumn(int position, String name, boolean tag) {
+  ZoneColumn(int position, String name, boolean tag, List<String> missing) {
+    this.missing = missing;
     this.position = position;
     this.name = name;
     this.tag = tag;
@@ -82,7 +84,10 @@ final class ZoneColumn {
       previous = row.cell(position);
       String besideMark = HalfOfDay.zoneBeside(previous);
       String cell = besideMark == null ? previous : besideMark;
-      previousCounts = !ZoneNames.isUtc(cell) && !CsvOptions.USUAL_MISSING.contains(cell);
+      previousCounts =
+          !ZoneNames.isUtc(cell)
+              && !CsvOptions.USUAL_MISSING.contains(cell)
+              && !missing.contains(cell);
       surely = previousCounts && ((besideMark != null && !tag) || isSurelyAZone(cell));
       previousCounts = surely || (previousCounts && !PLACEHOLDER.matcher(cell).matches());
       ruledOut = ruledOut || (previousCounts && !surely && !mayBeZone(cell));

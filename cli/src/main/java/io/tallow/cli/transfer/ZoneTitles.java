@@ -1,6 +1,7 @@
 package io.tallow.cli.transfer;
 
 import io.tallow.cli.transfer.CsvFile.Line;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -27,7 +28,9 @@ final class ZoneTitles {
 
   private static final Pattern ONLY_LABEL =
       Pattern.compile(
-          "(?i)(?:" + ZoneNames.LABEL + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?");
+          "(?i)(?:"
+              + ZoneNames.LABEL
+              + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?:?|(?-i:tz|TZ):?");
 
   private static final Pattern BETWEEN_CLAUSES = Pattern.compile("[.;|]\\h|[,;]|\\h-\\h(?!\\d)");
 
@@ -49,28 +52,38 @@ final class ZoneTitles {
 
   static Stream<String> in(List<Line> titles) {
     return IntStream.range(0, titles.size())
-        .mapToObj(at ->
-            at + 1 < titles.size()
-                ? withValuesFrom(titles.get(at + 1), titles.get(at))
-                : titles.get(at))
+        .boxed()
+        .flatMap(at -> withValuesFrom(titles.subList(at + 1, titles.size()), titles.get(at)))
         .flatMap(title -> in(title).stream());
   }
 
-  /** Titles may be a small table, where a label has its value under it and none beside it. */
-  private static Line withValuesFrom(Line below, Line title) {
+  /**
+   * Titles may be a small table, where a label has its values under it and none beside it. Past its
+   * first row the table may have ended, so a value there must look like a zone.
+   */
+  private static Stream<Line> withValuesFrom(List<Line> later, Line title) {
     int width = title.cells().size();
-    if (below.number() != title.number() + 1 || below.cells().size() != width || width < 2) {
-      return title;
-    }
     IntPredicate isLabel = at -> ONLY_LABEL.matcher(title.cell(at)).matches();
-    return new Line(
-        title.number(),
-        IntStream.range(0, width)
-            .mapToObj(at ->
-                isLabel.test(at) && (at + 1 == width || isLabel.test(at + 1))
-                    ? "time zone: " + below.cell(at)
-                    : title.cells().get(at))
-            .toList());
+    IntPredicate lacksValue =
+        at -> isLabel.test(at) && (title.cell(at + 1).isEmpty() || isLabel.test(at + 1));
+    if (IntStream.range(0, width).noneMatch(lacksValue)) {
+      return Stream.of(title);
+    }
+    var filled = new ArrayList<Line>();
+    for (Line below : later) {
+      if (below.number() != title.number() + 1 + filled.size() || below.cells().size() != width) {
+        break;
+      }
+      String label = filled.isEmpty() ? "time zone: " : "zone: ";
+      filled.add(
+          new Line(
+              title.number(),
+              IntStream.range(0, width)
+                  .mapToObj(
+                      at -> lacksValue.test(at) ? label + below.cell(at) : title.cells().get(at))
+                  .toList()));
+    }
+    return filled.isEmpty() ? Stream.of(title) : filled.stream();
   }
 
   private static Optional<String> in(Line title) {

@@ -50,6 +50,12 @@ class CsvUnclearTest {
           Date,Time,x,v\\1/13/2025,2:30,UTC PM,1 | --time
           '# Messzeit;power\\Zeit;kW\\2025-01-13 01:30;5' | or else --header 1
           '# TimeOfReading, power\\datetime, kW\\2025-01-13 01:30, 5' | or else --header 1
+          Time zone:\\-7\\time,GHI\\2025-01-13 01:30,5 | --zone
+          Time zone:,\\-7,\\time,GHI\\2025-01-13 01:30,5 | --zone
+          Site,TZ\\North,-5\\time,GHI\\2025-01-13 01:30,5 | --zone
+          Site,Time zone\\North,UTC\\South,-5\\time,GHI\\2025-01-13 01:30,5 | --zone
+          '# Logged, power, speed\\TS,kW,m/s\\2025-01-13 01:30,5,6' | or else --header 1
+          '#Site,power\\\\# by hand\\TS,kW\\2025-01-13 01:30,5' | or else --header 1
           Source,Time Zone\\NSRDB,-7\\time,GHI\\2025-01-13 01:30,5 | --zone
           lat,utc_offset_seconds,timezone\\52.5,3600,GMT\\\\time,v\\2025-01-13 01:30,5 | --zone
           Site,Time zone: Atlantis\\North,0\\time,GHI\\2025-01-13 01:30,5 | --zone
@@ -157,6 +163,13 @@ class CsvUnclearTest {
         .startsWith("t " + name + "=5 ");
   }
 
+  @ParameterizedTest
+  @CsvSource({"tz,-5;-88,-88", "place,Europe/Paris;err,err"})
+  void aUsersMarkForNoValueHidesNoZone(String heading, String cells, String mark) {
+    assertThatThrownBy(() -> CsvText.lines(beside(heading, cells), "--missing=" + mark))
+        .hasMessageContaining("--zone");
+  }
+
   @Test
   void aZoneMayStandUnderItsLabel() throws IOException {
     String text =
@@ -178,6 +191,7 @@ class CsvUnclearTest {
           '#Logged,power,speed\\TS,kW,m/s'
           '# Messzeit,power,speed\\Zeit,kW,m/s'
           '# TimeOfReading,power,speed\\datetime,kW,m/s'
+          'Site,Time zone\\North,UTC\\Owner,Acme\\time,power,speed'
           '# Logged, by hand, v2\\time,power,speed'
           """)
   void severalNamesMayHaveAnUnusualOneForTheTime(String top) throws IOException {

@@ -65,7 +65,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   /** From now on, all that the connection holds is charged to the tenant of this account. */
   void loggedIn(Reservation memory) {
-    decoder.loggedIn(memory);
     place.watch(memory, this::end);
     intake.chargeTo(memory.tenant());
     unsent.chargeTo(memory.tenant());

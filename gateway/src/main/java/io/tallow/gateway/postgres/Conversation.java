@@ -1,10 +1,10 @@
 package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.sql.ListedRows;
 import io.tallow.sql.Load;
 import io.tallow.sql.SqlEngine;
@@ -27,7 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The simple and the extended query protocols, for one session. */
-final class Conversation implements Stage {
+final class Conversation implements Stage, Seniority.Sender {
+  /** Refusing a smaller batch would hardly make room. */
+  private static final int LEAST_DISPLACED_BYTES = 8 << 10;
+
   private static final List<String> REPORTED_SETTINGS =
       List.of(
           "application_name",
@@ -46,6 +49,7 @@ final class Conversation implements Stage {
   private final Session session;
   private final Transaction transaction;
   private final Replies replies;
+  private final Seniority.Account memory;
   private final KeptMemory kept;
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
@@ -57,11 +61,16 @@ final class Conversation implements Stage {
   private CompletableFuture<Conversation> turn = new CompletableFuture<>();
 
   private @Nullable InsertBatch batch;
+
+  /** The answer to the next message, after the batch has given way. */
+  private @Nullable TallowException displaced;
+
   private boolean skippingToSync;
   private boolean busy;
   private boolean disconnected;
 
-  Conversation(SqlEngine engine, Session session, Replies replies, Reservation memory) {
+  Conversation(SqlEngine engine, Session session, Replies replies, Seniority.Account memory) {
+    this.memory = memory;
     this.kept = new KeptMemory(memory);
     this.engine = engine;
     this.session = session;
@@ -92,7 +101,7 @@ final class Conversation implements Stage {
     busy = true;
     var handled = new CompletableFuture<Conversation>();
     turn = handled;
-    (batch != null && batch.isFull() ? storeBatch() : completedFuture(this))
+    beforeMessage()
         .thenCompose(_ -> dispatch(message))
         .handle((_, failure) -> {
           if (failure != null) {
@@ -123,6 +132,25 @@ final class Conversation implements Stage {
     return handled;
   }
 
+  private CompletableFuture<?> beforeMessage() {
+    TallowException refusal = displaced;
+    displaced = null;
+    if (refusal != null) {
+      return failedFuture(refusal);
+    }
+    return batch != null && batch.isFull() ? storeBatch() : completedFuture(this);
+  }
+
+  @Override
+  public boolean giveWay(TallowException refusal) {
+    if (busy || batch == null || batch.bytes() < LEAST_DISPLACED_BYTES) {
+      return false;
+    }
+    batch.retract();
+    displaced = new TallowException(refusal.code(), refusal.getMessage() + endBatch());
+    return true;
+  }
+
   private void fail(Throwable failure) {
     String leftOut = endBatch();
     if (current != null) {
@@ -141,7 +169,11 @@ final class Conversation implements Stage {
   }
 
   private String endBatch() {
-    String leftOut = batch == null ? "" : batch.end();
+    if (batch == null) {
+      return "";
+    }
+    String leftOut = batch.end();
+    kept.drop(KeptMemory.ofTree(batch.bytes()));
     batch = null;
     return leftOut;
   }
@@ -179,10 +211,12 @@ final class Conversation implements Stage {
   private void letGo() {
     registry.closePortals();
     endBatch();
+    memory.leave();
   }
 
   void ready() {
     skippingToSync = false;
+    memory.leave();
     transaction.endUnlessInBlock();
     if (transaction.state() == Transaction.State.IDLE) {
       registry.endTransaction(true);
@@ -364,6 +398,7 @@ final class Conversation implements Stage {
 
   private InsertBatch batchFor(long moreBytes) {
     batch = batch != null ? batch : new InsertBatch(engine, session, replies, registry);
+    memory.enlist(this);
     kept.add(KeptMemory.ofTree(moreBytes));
     return batch;
   }

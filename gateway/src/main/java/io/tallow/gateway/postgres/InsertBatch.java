@@ -134,11 +134,19 @@ final class InsertBatch {
         .thenCompose(_ -> inTurn(this::store))
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            Waiting failed = waiting.get(blamed);
-            replies.dropHeldFrom(failed.replyBytes());
-            prepared.subList(failed.prepared(), prepared.size()).forEach(registry::closeStatement);
+            retractFrom(waiting.get(blamed));
           }
         });
+  }
+
+  /** Takes back all replies, as if the first INSERT had failed. */
+  void retract() {
+    retractFrom(waiting.getFirst());
+  }
+
+  private void retractFrom(Waiting failed) {
+    replies.dropHeldFrom(failed.replyBytes());
+    prepared.subList(failed.prepared(), prepared.size()).forEach(registry::closeStatement);
   }
 
   /** Takes each INSERT with a query alone, and the others with their neighbours. */

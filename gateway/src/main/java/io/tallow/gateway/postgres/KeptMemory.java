@@ -1,7 +1,5 @@
 package io.tallow.gateway.postgres;
 
-import io.tallow.model.memory.MemoryBudget.Reservation;
-
 /**
  * Charges for what a connection keeps between messages. Each addition is charged before it is made,
  * and what has been dropped is given back now and then.
@@ -24,11 +22,11 @@ final class KeptMemory {
 
   private static final int UNSETTLED_BYTES_PER_ENTRY = 64;
 
-  private final Reservation memory;
+  private final Seniority.Account memory;
   private long counted;
   private long settled;
 
-  KeptMemory(Reservation memory) {
+  KeptMemory(Seniority.Account memory) {
     this.memory = memory;
   }
 
@@ -51,6 +49,13 @@ final class KeptMemory {
   void add(long bytes) {
     memory.charge(due(counted + bytes) - due(counted));
     counted += bytes;
+  }
+
+  /** Gives back an addition at once. */
+  void drop(long bytes) {
+    memory.release(due(counted) - due(counted - bytes));
+    counted -= bytes;
+    settled = Math.min(settled, counted);
   }
 
   private static long due(long bytes) {

@@ -100,8 +100,10 @@ final class Login implements Stage {
     deadline.cancel(false);
     Reservation memory = backend.reserve(session.database());
     channel.closeFuture().addListener(_ -> memory.close());
+    Seniority.Account account = server.seniority.new Account(memory);
+    decoder.loggedIn(account);
     connection.loggedIn(memory);
-    Conversation conversation = new Conversation(server.engine, session, replies, memory);
+    Conversation conversation = new Conversation(server.engine, session, replies, account);
     channel.closeFuture().addListener(_ -> conversation.disconnected());
     long key = server.keys.add(conversation::cancel);
     channel.closeFuture().addListener(_ -> server.keys.remove(key));

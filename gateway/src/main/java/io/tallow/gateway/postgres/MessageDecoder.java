@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.model.TallowException;
-import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +22,7 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private static final int HELD_PER_BYTE = 3;
 
   private final @Nullable SslContext tls;
-  private @Nullable Reservation memory;
+  private Seniority.@Nullable Account memory;
 
   /** A long message that has begun to arrive. */
   private @Nullable ByteBuf unfinished;
@@ -43,8 +42,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
   }
 
   /** Long messages are charged from their first byte until {@link #handled}. */
-  void loggedIn(Reservation reservation) {
-    memory = reservation;
+  void loggedIn(Seniority.Account account) {
+    memory = account;
     longest = LONGEST;
   }
 
@@ -113,9 +112,9 @@ final class MessageDecoder extends ByteToMessageDecoder {
     }
   }
 
-  private void charge(Reservation reservation, int length) {
+  private void charge(Seniority.Account account, int length) {
     try {
-      reservation.charge((long) HELD_PER_BYTE * length);
+      account.charge((long) HELD_PER_BYTE * length);
     } catch (TallowException full) {
       failed = true;
       throw full;

@@ -25,6 +25,7 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
   final Doorkeeper doorkeeper;
   final boolean needsToken;
   final SessionKeys keys;
+  final Seniority seniority = new Seniority();
   private final MemoryBudget buffers;
   private final @Nullable SslContext tls;
   private final Places places = new Places(MOST_CONNECTIONS);

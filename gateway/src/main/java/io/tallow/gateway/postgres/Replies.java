@@ -180,7 +180,7 @@ final class Replies {
   }
 
   void dropHeldFrom(int position) {
-    Objects.requireNonNull(held).writerIndex(position);
+    Objects.requireNonNull(held).writerIndex(position).capacity(position);
   }
 
   /** Gives the held CommandComplete at this position another tag. No position moves. */

@@ -17,5 +17,7 @@ arguments, and its constant values are checked (`SqlEngine.check`). Only then do
 |---|---|
 | A trial run without the earlier rows | It refuses good batches, such as one that divides by their count |
 | Merging the waiting rows into each scan, in the gateway | A waiting row can change a stored one, so no filter on a field and no aggregate could run on the storage nodes. Each INSERT would fetch the table. |
+| Sending the waiting rows along with each scan, for the storage nodes to merge | It could work, but is a transaction's private view: a new protocol, and a batch of n such INSERTs would send n²/2 rows |
+| Taking the earlier rows back | They have been seen by then, and have replaced the values that they merged with |
 
-**Cost.** An INSERT without `FROM` that gives no row or several runs its query twice. One with a query is planned once more if it is not alone in its batch.
+**Cost.** An INSERT without `FROM` that gives no row or several runs its query once more. One with a query is planned once more if it is not alone in its batch.

@@ -10,6 +10,8 @@
 
 **Not chosen.** Charging every unfinished record. An upload is nearly always within one, so a crowd of collectors would be closed.
 
+Nor charging each connection's 11 KB. On a gateway of 460 MB, about 900 without a token would fill their share, so collectors that all reconnect after a restart would close each other's handshakes.
+
 **Left.** An idle connection's 11 KB is bounded only by the number of connections, and so are the records of the 2,000 PostgreSQL sessions and of clients that the gateway itself holds back.
 
 **Test.** `TlsRecordsTest`, which still passes if the server does not install the handler.

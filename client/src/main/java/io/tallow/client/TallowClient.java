@@ -17,12 +17,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -183,14 +185,21 @@ public final class TallowClient {
 
   private static Reply retrying(Attempt attempt, boolean repeatable) throws IOException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
+    // Only the wall clock runs while a machine sleeps.
+    Instant end = Instant.now().plus(PATIENCE);
+    return retrying(
+        attempt, repeatable, () -> System.nanoTime() > deadline || Instant.now().isAfter(end));
+  }
+
+  static Reply retrying(Attempt attempt, boolean repeatable, BooleanSupplier isLate)
+      throws IOException {
     while (true) {
-      boolean lastTry = System.nanoTime() > deadline;
       try {
         Reply reply = attempt.send();
         if (reply.retryable() && !repeatable && reply.header("Tallow-Repeat").isEmpty()) {
           throw new UnknownOutcomeException(reply.error());
         }
-        if (!reply.retryable() || lastTry) {
+        if (!reply.retryable() || isLateAfterAPause(isLate)) {
           return reply;
         }
       } catch (ConnectException
@@ -203,12 +212,17 @@ public final class TallowClient {
         if (!repeatable && !(lost instanceof GatewayAwayException)) {
           throw new UnknownOutcomeException("no reply came (" + lost + ")");
         }
-        if (lastTry) {
+        if (isLateAfterAPause(isLate)) {
           throw lost;
         }
       }
-      Pause.sleep(RETRY_PAUSE);
     }
+  }
+
+  /** Asked last before a repeat, which after a long stop could find its key forgotten. */
+  private static boolean isLateAfterAPause(BooleanSupplier isLate) throws IOException {
+    Pause.sleep(RETRY_PAUSE);
+    return isLate.getAsBoolean();
   }
 
   private HttpRequest.Builder request(String target) {

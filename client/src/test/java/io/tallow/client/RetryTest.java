@@ -67,6 +67,21 @@ class RetryTest {
     }
   }
 
+  /** As when the process was suspended. Its key may have expired by then. */
+  @Test
+  void noTryBeginsOnceTheTimeIsUp() {
+    var tries = new AtomicInteger();
+    TallowClient.Attempt lost =
+        () -> {
+          tries.incrementAndGet();
+          throw new IOException("lost");
+        };
+
+    assertThat(catchThrowable(() -> TallowClient.retrying(lost, true, () -> tries.get() > 0)))
+        .hasMessage("lost");
+    assertThat(tries).hasValue(1);
+  }
+
   @Test
   @Timeout(90)
   void aReplyThatFallsSilentIsAskedForAgain() throws IOException {

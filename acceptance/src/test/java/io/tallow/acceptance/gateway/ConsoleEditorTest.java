@@ -71,6 +71,55 @@ class ConsoleEditorTest extends ConsoleOnCluster {
     assertThat(page.text("#sql-view")).doesNotContain("earlier statement");
   }
 
+  /** A browser does so when a reused connection closes before the reply. */
+  @Test
+  void anInsertThatTheBrowserSendsTwiceRunsOnce() throws IOException {
+    root.store("north", "counters n=1i 1");
+    page.script(
+        """
+        const real = fetch;
+        window.fetch = (...call) => real(...call).then(() => real(...call));\
+        """);
+
+    page.run("INSERT INTO counters (time, n) SELECT time, n + 1 FROM counters");
+
+    page.awaitText("#outcome", "INSERT 0 1");
+    assertThat(root.execute("north", "SELECT n FROM counters").integer(0, 0)).isEqualTo(2);
+  }
+
+  @Test
+  void aRepeatThatIsRefusedForItsFirstTryHasAnUnknownOutcome() {
+    page.script(
+        """
+        const [real, refusal] = [fetch, '{"error": "the first try is running", "code": "40003"}'];
+        window.fetch = async (path, options) =>
+            options.body?.includes('tardy') ? new Response(refusal, {status: 409}) : real(path, options);\
+        """);
+
+    page.run(CHANGE);
+
+    page.awaitText("#outcome.busy", "the outcome is unknown");
+  }
+
+  @Test
+  void aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted() {
+    page.script(
+        """
+        const [real, now] = [fetch, Date.now];
+        window.tries = 0;
+        window.fetch = async (path, options) => {
+          if (!options.body?.startsWith('TRUNCATE') || ++tries > 1) return real(path, options);
+          setTimeout(() => { Date.now = () => now() + 20 * 60e3; });
+          throw new TypeError('Failed to fetch');
+        };\
+        """);
+
+    page.run("TRUNCATE copies");
+
+    page.awaitText("#outcome.busy", "the outcome is unknown");
+    assertThat(page.script("return tries")).isEqualTo(1L);
+  }
+
   @Test
   void numbersKeepEveryDigit() {
     page.run(

@@ -3,8 +3,8 @@
 import { currentToken, sessionSignal, startSession } from "./session.js";
 
 /**
- * Gives a successful reply, whose body is still to be read. A refusal is an error with the reply's `status`, and a
- * refused token ends the session.
+ * Gives a successful reply, whose body is still to be read. A refusal is an error with the reply's `status` and
+ * `code`, and a refused token ends the session.
  */
 export async function send(method, path, { parameters = {}, headers = {}, body, signal }) {
   const authorization = currentToken() === null ? {} : { Authorization: `Bearer ${currentToken()}` };
@@ -13,10 +13,11 @@ export async function send(method, path, { parameters = {}, headers = {}, body, 
     { method, headers: { ...headers, ...authorization }, body, signal: wanted });
   if (reply.ok) return reply;
   // A proxy's refusal need not be JSON.
-  const message = await reply.json().then(({ error }) => error, () => undefined) ?? `HTTP status ${reply.status}`;
+  const refusal = await reply.json().catch(() => null);
+  const message = refusal?.error ?? `HTTP status ${reply.status}`;
   if (reply.status === 401 && !wanted.aborted) startSession(null, currentToken() === null ? "" : message);
   wanted.throwIfAborted();
-  throw Object.assign(new Error(message), { status: reply.status });
+  throw Object.assign(new Error(message), { status: reply.status, code: refusal?.code });
 }
 
 /** Says why a call failed. The browser's own words, such as "Failed to fetch", help nobody. */

@@ -5,6 +5,9 @@ import { pause, send } from "./api.js";
 /** A browser cannot hold much more. */
 const MOST_CHARACTERS = 16 << 20;
 const RETRY_MILLIS = 1000;
+/** A later repeat could find its key forgotten, and run again. */
+const PATIENCE_MILLIS = 60_000;
+const OUTCOME_UNKNOWN = "40003";
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
@@ -33,15 +36,19 @@ const changesSchema = (statement) =>
   ["CREATE", "ALTER", "DROP", "TRUNCATE", "UNDROP", "PURGE"].includes(firstWord(statement));
 
 /** Whether the statement may have taken effect all the same. */
-export const isInconclusive = (error) => error.status === undefined || error.status >= 500;
+export const isInconclusive = (error) =>
+  error.status === undefined || error.status >= 500 || error.code === OUTCOME_UNKNOWN;
 
 /**
  * Gives the result. If it has only its first rows, `cutBy` says why, and `failed` whether that is an error. A schema
- * change is sent again under one key until its outcome is known, and `onRetry` hears why.
+ * change is sent again under one key for up to a minute, and `onRetry` hears why.
  */
 export async function execute(statement, database, signal, onRetry) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const headers = { "Tallow-Late-Error": "inline", ...(changesSchema(statement) && { "Idempotency-Key": key }) };
+  // Any change needs the key: a browser silently repeats a request whose reused connection closes.
+  const headers = { "Tallow-Late-Error": "inline", ...(!onlyReads(statement) && { "Idempotency-Key": key }) };
+  // Only the wall clock runs while a machine sleeps.
+  const end = Date.now() + PATIENCE_MILLIS;
   for (;;) {
     try {
       return await read(await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal }));
@@ -49,6 +56,7 @@ export async function execute(statement, database, signal, onRetry) {
       if (signal.aborted || !changesSchema(statement) || !isInconclusive(error)) throw error;
       onRetry(error);
       await pause(RETRY_MILLIS);
+      if (Date.now() > end) throw error;
     }
   }
 }

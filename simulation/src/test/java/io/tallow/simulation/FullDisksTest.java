@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever frees space never waits behind something that needs space. */
 final class FullDisksTest {
@@ -28,6 +29,7 @@ final class FullDisksTest {
   private static final long FULL = 250 << 10;
 
   private static final long FULL_FOR_LOGS = 900 << 10;
+  private static final long FULL_FOR_LOG_TAILS = 60 << 10;
 
   private final Stage stage = new Stage(1);
   private final TextClient client = new TextClient(stage.world, stage.cluster);
@@ -169,15 +171,42 @@ final class FullDisksTest {
   @ParameterizedTest
   @ValueSource(longs = {FULL_FOR_LOGS, FULL})
   void aLogOnTheOnlyTwoRoomyDisksIsSealedWithoutOneOfThem(long freeOnOthers) {
+    loseAnOwnerAndOneOfTwoRoomyDisks(freeOnOthers);
+
+    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
+  }
+
+  @Test
+  void aFailoverThatWaitsForRoomNamesTheFullDiskAndEndsOnceItHasSome() {
+    List<Machine> full = loseAnOwnerAndOneOfTwoRoomyDisks(FULL_FOR_LOG_TAILS);
+
+    assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures(null, 100))).procedures())
+        .anyMatch(procedure -> procedure.toString().matches(".*disk-\\d: the disk is full.*"));
+    full.forEach(disk -> disk.volume().setFreeBytes(FULL));
+    assertThat(client.decide(DATABASE, "SELECT count(*) FROM big").error()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the whole log must be on two disks, and only one has room",
+      withExceptions = AssertionError.class)
+  void aLogThatFitsNoReserveIsSealedToo() {
+    loseAnOwnerAndOneOfTwoRoomyDisks(FULL_FOR_LOG_TAILS);
+
+    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
+  }
+
+  /** Returns the other disks. */
+  private List<Machine> loseAnOwnerAndOneOfTwoRoomyDisks(long freeOnOthers) {
     long lease = stage.state().regions().get(regions.getFirst()).lease();
     List<Machine> roomy =
         stage.state().leases().get(lease).lastSegment().replicas().stream()
             .limit(2)
             .map(disk -> stage.world.machine(disk.name()))
             .toList();
-    stage.cluster.machines(Role.DISK).stream()
-        .filter(disk -> !roomy.contains(disk))
-        .forEach(disk -> disk.volume().setFreeBytes(freeOnOthers));
+    List<Machine> others =
+        stage.cluster.machines(Role.DISK).stream().filter(disk -> !roomy.contains(disk)).toList();
+    others.forEach(disk -> disk.volume().setFreeBytes(freeOnOthers));
     for (int i = 0; i < 3; i++) {
       stage.world.runFor(Duration.ofSeconds(3));
       write("big", Duration.ZERO);
@@ -187,8 +216,7 @@ final class FullDisksTest {
     roomy.getFirst().kill();
     stage.owner(stage.state().regions().get(regions.getFirst())).kill();
     stage.world.runFor(Duration.ofSeconds(10));
-
-    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
+    return others;
   }
 
   private void fill() {

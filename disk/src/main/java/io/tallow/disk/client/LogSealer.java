@@ -97,6 +97,7 @@ public final class LogSealer implements LogRecovery {
     final Map<NodeIdentity, Tail> tails = new LinkedHashMap<>();
     final Map<NodeIdentity, CompletableFuture<?>> fences = new LinkedHashMap<>();
     final Set<NodeIdentity> holders = new LinkedHashSet<>();
+    final List<String> failedCopies = new ArrayList<>();
 
     Seal(Segment open, long firstEntry) {
       this.open = open;
@@ -200,6 +201,13 @@ public final class LogSealer implements LogRecovery {
     CompletableFuture<Boolean> copyTo(NodeIdentity disk, CopyLog request) {
       return network
           .call(disk.address(), request.forDisk(disk), COPY_TIMEOUT)
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              failedCopies.add(
+                  "; no copy on %s: %s"
+                      .formatted(disk.name(), TallowException.unwrap(failure).getMessage()));
+            }
+          })
           .thenApply(_ -> holders.add(disk));
     }
 
@@ -227,8 +235,8 @@ public final class LogSealer implements LogRecovery {
               .toList();
       return new TallowException(
           ErrorCode.UNAVAILABLE,
-          "too few disk nodes %s the log of lease %d; no answer from %s"
-              .formatted(verb, open.lease(), silent));
+          "too few disk nodes %s the log of lease %d; no answer from %s%s"
+              .formatted(verb, open.lease(), silent, String.join("", failedCopies)));
     }
   }
 

@@ -24,6 +24,10 @@ public final class DiskCondition {
   private long freeBytes = Long.MAX_VALUE;
   private boolean measuring;
   private boolean measuredFull;
+
+  /** Whether a log's tail has taken the room that small objects had. */
+  private boolean tailCrowdsObjects;
+
   private boolean failing;
   private boolean syncing;
   private long syncStartedAt;
@@ -98,6 +102,7 @@ public final class DiskCondition {
             measuring = false;
 
             freeBytes = failure == null ? free : 0;
+            tailCrowdsObjects &= isTightForManifests();
             if (isFull() && !measuredFull) {
               LOG.error("the disk is full: {} bytes are free", freeBytes);
             }
@@ -113,14 +118,21 @@ public final class DiskCondition {
   /**
    * Objects may use most of the reserve, because a flush is what lets the log be trimmed. The
    * smaller they are the deeper they may go, which leaves room for a manifest that drops others.
+   * They leave room for a log's tail, but one that has come must not keep space from being freed.
    */
   public void claimRoomForObject(int bytes) {
-    claim(bytes, Math.min(reserveBytes / 4, reserveBytes / 8 + 128L * bytes));
+    long deepest = tailCrowdsObjects ? reserveBytes / 32 : reserveBytes / 8;
+    claim(bytes, Math.min(reserveBytes / 4, deepest + 128L * bytes));
   }
 
   /** The tail of a sealed log goes deeper than objects can, as all else waits for its failover. */
   public void claimRoomForLogTail(int bytes) {
     claim(bytes, reserveBytes / 16);
+    tailCrowdsObjects = isTightForManifests();
+  }
+
+  private boolean isTightForManifests() {
+    return freeBytes < reserveBytes * 3 / 16;
   }
 
   /** A fast writer could use up the reserve between two measurements, so each write is counted. */

@@ -13,4 +13,13 @@
 **A second find.** A test of the operator's tools filled the disk with Tallow's own objects, and the failover waited again. The copy had the same floor as objects, 64 MB,
 which is where every full disk ends up. Its floor is now 16 MB. The test's second case failed before that.
 
-**Cost.** None. A log that is larger than what is left of the reserve still waits for room.
+**A third find**, by a model-run outside test of the operator's tools. The copy of a 32 MB log left 20 MB, less than a manifest needed, so a shorter TTL freed nothing.
+Small objects may now go down to 8 MB once such a copy has left under 48 MB, until the disk has that much again or its node restarts. `ReserveTest` failed before that, and so did the tester's script, which now passes.
+
+**Open.** A log that is larger than what is left of the reserve, about 40 MB, still waits for room, and so do changes to its regions' tables. The error now names the full disk.
+`FullDisksTest.aLogThatFitsNoReserveIsSealedToo` is expected to fail. These were considered, and not tried:
+
+| Option | Why not |
+|---|---|
+| Seal with the one holder | Its last entries may be on no other disk. Queries would return them, and the loss of that disk would take them back (S12). |
+| Copy only the unacknowledged end | The holder does not know where that begins, and a segment has one list of replicas |

@@ -6,6 +6,7 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.TextSize;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,8 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
   abstract ScanResult finish(List<Piece> unvisited, ScanStatistics statistics);
 
   /** Returns the part of the answer that is held once until it is sent. */
-  RowBuffer.LargeRows largeRows() {
-    return RowBuffer.LargeRows.NONE;
+  TextSize textsHeldOnce() {
+    return TextSize.NONE;
   }
 
   /**
@@ -60,8 +61,8 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
    * charged no more than it takes, and not again for the texts that this turn has decoded.
    */
   final void account() {
-    RowBuffer.LargeRows large = largeRows();
-    long bytes = (answerBytes() - large.bytes()) * COPIES + large.heapBytes() + bufferBytes();
+    TextSize large = textsHeldOnce();
+    long bytes = (answerBytes() - large.characters()) * COPIES + large.heapBytes() + bufferBytes();
     if (large.heapBytes() > largeHeapBytes) {
       long decoded = Math.min(large.heapBytes() - largeHeapBytes, Scratch.used());
       Scratch.keep(decoded);
@@ -74,8 +75,11 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
     }
   }
 
-  /** Charges for encoding large rows, which can use the room that their pages had. */
+  /**
+   * Charges for encoding the texts that were held once, which can use the room that their pages
+   * had.
+   */
   final void accountForSending() {
-    memory.charge(largeRows().bytes());
+    memory.charge(textsHeldOnce().characters());
   }
 }

@@ -16,6 +16,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.SeriesSink;
+import io.tallow.model.scan.TextSize;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -109,8 +110,8 @@ final class GroupCollector extends SeriesCollector {
       feeder.feedWindow(series, groups);
     } else {
       aggregator.add(window(series).filtered());
-      account();
     }
+    account();
     return true;
   }
 
@@ -175,6 +176,11 @@ final class GroupCollector extends SeriesCollector {
   @Override
   long answerBytes() {
     return aggregator.heapBytes();
+  }
+
+  @Override
+  TextSize textsHeldOnce() {
+    return aggregator.textSize();
   }
 
   @Override

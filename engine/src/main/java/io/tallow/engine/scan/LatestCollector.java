@@ -17,6 +17,7 @@ import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.TextSize;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,6 +142,11 @@ final class LatestCollector extends Collector {
   @Override
   long answerBytes() {
     return aggregator.heapBytes();
+  }
+
+  @Override
+  TextSize textsHeldOnce() {
+    return aggregator.textSize();
   }
 
   /** The last values of a slice live for one turn, and are charged to that. */

@@ -150,7 +150,7 @@ final class LatestIndex {
               maxTime,
               marks,
               known,
-              entry.heapBytes,
+              known.heapBytes(),
               entry.isWorthKeeping),
           selection);
     }

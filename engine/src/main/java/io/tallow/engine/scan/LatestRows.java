@@ -38,6 +38,7 @@ final class LatestRows {
 
   private final boolean[][] absent;
   private final SeriesList series;
+  private long textBytes;
 
   /** Which series the places stand for. Copies share it, and with it the decoded tags. */
   private static final class SeriesList {
@@ -79,6 +80,7 @@ final class LatestRows {
   LatestRows(LatestRows original) {
     Scratch.charge(original.columns.length * BYTES_PER_PLACE * original.size());
     series = original.series;
+    textBytes = original.textBytes;
     columns = new Samples[original.columns.length];
     absent = new boolean[columns.length][];
     for (int i = 0; i < columns.length; i++) {
@@ -107,14 +109,15 @@ final class LatestRows {
   }
 
   long heapBytes() {
-    long bytes = 2L * series.tagSets.array().length + (long) size() * BYTES_PER_TAG * 2;
+    long bytes = 2L * series.tagSets.array().length + (long) size() * BYTES_PER_TAG * 2 + textBytes;
     for (Samples column : columns) {
       bytes += column.times.length * BYTES_PER_PLACE;
-      for (String text : column.texts) {
-        bytes += text == null ? 0 : BYTES_PER_TAG + text.length();
-      }
     }
     return bytes;
+  }
+
+  private static long bytesOf(@Nullable String text) {
+    return text == null ? 0 : BYTES_PER_TAG + TextReader.heapBytesOf(text);
   }
 
   /**
@@ -136,7 +139,8 @@ final class LatestRows {
       }
       if (batchBytes >= BATCH_BYTES) {
         earlierBatches.accept(others);
-        Scratch.refund(batchBytes);
+        // The answer has taken over those of its texts that it keeps.
+        Scratch.refund(Math.min(batchBytes, Scratch.used()));
         others = new LatestRows(later.selection());
         batchBytes = 0;
       }
@@ -179,6 +183,9 @@ final class LatestRows {
       }
       if (scratch[i].size > 0
           && (absent[i][place] || scratch[i].times[0] >= columns[i].times[place])) {
+        if (scratch[i].holds == Samples.Holds.TEXTS) {
+          textBytes += bytesOf(scratch[i].texts[0]) - bytesOf(columns[i].texts[place]);
+        }
         columns[i].set(place, scratch[i], 0);
         absent[i][place] = false;
       }

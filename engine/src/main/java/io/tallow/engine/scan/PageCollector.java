@@ -11,6 +11,7 @@ import io.tallow.model.scan.Resume;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.TextSize;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ final class PageCollector extends SeriesCollector {
   }
 
   @Override
-  RowBuffer.LargeRows largeRows() {
+  TextSize textsHeldOnce() {
     return page.large();
   }
 

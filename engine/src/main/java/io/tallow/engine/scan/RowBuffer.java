@@ -2,7 +2,6 @@ package io.tallow.engine.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.model.bytes.TextReader;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
@@ -10,6 +9,7 @@ import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Resume;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.TextSize;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,16 +26,7 @@ final class RowBuffer {
   private final VectorBuilder[] builders;
   private int size;
   private long bytes;
-  private LargeRows large = LargeRows.NONE;
-
-  /** The part of {@link #bytes} that is the texts of large rows, and what those take as strings. */
-  record LargeRows(long bytes, long heapBytes) {
-    static final LargeRows NONE = new LargeRows(0, 0);
-
-    LargeRows plus(String text) {
-      return new LargeRows(bytes + text.length(), heapBytes + TextReader.heapBytesOf(text));
-    }
-  }
+  private TextSize large = TextSize.NONE;
 
   RowBuffer(List<Expression.Column> columns) {
     this.columns = columns;
@@ -51,7 +42,8 @@ final class RowBuffer {
     return bytes;
   }
 
-  LargeRows large() {
+  /** Returns the part of {@link #bytes} that is the texts of large rows. */
+  TextSize large() {
     return large;
   }
 

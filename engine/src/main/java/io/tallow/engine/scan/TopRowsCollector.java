@@ -10,6 +10,7 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.TextSize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -141,7 +142,7 @@ final class TopRowsCollector extends SeriesCollector {
   }
 
   @Override
-  RowBuffer.LargeRows largeRows() {
+  TextSize textsHeldOnce() {
     return candidates.large();
   }
 

@@ -15,7 +15,6 @@ import io.tallow.model.FieldChange;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.StaleSchemaException;
@@ -132,13 +131,7 @@ final class StatementScan {
 
   /** As each node's part arrives, so that a full gateway holds one part too many at most. */
   private void charge(ScanResult result) {
-    values +=
-        switch (result) {
-          case ScanResult.Page page -> page.columns().stream().mapToLong(Vector::weight).sum();
-          case ScanResult.Partial partial ->
-              (long) partial.keyCount() * partial.keys().size()
-                  + partial.states().stream().mapToLong(state -> state.cells().length).sum();
-        };
+    values += result.weight();
     try {
       statement.hold(values);
     } catch (TallowException full) {

@@ -30,6 +30,8 @@ abstract sealed class Accumulator
   long[] cells = {};
   @Nullable String[] texts = {};
 
+  TextSize textSize = TextSize.NONE;
+
   final int width;
   private final boolean keepsText;
 
@@ -134,7 +136,12 @@ abstract sealed class Accumulator
     }
   }
 
-  /** The memory that its groups take apart from their cells. */
+  final void setText(int group, String text) {
+    textSize = textSize.replacing(texts[group], text);
+    texts[group] = text;
+  }
+
+  /** The memory that its groups take apart from their cells and texts. */
   long extraBytes() {
     return 0;
   }

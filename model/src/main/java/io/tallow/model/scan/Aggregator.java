@@ -72,9 +72,18 @@ public final class Aggregator {
   public long heapBytes() {
     long bytes = keys.heapBytes() + groups.size() * bytesPerGroup;
     for (Accumulator accumulator : accumulators) {
-      bytes += accumulator.extraBytes();
+      bytes += accumulator.extraBytes() + accumulator.textSize.characters();
     }
     return bytes;
+  }
+
+  /** Returns the texts that its aggregates keep. {@link #heapBytes} counts their characters. */
+  public TextSize textSize() {
+    TextSize size = TextSize.NONE;
+    for (Accumulator accumulator : accumulators) {
+      size = size.plus(accumulator.textSize);
+    }
+    return size;
   }
 
   /** Makes room for this many groups, to save growing step by step. */

@@ -94,7 +94,7 @@ final class ChoiceAccumulator extends Accumulator {
       cells[cell + 1] = time;
       cells[cell + 2] = number;
       if (text != null) {
-        texts[group] = text;
+        setText(group, text);
       }
     }
   }

@@ -27,8 +27,9 @@ final class PackedSumAccumulator extends Accumulator {
 
   private void add(int group, long count, Object sum) {
     String before = texts[group];
-    texts[group] =
-        Values.pack(inputType, before == null ? sum : plus(sum, Values.unpack(inputType, before)));
+    setText(
+        group,
+        Values.pack(inputType, before == null ? sum : plus(sum, Values.unpack(inputType, before))));
     cells[group] += count;
   }
 

@@ -11,6 +11,19 @@ public sealed interface ScanResult {
   /** The number of rows or groups. */
   int size();
 
+  /** How many values this counts as against a memory limit, as in {@link Vector#weight}. */
+  default long weight() {
+    return switch (this) {
+      case Page page -> weightOf(page.columns());
+      case Partial partial ->
+          weightOf(partial.keys()) + partial.states().stream().mapToLong(State::weight).sum();
+    };
+  }
+
+  private static long weightOf(List<Vector> columns) {
+    return columns.stream().mapToLong(Vector::weight).sum();
+  }
+
   /** Finished rows. The scan is whole once every unfinished range has been resumed in turn. */
   record Page(List<Vector> columns, int size, List<Resume> unfinished, ScanStatistics statistics)
       implements ScanResult {}
@@ -38,5 +51,16 @@ public sealed interface ScanResult {
   }
 
   /** One aggregate's state: a fixed number of cells for each group, and a text if it keeps one. */
-  record State(long[] cells, @Nullable String[] texts) {}
+  record State(long[] cells, @Nullable String[] texts) {
+    /** A value has 32 bytes, and a character two at most. */
+    private static final int CHARACTERS_PER_VALUE = 16;
+
+    long weight() {
+      long characters = 0;
+      for (String text : texts) {
+        characters += text == null ? 0 : text.length();
+      }
+      return cells.length + texts.length + characters / CHARACTERS_PER_VALUE;
+    }
+  }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Resume;
 import io.tallow.model.scan.ScanPlan;
@@ -85,32 +84,9 @@ final class LastValueParts {
   }
 
   private void keep(ScanResult result) {
-    long values = weightOf(result);
+    long values = result.weight();
     execution.keep(values);
     valuesKept += values;
     results.add(result);
-  }
-
-  private static long weightOf(ScanResult result) {
-    return switch (result) {
-      case ScanResult.Page page -> weightOf(page.columns());
-      case ScanResult.Partial partial ->
-          weightOf(partial.keys())
-              + partial.states().stream().mapToLong(LastValueParts::weightOf).sum();
-    };
-  }
-
-  private static long weightOf(ScanResult.State state) {
-    long characters = 0;
-    for (String text : state.texts()) {
-      characters += text == null ? 0 : text.length();
-    }
-    return state.cells().length
-        + state.texts().length
-        + characters * Character.BYTES / Execution.BYTES_PER_VALUE;
-  }
-
-  private static long weightOf(List<Vector> columns) {
-    return columns.stream().mapToLong(Vector::weight).sum();
   }
 }

@@ -22,5 +22,4 @@ tag of two values and a field, and 7 s by the tag alone. Passes begin at half of
 **Left.** A write that changes the stretch already given ends the query with an error. Rows later than the newest at the start are left out, so live writes seldom do.
 `aSortInPassesOutlastsACorrection` is expected to fail.
 
-Rows that expire between two passes end it too, as a model-run outside test found, so such a sort of a table's oldest rows fails every time (`aSortInPassesOutlastsAnExpiry`).
-No fix was built. Leaving the oldest rows out would be a wrong answer, and leaving them out of the digest could repeat a corrected one. It needs each row's time, and the bound that each region applied.
+[Rows that expire](a-sort-that-expiry-ended.md) between two passes count as such a change, unless they are few enough to hold.

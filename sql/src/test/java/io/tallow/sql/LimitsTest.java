@@ -10,6 +10,7 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.SqlLimits;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -205,15 +206,45 @@ class LimitsTest {
     assertThat(Client.rows(result)).hasSize(2000);
   }
 
+  /** More rows expire within the hour than fit in memory, and the first of them has been given. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LIMIT 2300"})
+  void aSortInPassesOutlastsAnExpiry(String limit) {
+    addRowsAboutToExpire(10);
+    String sql = "SELECT power FROM fleet ORDER BY farm, power " + limit;
+    List<String> all = client.run(sql);
+    Result result = client.start(sql);
+    client.backend.rows.subList(2000, 2010).clear();
+
+    assertThat(Client.rows(result)).hasSizeGreaterThan(2200).isEqualTo(all).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSortInPassesGivesNoRowTwiceThatIsCorrectedBeforeItExpires() {
+    addRowsAboutToExpire(1);
+    Result result = client.start("SELECT time, turbine FROM fleet ORDER BY farm, power");
+    client.backend.rows.get(2000).set(3, 1000.5);
+
+    assertThat(Client.rows(result)).hasSize(2060).doesNotHaveDuplicates();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "a pass cannot tell an expired row from a changed one",
+      value = "only as many of the oldest rows are held as fit in memory",
       withExceptions = TallowException.class)
-  void aSortInPassesOutlastsAnExpiry() {
+  void aSortInPassesOutlastsTheExpiryOfManyRows() {
+    addRowsAboutToExpire(10);
     Result result = client.start("SELECT power FROM fleet ORDER BY farm, power");
-    client.backend.rows.removeFirst();
+    client.backend.rows.subList(2000, 2600).clear();
 
-    assertThat(Client.rows(result)).hasSize(2000);
+    assertThat(Client.rows(result)).hasSizeBetween(2000, 2600).doesNotHaveDuplicates();
+  }
+
+  private void addRowsAboutToExpire(int eachMinute) {
+    int ttlMinutes = (int) Duration.ofNanos(client.backend.current.ttlNanos()).toMinutes();
+    for (int row = 0; row < 60 * eachMinute; row++) {
+      client.backend.add(ttlMinutes - 1 - row / eachMinute, "marge", "t" + row, row * 3 - 0.5);
+    }
   }
 
   @Test

@@ -32,6 +32,7 @@ final class SortPasses implements Pages {
   private final Plan.Sort sort;
   private final HeldRows ready;
   private final HeldRows stretch;
+  private final ExpiringRows expiring;
   private Pages pass;
   private @Nullable Boundary start;
   private @Nullable Boundary end;
@@ -46,7 +47,13 @@ final class SortPasses implements Pages {
     this.sort = sort;
     this.ready = new HeldRows(execution, sort.types());
     this.stretch = new HeldRows(execution, sort.types());
-    this.pass = new Steps(execution).pages(sort.input());
+    this.expiring = new ExpiringRows(execution, sort.input());
+    this.pass = () -> expiring.read().thenCompose(_ -> beginPass().next());
+  }
+
+  private Pages beginPass() {
+    pass = expiring.pass();
+    return pass;
   }
 
   /** Reads until it has rows, so that the time allowed for a page counts all of that. */
@@ -108,7 +115,10 @@ final class SortPasses implements Pages {
     start = end;
     end = null;
     digestUnmet = digestGiven;
-    pass = new Steps(execution).pages(sort.input());
+    if (rows.last()) {
+      expiring.clear();
+    }
+    beginPass();
     return rows;
   }
 

@@ -6,7 +6,7 @@ import { pause, send } from "./api.js";
 const MOST_CHARACTERS = 16 << 20;
 const RETRY_MILLIS = 1000;
 /** A later repeat could find its key forgotten, and run again. */
-const PATIENCE_MILLIS = 60_000;
+const PATIENCE_MILLIS = 60 * 1000;
 const OUTCOME_UNKNOWN = "40003";
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;

@@ -117,7 +117,7 @@ final class BackupCuts {
     List<Function<Environment, CompletableFuture<Optional<BackupIndex.Part>>>> calls =
         new ArrayList<>();
     for (Region region : regions) {
-      Address owner = context.state().leases().get(region.lease()).node().address();
+      Address owner = context.state().addressOf(region.lease());
       RegionRequest.Export request = cut.export(region);
       calls.add(io -> {
         CompletableFuture<?> pause = io.loop().sleep(SHORTEST_FAILED_TRY);

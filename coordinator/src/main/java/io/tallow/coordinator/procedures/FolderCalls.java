@@ -1,8 +1,8 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Address;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
@@ -41,21 +41,19 @@ final class FolderCalls {
    * that it has begun, so that the calls beside this one keep their replies.
    */
   <R> Function<Environment, CompletableFuture<R>> copy(long lease, RegionRequest<R> request) {
-    Lease worker = context.state().leases().get(lease);
-    return io -> ask(io, worker, request, 1);
+    Address worker = context.state().addressOf(lease);
+    return io -> ask(io, lease, worker, request, 1);
   }
 
   private <R> CompletableFuture<R> ask(
-      Environment io, Lease worker, RegionRequest<R> request, int asks) {
+      Environment io, long lease, Address worker, RegionRequest<R> request, int asks) {
     long began = io.loop().nanoTime();
     return io.network()
-        .call(worker.node().address(), request, COPY_TIMEOUT)
+        .call(worker, request, COPY_TIMEOUT)
         .exceptionallyCompose(failure -> {
           boolean timedOut = io.loop().nanoTime() - began >= COPY_TIMEOUT.toNanos();
-          return timedOut
-                  && asks < MOST_ASKS
-                  && context.state().leases().findLive(worker.id()) != null
-              ? ask(io, worker, request, asks + 1)
+          return timedOut && asks < MOST_ASKS && context.state().leases().findLive(lease) != null
+              ? ask(io, lease, worker, request, asks + 1)
               : CompletableFuture.failedFuture(failure);
         });
   }

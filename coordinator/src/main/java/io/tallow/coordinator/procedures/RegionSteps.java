@@ -157,7 +157,7 @@ final class RegionSteps {
       Supplier<Outcome<Task, Change>> ifAnyFails) {
     List<Function<Environment, CompletableFuture<Optional<R>>>> calls = new ArrayList<>();
     for (Region region : regions) {
-      Address owner = context.state().leases().get(region.lease()).node().address();
+      Address owner = context.state().addressOf(region.lease());
       StorageRequest<R> message = request.apply(target(context, region));
       calls.add(io ->
           io.network()

@@ -4,6 +4,7 @@ import io.tallow.model.Database;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Charges;
+import io.tallow.wire.Address;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
@@ -262,6 +263,14 @@ public final class ClusterState {
       }
     }
     return first;
+  }
+
+  /** Where to call a lease's holder. A revoked one's address may have been forgotten (S17). */
+  public Address addressOf(long leaseId) {
+    NodeIdentity holder = leases.get(leaseId).node();
+    NodeIdentity now = findIdentity(holder.name());
+    boolean stays = now != null && now.address().equals(holder.address());
+    return (stays ? holder : holder.withoutPort()).address();
   }
 
   /** Gives each replica its present address. A disk node may have moved since it was named. */

@@ -162,7 +162,11 @@ final class Scans {
       if (!first.suits(version(), request.use())) {
         return refusal(Outcome.STALE_SCHEMA);
       }
-      ScanPlan plan = request.plan().notBefore(first.schema().oldestLiveTime(pinnedAt));
+      ScanPlan plan =
+          request
+              .plan()
+              .notBefore(first.schema().oldestLiveTime(pinnedAt))
+              .withoutSeriesOfLostTags(first.schema());
       Executor workers = services.workers().of(job);
       // A small scan is quickest on the loop, as long as the loop has time for it.
       CompletableFuture<ScanResult> result =

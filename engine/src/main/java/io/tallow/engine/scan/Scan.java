@@ -110,7 +110,7 @@ final class Scan {
   }
 
   CompletableFuture<ScanResult> run(List<RegionView> views) {
-    TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table().firstTagId());
+    TagMatcher tags = new TagMatcher(plan.tagFilters(), plan.table());
     List<ValueRange> values = ValueRanges.of(columns);
     List<Tile> tiles = new ArrayList<>(views.size());
     long indexBytes = 0;

@@ -14,14 +14,18 @@ import java.util.List;
 
 /** Checks a plan's tag filters on encoded tag sets, before any merging or decoding. */
 public final class TagMatcher {
-  public static final TagMatcher ANY = new TagMatcher(List.of(), TableSchema.NO_TAG);
+  public static final TagMatcher ANY =
+      new TagMatcher(List.of(), new ScanPlan.Table(0, TableSchema.NO_TAG, List.of(), false));
 
   private final int[] columnIds;
   private final byte[][][] sortedValues;
   private final int[][] hashes;
   private final int otherTagCount;
+  private final ScanPlan.Table table;
 
-  public TagMatcher(List<ScanPlan.TagFilter> filters, int firstTagId) {
+  public TagMatcher(List<ScanPlan.TagFilter> filters, ScanPlan.Table table) {
+    this.table = table;
+    int firstTagId = table.firstTagId();
     // The first tag comes last, because a series in the wanted keys nearly always passes it.
     List<ScanPlan.TagFilter> ordered = new ArrayList<>(filters);
     ordered.sort(Comparator.comparing(filter -> filter.columnId() == firstTagId));
@@ -70,7 +74,7 @@ public final class TagMatcher {
   }
 
   public boolean matches(ByteInterner.Strings tagSets, int number) {
-    return columnIds.length == 0
+    return (columnIds.length == 0 && !table.hasLostTags())
         || matches(tagSets.text(), tagSets.offset(number), tagSets.length(number));
   }
 
@@ -81,6 +85,17 @@ public final class TagMatcher {
       if (valueLength < 0 || !contains(sortedValues[i], tagSet, tags.position(), valueLength)) {
         return false;
       }
+    }
+    return !table.hasLostTags()
+        || hasOnlyKnownTags(new ByteSource(tagSet, offset), offset + length);
+  }
+
+  private boolean hasOnlyKnownTags(ByteSource tags, int end) {
+    while (tags.position() < end) {
+      if (!table.tagIds().contains(tags.getCount())) {
+        return false;
+      }
+      tags.skip(tags.getCount());
     }
     return true;
   }

@@ -11,6 +11,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.version.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -39,8 +40,13 @@ public record ScanPlan(
     Output output,
     @Nullable Resume resume) {
 
-  /** As much of the schema as a scan needs. Any other column id is a field's. */
-  public record Table(int timeColumnId, int firstTagId, List<Integer> tagIds) {}
+  /**
+   * As much of the schema as a scan needs. Any other column id is a field's.
+   *
+   * @param hasLostTags whether stored series may have other tags, and must then be left out
+   */
+  public record Table(
+      int timeColumnId, int firstTagId, List<Integer> tagIds, @Since(4) boolean hasLostTags) {}
 
   /** The tag has one of these values. */
   public record TagFilter(int columnId, List<String> values) {}
@@ -149,7 +155,7 @@ public record ScanPlan(
         timeColumnId = column.id();
       }
     }
-    Table table = new Table(timeColumnId, schema.firstTagId(), tagIds);
+    Table table = new Table(timeColumnId, schema.firstTagId(), tagIds, false);
     return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, null);
   }
 
@@ -198,8 +204,22 @@ public record ScanPlan(
                 : Expression.Call.of(Operation.AND, ValueType.BOOLEAN, filter, absent);
       }
     }
-    Table widened = new Table(table.timeColumnId(), table.firstTagId(), tagIds);
+    Table widened =
+        new Table(table.timeColumnId(), table.firstTagId(), tagIds, table.hasLostTags());
     return new ScanPlan(widened, minTime, maxTime, tagFilters, filter, rowFilter, output, resume);
+  }
+
+  /**
+   * The same for tags that were added by changes that the coordinator has lost. Such a table has
+   * left out many column ids, and other tables are spared the check.
+   */
+  public ScanPlan withoutSeriesOfLostTags(TableSchema schema) {
+    if (schema.nextColumnId() - schema.columns().size() <= TableSchema.MOST_COLUMNS) {
+      return this;
+    }
+    Table wary = new Table(table.timeColumnId(), table.firstTagId(), table.tagIds(), true);
+    return new ScanPlan(
+        wary, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
   }
 
   /** Returns the plan for one of a page's unfinished ranges. */

@@ -13,6 +13,6 @@ A manifest is the only object that is one frame, and it is stored after its obje
 
 **Cost.** One new request. The acceptance waits up to 30 s for a silent disk node, and reads each changed region's newest objects.
 
-**What stays.** The children of a lost split are unknown to the older folder, and are deleted. Logs of lost leases are not read.
+**What stays.** Logs of lost leases are not read. [A lost split](an-accepted-loss-deleted-a-splits-children.md) needed more.
 
 **Tests.** `AcceptedLossTest.tablesKeepTheirRowsThoughTheirLogsAndManifestsAreGone` and `aLogIsReplayedFromWhereLostChangesTrimmedIt`.

@@ -8,6 +8,7 @@ import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
+import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.model.version.VersionRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,12 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone coordinator goes on from an older folder, while the other nodes keep running. */
 @Timeout(400)
@@ -94,6 +96,24 @@ class AcceptedLossTest {
   }
 
   @Test
+  void theRowsOfALostTagDoNotRepeatAKey() throws Exception {
+    found(THIS_BUILD);
+    client.execute(null, "CREATE DATABASE north");
+    client.store("north", "t,k=a v=1 1");
+    copyTheFolder();
+    storeAndFlush("t,k=a,lost=flushed v=2 1");
+    client.store("north", "t,k=a,lost=logged v=4 2");
+    goOnFromTheCopy();
+
+    assertThat(client.execute("north", "SELECT k, v FROM t").rows()).hasToString("[[a, 1.0]]");
+    String last = "SELECT DISTINCT ON (k) k, v FROM t ORDER BY k, time DESC";
+    assertThat(client.execute("north", last).rows()).hasToString("[[a, 1.0]]");
+    client.store("north", "t,k=a,added=x v=8 3");
+    assertThat(countAndSum()).isEqualTo("[[2, 9.0]]");
+    assertThat(client.execute("north", last).rows()).hasToString("[[a, 8.0]]");
+  }
+
+  @Test
   void tablesKeepTheirRowsThoughTheirLogsAndManifestsAreGone() throws Exception {
     found(THIS_BUILD);
     client.execute(null, "CREATE DATABASE north");
@@ -130,23 +150,127 @@ class AcceptedLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the older folder does not know a split's children, so they are deleted",
-      withExceptions = AssertionError.class)
   void aTableThatWasOnlySplitKeepsItsRows() throws Exception {
+    long parent = foundWithOneRegion();
+    copyTheFolder();
+    split(parent);
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+
+    assertThat(countAndSum()).isEqualTo("[[40, 40.0]]");
+  }
+
+  @Test
+  void soDoesOneThatWasSplitAgainAndWrittenTo() throws Exception {
+    long parent = foundWithOneRegion();
+    copyTheFolder();
+    split(parent);
+    storeAndFlush(rows(50, 2));
+    split(regionIds().getFirst());
+    storeAndFlush("t,k=late v=7 1");
+    goOnFromTheCopy();
+
+    assertThat(countAndSum()).isEqualTo("[[51, 107.0]]");
+    assertThat(regionIds()).hasSize(3);
+    storeAndFlush(rows(40, 1));
+    cluster.down();
+    cluster.run("up");
+    assertThat(countAndSum()).isEqualTo("[[51, 67.0]]");
+  }
+
+  @Test
+  void andOneWhoseSplitHadBegun() throws Exception {
+    long parent = foundWithOneRegion();
+    cluster.pause("disk-1");
+    client.post("/admin/regions/split?wait=0&region=" + parent, new byte[0]);
+    awaitSplit("step = 'hand_down' OR state <> 'running'");
+    cluster.kill("coordinator-1");
+    cluster.resume("disk-1");
+    copyTheFolder();
+    awaitSplit("state <> 'running'");
+    // On a slow machine it has given up on the disk.
+    if (regionIds().contains(parent)) {
+      split(parent);
+    }
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+    awaitSplit("state <> 'running'");
+
+    assertThat(countAndSum()).isEqualTo("[[40, 40.0]]");
+  }
+
+  @Test
+  void childrenWithoutNotesStayForAFolderThatKnowsThem() throws Exception {
+    long parent = foundWithOneRegion();
+    copyTheFolder();
+    split(parent);
+    List<Long> children = regionIds();
+    awaitDeletion(parent);
+    cluster.kill("disk-1");
+    for (long child : children) {
+      Files.deleteIfExists(objectsOf(child).resolve(SplitNote.NAME.epoch() + "-0"));
+    }
+    cluster.restart("disk-1");
+    Path latest = top.resolve("latest");
+    copyTheFolderTo(latest);
+    goOnFromTheCopy();
+    // The round that deletes this table's objects would take the children's too.
+    client.store("south", rows(400, 1));
+    order("/admin/flush?db=south");
+    long dropped =
+        client.execute("south", "SELECT max(region_id) FROM system.regions").integer(0, 0);
+    assertThat(objectsOf(dropped)).exists();
+    client.execute("south", "DROP TABLE t PURGE");
+    awaitDeletion(dropped);
+    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
+
+    Files.move(latest, top.resolve("older"));
+    goOnFromTheCopy();
+    assertThat(countAndSum()).isEqualTo("[[40, 40.0]]");
+  }
+
+  private long foundWithOneRegion() throws IOException {
     found(THIS_BUILD);
     client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
-    storeAndFlush("t,k=a v=1 1\nt,k=b v=1 1\nt,k=c v=1 1");
-    long parent = client.execute("north", "SELECT region_id FROM system.regions").integer(0, 0);
-    copyTheFolder();
-    TallowClient.retrying(() -> client.post("/admin/regions/split?region=" + parent, new byte[0]))
-        .orThrow();
-    Path objects = cluster.folder().resolve("nodes/disk-1/objects/" + parent);
-    Pause.until("the parent's objects to go", LIMIT, () -> Files.notExists(objects));
-    goOnFromTheCopy();
-    Pause.sleep(Duration.ofSeconds(5));
+    storeAndFlush(rows(40, 1));
+    return regionIds().getFirst();
+  }
 
-    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isTrue();
+  private static String rows(int count, int value) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "t,k=k%d v=%d 1".formatted(i, value))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private List<Long> regionIds() throws IOException {
+    var ids = client.execute(null, "SELECT region_id FROM system.regions WHERE database = 'north'");
+    return IntStream.range(0, ids.size()).mapToObj(row -> ids.integer(row, 0)).toList();
+  }
+
+  private void split(long region) throws IOException {
+    order("/admin/regions/split?region=" + region);
+  }
+
+  private void awaitSplit(String condition) throws IOException {
+    String query =
+        "SELECT id FROM system.procedures WHERE type = 'split_region' AND (" + condition + ")";
+    Pause.until(condition, LIMIT, () -> client.execute(null, query).size() > 0);
+  }
+
+  private void order(String path) throws IOException {
+    TallowClient.retrying(() -> client.post(path, new byte[0])).orThrow();
+  }
+
+  private Path objectsOf(long region) {
+    return cluster.folder().resolve("nodes/disk-1/objects/" + region);
+  }
+
+  private void awaitDeletion(long region) throws IOException {
+    Pause.until("a region's objects to go", LIMIT, () -> Files.notExists(objectsOf(region)));
+  }
+
+  private String countAndSum() throws IOException {
+    return client.execute("north", "SELECT count(*), sum(v) FROM t").rows().toString();
   }
 
   private void found(Path launcher, String... options) throws IOException {
@@ -182,8 +306,12 @@ class AcceptedLossTest {
   }
 
   private void copyTheFolder() throws Exception {
+    copyTheFolderTo(top.resolve("older"));
+  }
+
+  private void copyTheFolderTo(Path copy) throws Exception {
     cluster.kill("coordinator-1");
-    Programs.run(List.of("cp", "-r", own().toString(), top.resolve("older").toString()));
+    Programs.run(List.of("cp", "-r", own().toString(), copy.toString()));
     cluster.restart("coordinator-1");
   }
 

@@ -11,9 +11,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.ObjectName;
-import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.wire.Address;
-import io.tallow.wire.DiskRequest.GetObject;
 import io.tallow.wire.DiskRequest.HeldEntries;
 import io.tallow.wire.DiskRequest.HeldLog;
 import io.tallow.wire.DiskRequest.Listing;
@@ -31,26 +29,27 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to fit an older state to what the disks hold now. Changes that it has lost have
  * trimmed logs and replaced manifests, also those of tables that nobody wrote to.
  */
 public final class Salvage {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Network network;
   private final HedgedReads reads;
   private final ClusterState state;
   private final Map<String, Stock> stocks = new HashMap<>();
-  private final Map<Long, NavigableMap<ObjectName, List<Address>>> holders = new TreeMap<>();
-  private final Map<Long, ObjectName> newestManifests = new TreeMap<>();
+  private final Map<Long, HeldFolder> folders = new TreeMap<>();
   private final Set<String> gaps = new TreeSet<>();
 
   public Salvage(Environment environment, ClusterState state) {
@@ -69,7 +68,7 @@ public final class Salvage {
         .thenApply(_ -> gaps);
   }
 
-  /** The flushes and trims of the lost history, as far as they show. */
+  /** The flushes, trims and splits of the lost history, as far as they show. */
   public List<Change> changes() {
     List<Change> changes = new ArrayList<>();
     Map<Long, Long> firstEntries = new HashMap<>();
@@ -80,19 +79,65 @@ public final class Salvage {
         changes.add(new Change.LogFlushed(lease.id(), first));
       }
     }
-    newestManifests.forEach((regionId, manifest) -> {
-      if (isNewer(regionId, manifest)) {
-        Contents contents = state.regions().get(regionId).contents();
+    var splits = new LostSplits(state, folders.values());
+    Region unreadable = null;
+    for (Region region : state.regions().all()) {
+      if (region.lease() == Tenure.NO_OWNER) {
+        continue;
+      }
+      HeldFolder folder = folder(region.id());
+      List<Change> split = region.hidden() ? List.of() : splits.replace(region, folder);
+      Contents contents = region.contents();
+      ObjectName manifest = folder.manifest();
+      if (!split.isEmpty()) {
+        changes.addAll(split);
+      } else if (manifest != null && HeldFolder.BY_AGE.compare(manifest, contents.manifest()) > 0) {
         // Earlier owners' logs are kept until a flush, which then needs none of them.
         boolean flushed =
             contents.replay().stream()
                 .anyMatch(span -> span.firstEntry() < firstEntries.getOrDefault(span.lease(), 0L));
         changes.add(
             new Change.ManifestCommitted(
-                regionId, manifest, flushed ? contents.flushedBefore() : null));
+                region.id(), manifest, flushed ? contents.flushedBefore() : null));
+      } else if (!region.hidden()
+          && contents.manifest() != null
+          && folder.copiesOf(contents.manifest()) == 0
+          && (unreadable == null || region.id() < unreadable.id())) {
+        unreadable = region;
       }
-    });
+    }
+    if (unreadable != null) {
+      changes.addAll(keepUnclaimed(unreadable, changes));
+    }
     return changes;
+  }
+
+  /**
+   * Any later folder may hold the rows of a region that has none left, if it was split without a
+   * note. They stay as hidden regions of its table, until that is dropped or truncated.
+   */
+  private List<Change> keepUnclaimed(Region unreadable, List<Change> made) {
+    Set<Long> unclaimed = new TreeSet<>(folders.keySet());
+    unclaimed.removeIf(id -> id < unreadable.id() || state.regions().find(id) != null);
+    for (Change change : made) {
+      if (change instanceof Change.RegionPrepared child) {
+        unclaimed.remove(child.id());
+      }
+    }
+    LOG.warn(
+        "no disk holds region {} of table {}; the folders of unknown regions {} stay while it does",
+        unreadable.id(),
+        state.catalog().table(unreadable.tableId()).schema().name(),
+        unclaimed);
+    return unclaimed.stream()
+        .<Change>map(id ->
+            new Change.RegionPrepared(
+                id,
+                unreadable.tableId(),
+                unreadable.range(),
+                Tenure.NO_OWNER,
+                unreadable.contents().disks()))
+        .toList();
   }
 
   private CompletableFuture<?> takeStock(Node disk) {
@@ -111,54 +156,31 @@ public final class Salvage {
         .exceptionally(_ -> null);
   }
 
-  private void note(Listing folder, Address disk) {
-    for (ObjectName name : folder.names()) {
-      if (isNewer(folder.regionId(), name)) {
-        holders
-            .computeIfAbsent(folder.regionId(), _ -> new TreeMap<>())
-            .computeIfAbsent(name, _ -> new ArrayList<>())
-            .add(disk);
-      }
-    }
+  private void note(Listing listing, Address disk) {
+    listing.names().forEach(name -> folder(listing.regionId()).add(name, disk));
   }
 
-  private boolean isNewer(long regionId, ObjectName name) {
-    Region region = state.regions().find(regionId);
-    if (region == null || region.lease() == Tenure.NO_OWNER) {
-      return false;
-    }
-    ObjectName known = region.contents().manifest();
-    return known == null || name.compareTo(known) > 0;
+  private HeldFolder folder(long regionId) {
+    return folders.computeIfAbsent(regionId, id -> new HeldFolder(id, reads));
   }
 
-  private CompletableFuture<Done> findManifests() {
-    CompletableFuture<Done> all = completedFuture(Done.DONE);
-    for (var region : holders.entrySet()) {
-      all = all.thenCompose(_ -> findManifest(region.getKey(), region.getValue()));
+  private CompletableFuture<?> findManifests() {
+    CompletableFuture<?> all = completedFuture(Done.DONE);
+    for (HeldFolder folder : folders.values()) {
+      all = all.thenCompose(_ -> findManifest(folder));
     }
     return all;
   }
 
-  /** A manifest is stored after its objects, and lists only rows that were acknowledged. */
-  private CompletableFuture<Done> findManifest(
-      long regionId, NavigableMap<ObjectName, List<Address>> unread) {
-    var newest = unread.pollLastEntry();
-    if (newest == null) {
-      return completedFuture(Done.DONE);
-    }
-    return reads
-        .read(newest.getValue(), new GetObject(regionId, newest.getKey(), 0, -1), TIMEOUT)
-        .thenApply(FrameChecksum::isOneFrame)
-        .exceptionally(_ -> {
-          gaps.add("region " + regionId);
-          return false;
-        })
-        .thenCompose(isManifest -> {
-          if (!isManifest) {
-            return findManifest(regionId, unread);
+  private CompletableFuture<?> findManifest(HeldFolder folder) {
+    Region region = state.regions().find(folder.regionId);
+    return (region == null || region.lease() == Tenure.NO_OWNER
+            ? folder.findNoteAndManifest()
+            : folder.findManifestAfter(region.contents().manifest()))
+        .thenRun(() -> {
+          if (folder.isUnread()) {
+            gaps.add("region " + folder.regionId);
           }
-          newestManifests.put(regionId, newest.getKey());
-          return completedFuture(Done.DONE);
         });
   }
 

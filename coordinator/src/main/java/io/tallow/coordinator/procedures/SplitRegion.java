@@ -4,19 +4,24 @@ import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Contents;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Address;
+import io.tallow.wire.Codec;
 import io.tallow.wire.RegionRequest;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +107,7 @@ public sealed interface SplitRegion extends Task {
       if (parent.tenure().releasedAt() == null) {
         return context.waitOn(parent.id(), "release of region " + parent.id());
       }
-      Address owner = context.state().leases().get(parent.lease()).node().address();
+      Address owner = context.state().addressOf(parent.lease());
       var request =
           new RegionRequest.HandDown(RegionSteps.target(context, parent), family.children());
       return context.call(
@@ -110,11 +115,42 @@ public sealed interface SplitRegion extends Task {
           io ->
               io.network()
                   .call(owner, request, HAND_DOWN_TIMEOUT)
+                  .thenCompose(handed -> noteChildren(context, handed).thenApply(_ -> handed))
                   .handle((reply, _) -> Optional.ofNullable(reply)),
           reply ->
               commit(
                   context,
                   reply.orElseThrow(() -> interrupted(parent.id(), "its last flush failed"))));
+    }
+
+    /** Comes after the links, so that a child with a note is whole. */
+    private CompletableFuture<?> noteChildren(Context context, RegionRequest.HandedDown handed) {
+      if (context.config().coordinators().size() > 1
+          || context.state().version() < SplitNote.SINCE) {
+        return CompletableFuture.completedFuture(handed);
+      }
+      Table table = context.catalog().table(family.parent(context).tableId());
+      Loop loop = context.environment().loop();
+      var objects = new ReplicatedObjects(loop, context.environment().network());
+      List<CompletableFuture<?>> puts = new ArrayList<>();
+      for (Region child : context.regions().findAll(family.children())) {
+        var note =
+            new SplitNote(
+                table.id(),
+                table.truncations(),
+                child.range(),
+                family.epoch() + 1,
+                handed.manifest());
+        puts.add(
+            objects.put(
+                context.state().placement(child), child.id(), SplitNote.NAME, Codec.encode(note)));
+      }
+      return CompletableFuture.anyOf(
+          CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new)),
+          loop.sleep(HAND_DOWN_TIMEOUT)
+              .thenRun(() -> {
+                throw interrupted(family.parentId(), "its disks are silent");
+              }));
     }
 
     private Outcome<Task, Change> commit(Context context, RegionRequest.HandedDown handed) {
@@ -165,8 +201,10 @@ public sealed interface SplitRegion extends Task {
     public Outcome<Task, Change> run(Context context) {
       Region parent = family.findParent(context);
       if (parent == null) {
+        // After an accepted loss, the children may have taken the parent's place all the same.
         return context.done(
             context.regions().findAll(family.children()).stream()
+                .filter(child -> child.lease() == Tenure.NO_OWNER)
                 .<Change>map(child -> new Change.RegionRemoved(child.id()))
                 .toList());
       }

@@ -32,7 +32,8 @@ final class TagListing {
             Entry.class,
             Committed.Snapshot.class,
             BackupIndex.Header.class,
-            BackupIndex.TableCopy.class)
+            BackupIndex.TableCopy.class,
+            SplitNote.class)
         .forEach(stored::visit);
     var sent = new TagListing("sent");
     sent.visit(Request.class);

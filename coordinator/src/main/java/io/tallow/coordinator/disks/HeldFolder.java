@@ -1,0 +1,110 @@
+package io.tallow.coordinator.disks;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.coordinator.procedures.SplitNote;
+import io.tallow.disk.client.HedgedReads;
+import io.tallow.model.ObjectName;
+import io.tallow.model.bytes.FrameChecksum;
+import io.tallow.wire.Address;
+import io.tallow.wire.Codec;
+import io.tallow.wire.DiskRequest.GetObject;
+import io.tallow.wire.Done;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the disk nodes hold of one region between them, for a {@link Salvage}. */
+final class HeldFolder {
+  /** A region without a manifest has yet to write its first. */
+  static final Comparator<@Nullable ObjectName> BY_AGE =
+      Comparator.nullsFirst(Comparator.naturalOrder());
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  final long regionId;
+  private final HedgedReads reads;
+  private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
+  private @Nullable ObjectName manifest;
+  private @Nullable SplitNote note;
+  private boolean isUnread;
+
+  HeldFolder(long regionId, HedgedReads reads) {
+    this.regionId = regionId;
+    this.reads = reads;
+  }
+
+  void add(ObjectName name, Address disk) {
+    holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk);
+  }
+
+  int copiesOf(@Nullable ObjectName name) {
+    return name == null ? 0 : holders.getOrDefault(name, List.of()).size();
+  }
+
+  /** The newest that was found, or else the known one. */
+  @Nullable ObjectName manifest() {
+    return manifest;
+  }
+
+  @Nullable SplitNote note() {
+    return note;
+  }
+
+  /** Whether an object that was needed could not be read. */
+  boolean isUnread() {
+    return isUnread;
+  }
+
+  /** For a region that the state knows. */
+  CompletableFuture<Done> findManifestAfter(@Nullable ObjectName known) {
+    manifest = known;
+    return findManifestBefore(SplitNote.NAME);
+  }
+
+  /** For one that it does not. */
+  CompletableFuture<Done> findNoteAndManifest() {
+    if (copiesOf(SplitNote.NAME) == 0) {
+      return completedFuture(Done.DONE);
+    }
+    return read(SplitNote.NAME)
+        .thenCompose(bytes -> {
+          note = Codec.decode(bytes, SplitNote.class);
+          return findManifestAfter(note.manifest());
+        })
+        .exceptionally(_ -> {
+          isUnread = true;
+          return Done.DONE;
+        });
+  }
+
+  /** A manifest is stored after its objects, and lists only rows that were acknowledged. */
+  private CompletableFuture<Done> findManifestBefore(ObjectName bound) {
+    ObjectName next = holders.lowerKey(bound);
+    if (next == null || BY_AGE.compare(next, manifest) <= 0) {
+      return completedFuture(Done.DONE);
+    }
+    return read(next)
+        .handle((bytes, failure) -> {
+          isUnread |= failure != null;
+          return failure == null && FrameChecksum.isOneFrame(bytes);
+        })
+        .thenCompose(isManifest -> {
+          if (!isManifest) {
+            return findManifestBefore(next);
+          }
+          manifest = next;
+          return completedFuture(Done.DONE);
+        });
+  }
+
+  private CompletableFuture<byte[]> read(ObjectName name) {
+    return reads.read(
+        holders.getOrDefault(name, List.of()), new GetObject(regionId, name, 0, -1), TIMEOUT);
+  }
+}

@@ -1,0 +1,23 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a child of a split is, kept among its objects. A lone coordinator may go back to a folder
+ * that knows only the parent, whose objects are gone by then.
+ *
+ * @param truncations the table's; each gives it other regions
+ * @param epoch the child's first
+ * @param manifest the parent's last, which the child holds with all its objects
+ */
+@Since(SplitNote.SINCE)
+public record SplitNote(
+    long tableId, long truncations, KeyRange range, long epoch, @Nullable ObjectName manifest) {
+  static final int SINCE = 4;
+
+  /** Later than any other object, so that it never counts as garbage. */
+  public static final ObjectName NAME = new ObjectName(999_999_999_999_999_999L, 0);
+}

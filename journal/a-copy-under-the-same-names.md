@@ -13,13 +13,15 @@ It looks before it opens its port: `cluster restart` returns once that answers, 
 **Rejected.** A machine id and a file's inode survive the cloning of a disk. Asking the nodes whom they find under the coordinators' names misses those that are silent at that moment.
 Treating every start of a majority as a copy would fail all regions over after each restart of a lone coordinator.
 
-**Cost.** A reboot looks like a clone. If such a coordinator leads before it has heard a leader, all regions fail over once, and a node that stays down is listed with port 0.
+**Two more cases.** The node looked only once. If its original was down just then, the copy's leader took its address, and later called the original there.
+Now a leader gives a forgotten node an address only when that very process has answered there, and the node keeps looking until somebody does. Looking alone would have left the original to the leader's next probe.
+A probe could not be the question, since it tells its receiver of a leader. A node cannot wait for its own answer instead, since behind some networks it never reaches its own address.
 
-**What stays.** The node's check is made once. If its original is down just then, the copy's leader later calls the original's node under that name.
-A folder that no build of this release has run has no note. A clone of a running machine's memory starts nothing.
+A folder that only 0.3.0 had run had no note, and passed for one that had stayed. It now counts as one from another place.
+
+**Cost.** A reboot looks like a clone, and so does the first start after an upgrade. If such a coordinator leads before it has heard a leader, [the nodes that do not call it](a-reboot-revoked-sound-leases.md) lose their leases and are listed with port 0.
+One new request, which goes only to nodes of this release.
+
+**What stays.** A clone of a running machine's memory starts nothing. Nodes of 0.3.0 in a copy are admitted without the question.
 
 **Test.** `CopyUnderTheSameNamesTest`.
-
-**A cost that a tester found.** The lease of a sound node is revoked even if its log cannot be sealed. A lone coordinator's host and another lost power, and only the first returned:
-the third then served nothing until the second was back. It is [the wait for a silent replica](../README.md#known-issues), and stays, since a copy must keep no lease of its original's.
-`CopyUnderTheSameNamesTest.soDoesOneToACopyOfFoldersWithoutANote` shows the folder without a note, and is expected to fail.

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +51,8 @@ final class LookAlikes implements Links.Observer {
 
   void inject() {
     if (world.random().nextBoolean()) {
-      startACopyOfTheCoordinators();
+      List<Machine> copy = startACopy();
+      later(() -> copy.forEach(Machine::kill));
     } else {
       takeDisksAddresses();
     }
@@ -73,7 +75,7 @@ final class LookAlikes implements Links.Observer {
   }
 
   /** They have a log of their own from now on, and a gateway that keeps asking for the catalog. */
-  private void startACopyOfTheCoordinators() {
+  List<Machine> startACopy() {
     String prefix = "copy " + copies.size() + " of ";
     List<NodeIdentity> originals =
         cluster.committedState().nodes(Role.COORDINATOR).stream()
@@ -97,10 +99,7 @@ final class LookAlikes implements Links.Observer {
     }
     Machine gateway = world.machine(prefix + "a gateway");
     keepFetching(gateway.boot(), group);
-    later(() -> {
-      gateway.kill();
-      machines.forEach(Machine::kill);
-    });
+    return Stream.concat(Stream.of(gateway), machines.stream()).toList();
   }
 
   private static void keepFetching(Environment gateway, List<Address> group) {

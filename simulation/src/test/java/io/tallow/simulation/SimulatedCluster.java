@@ -73,6 +73,9 @@ final class SimulatedCluster {
   /** For coordinators that start from now on. */
   int copies = 3;
 
+  /** Whether coordinators that start from now on find that their machines have rebooted. */
+  boolean inNewPlaces;
+
   /** Gives the hosts their racks, for nodes that start from now on. */
   UnaryOperator<String> rackOfHost = _ -> null;
 
@@ -318,12 +321,17 @@ final class SimulatedCluster {
       new Pulse(peers, second.loop(), second.network(), identity, coordinators).start();
     }
     switch (node.role()) {
-      case COORDINATOR ->
-          new CoordinatorNode(
-                  environment,
-                  CoordinatorConfig.of(identity, coordinators, copies).withVersions(build),
-                  consensus.join(node.name(), machine, loop))
-              .start();
+      case COORDINATOR -> {
+        var coordinator =
+            new CoordinatorNode(
+                environment,
+                CoordinatorConfig.of(identity, coordinators, copies).withVersions(build),
+                consensus.join(node.name(), machine, loop));
+        if (inNewPlaces) {
+          coordinator.takeForACopy();
+        }
+        coordinator.start();
+      }
       case DISK ->
           new DiskNode(environment, identity, client, DiskSettings.SMALL)
               .start()

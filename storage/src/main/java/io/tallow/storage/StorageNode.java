@@ -10,6 +10,7 @@ import io.tallow.storage.heir.Inheritances;
 import io.tallow.wire.CoordinatorRequest.AcquireLease;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Metric;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
@@ -75,6 +76,7 @@ public final class StorageNode {
   public void start() {
     network.serve(this::handle);
     services.inheritances().start();
+    presence.registerWhileUnprobed(services.config().identity(), () -> tenure != null);
     acquireLease();
   }
 
@@ -133,6 +135,7 @@ public final class StorageNode {
   private CompletableFuture<?> handle(Request<?> request) {
     return switch (request) {
       case Probe probe -> answer(probe);
+      case PeerRequest.Identify _ -> presence.identify();
       case StorageRequest<?> storage -> tenure == null ? refuse(storage) : tenure.handle(storage);
       default -> throw new TallowException(ErrorCode.UNAVAILABLE, "this is a storage node");
     };

@@ -1,10 +1,19 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
 /** Requests that a node of any role answers. Each is safe to repeat. */
 public sealed interface PeerRequest<R> extends Request<R> {
   record Ping() implements PeerRequest<Done> {}
+
+  /** Asks which process an address leads to. Unlike a probe, it tells that process nothing. */
+  @Since(Identify.SINCE)
+  record Identify() implements PeerRequest<Life> {
+    public static final int SINCE = 4;
+  }
+
+  record Life(long bootId) {}
 
   /** Has the receiver call another node. That node's own error comes back as the relay's. */
   record Relay(Address to, Request<?> request, long timeoutMillis) implements PeerRequest<Relayed> {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The coordinator is on "db1", and the other nodes are on "db2". A copy keeps those names and
@@ -68,9 +67,6 @@ class CopyUnderTheSameNamesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a folder that only 0.3.0 has run has no note of its place",
-      withExceptions = AssertionError.class)
   void soDoesOneToACopyOfFoldersWithoutANote() throws Exception {
     coordinator.destroyForcibly().waitFor();
     Files.delete(top.resolve(ORIGINAL).resolve("coordinator/place"));
@@ -115,9 +111,6 @@ class CopyUnderTheSameNamesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node looks only once, at its start, for another at its own address",
-      withExceptions = AssertionError.class)
   void norDoesOneGoOnWhoseOriginalStartsLater() throws Exception {
     disk.destroyForcibly().waitFor();
     copy("disk");
@@ -128,6 +121,26 @@ class CopyUnderTheSameNamesTest {
     start(ORIGINAL, "disk", "db2");
 
     assertThat(copy.waitFor(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void andMeanwhileTheCopysLeaderDoesNotTakeItsAddress() throws Exception {
+    coordinator.destroyForcibly().waitFor();
+    disk.destroyForcibly().waitFor();
+    copy("coordinator");
+    copy("disk");
+    start(COPY, "coordinator", "db1");
+    start(COPY, "disk", "db2");
+    start(COPY, "gateway", "db1");
+    TallowClient copy = awaitGateway(COPY);
+
+    // The disk node has called by now, and may not have been heard the first time.
+    for (int second = 0; second < 5; second++) {
+      assertThat(
+              copy.execute(null, "SELECT address FROM system.nodes WHERE role = 'disk'").text(0, 0))
+          .isEqualTo("db2:0");
+      Pause.sleep(Duration.ofSeconds(1));
+    }
   }
 
   @Test

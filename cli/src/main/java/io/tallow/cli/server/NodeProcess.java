@@ -60,9 +60,7 @@ final class NodeProcess {
     var ids = new ClusterIds(loop, network, coordinators);
     Optional<String> stored = folder.clusterId();
     if (!whole && stored.isPresent() && ids.isAnsweredBy(options.address(), stored.get())) {
-      throw new IOException(
-          "%s leads to another node of this cluster; give this one its own --address or --port"
-              .formatted(options.address()));
+      throw OwnAddress.taken(options.address());
     }
     network.listen(options.network.listen());
     String clusterId =
@@ -97,6 +95,12 @@ final class NodeProcess {
     } else {
       NodeIdentity self = identity(name, Role.valueOf(options.role.name()), options.address());
       monitoring.watch(List.of(roles.start(self, loop, network, options.folder)));
+      OwnAddress.leadsElsewhere(self, clusterId, options.shared.nodeCredentials())
+          .thenAccept(taken -> {
+            if (taken) {
+              failure.complete(OwnAddress.taken(self.address()));
+            }
+          });
       refuseIfForeign(clusterId, ids.ask().orElse(clusterId));
     }
     LOG.info(

@@ -35,13 +35,10 @@ final class Place {
             orUnknown(() -> Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()));
   }
 
-  /** Whether the folder last ran in another. One without a note gets it now. */
+  /** Whether the folder may have last run in another. Releases up to 0.3.0 left no note. */
   boolean isNew() throws IOException {
-    if (Files.notExists(file)) {
-      note();
-      return false;
-    }
-    return !Arrays.equals(Files.readAllBytes(file), present.getBytes(UTF_8));
+    return Files.notExists(file)
+        || !Arrays.equals(Files.readAllBytes(file), present.getBytes(UTF_8));
   }
 
   /** A full disk must not stop the coordinator. Its next start tries again. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.leader.Leader;
+import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
@@ -40,6 +41,7 @@ public final class Drill {
   private final Loop loop;
   private final PaperNodes nodes;
   private final Committed committed = new Committed();
+  private final Relocation relocation;
   private final Leader leader;
   private int requests;
 
@@ -50,6 +52,7 @@ public final class Drill {
     NodeIdentity self = identity(Role.COORDINATOR, HOSTS);
     var config =
         CoordinatorConfig.of(self, List.of(self.address()), 3).withSilence(Duration.ofMillis(200));
+    relocation = new Relocation(config);
     leader =
         new Leader(
             new Environment(loop, nodes, volume),
@@ -64,7 +67,7 @@ public final class Drill {
 
   /** Gives the number of regions that have changed owner. Call it on the loop. */
   public CompletableFuture<Long> run() {
-    leader.start(null, Duration.ZERO, false);
+    leader.start(null, Duration.ZERO, relocation);
     var table =
         new SchemaChange.CreateTable(
             NAME,

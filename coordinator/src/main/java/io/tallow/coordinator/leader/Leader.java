@@ -30,6 +30,7 @@ public final class Leader {
   private final Workspace workspace;
   private final FailoverHistory failovers;
   private final Membership membership;
+  private final Newcomers newcomers;
   private final LostHistory lostHistory;
   private final Succession succession;
   private final Reconciler reconciler;
@@ -63,7 +64,8 @@ public final class Leader {
     term = new Term(environment, restart);
     workspace = new Workspace(term, config, consensus, termNumber, committed, copy, clocks);
     failovers = new FailoverHistory(workspace);
-    membership = new Membership(workspace, failovers);
+    membership = new Membership(workspace, consensus, failovers);
+    newcomers = new Newcomers(term, workspace.state());
     lostHistory = new LostHistory(workspace, membership);
     succession =
         new Succession(
@@ -91,17 +93,22 @@ public final class Leader {
     return new TallowException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
   }
 
-  public void start(@Nullable Predecessor predecessor, Duration unwatched, boolean mayBeACopy) {
-    workspace.liveness().termBeganAfter(unwatched);
-    workspace.version().start();
-    failovers.start();
-    if (mayBeACopy) {
-      Relocation.forgetAddresses(workspace, membership);
-      // Probes, orders and routes come from the committed state.
-      workspace.afterCommit(() -> term.soon(() -> startParts(null)));
-    } else {
-      startParts(predecessor);
-    }
+  public void start(@Nullable Predecessor predecessor, Duration unwatched, Relocation relocation) {
+    relocation.awaitCallers(
+        term,
+        workspace.state(),
+        () -> {
+          workspace.liveness().termBeganAfter(unwatched);
+          workspace.version().start();
+          failovers.start();
+          if (relocation.mayBeACopy(workspace.state())) {
+            relocation.forgetAddresses(workspace, membership);
+            // Probes, orders and routes come from the committed state.
+            workspace.afterCommit(() -> term.soon(() -> startParts(null)));
+          } else {
+            startParts(predecessor);
+          }
+        });
   }
 
   private void startParts(@Nullable Predecessor predecessor) {
@@ -177,6 +184,7 @@ public final class Leader {
     try {
       membership.refuseNameInUse(request);
       workspace.version().admit(request);
+      newcomers.refuseUntilFound(request);
       return dispatch(request);
     } catch (TallowException refusal) {
       // A refusal is an answer too, and a deposed leader must not give it.

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.Liveness;
@@ -16,6 +17,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.disk.client.LogSealer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
@@ -39,6 +41,7 @@ final class Membership implements Prober.Listener {
   private static final String GONE = "its process is gone";
 
   private final Workspace workspace;
+  private final Consensus consensus;
   private final ClusterState state;
   private final FailoverHistory failovers;
   private final Prober prober;
@@ -46,7 +49,8 @@ final class Membership implements Prober.Listener {
   private final Set<Long> fencing = new HashSet<>();
   private final Set<Long> refusedLives = new HashSet<>();
 
-  Membership(Workspace workspace, FailoverHistory failovers) {
+  Membership(Workspace workspace, Consensus consensus, FailoverHistory failovers) {
+    this.consensus = consensus;
     this.failovers = failovers;
     this.workspace = workspace;
     state = workspace.state();
@@ -71,7 +75,7 @@ final class Membership implements Prober.Listener {
    */
   void refuseNameInUse(CoordinatorRequest<?> request) {
     NodeIdentity newcomer = CoordinatorRequest.joinerOf(request);
-    if (newcomer == null || newcomer.role() == Role.COORDINATOR) {
+    if (newcomer == null || isRaftMember(newcomer)) {
       return;
     }
     NodeIdentity holder = state.findIdentity(newcomer.name());
@@ -88,6 +92,16 @@ final class Membership implements Prober.Listener {
       // This code is retried at once, so a node that has really moved hardly waits.
       throw new TallowException(ErrorCode.NOT_LEADER, reason);
     }
+  }
+
+  /** Of two coordinators under one name, Raft has chosen one. */
+  private boolean isRaftMember(NodeIdentity node) {
+    NodeIdentity self = workspace.config().self();
+    Address member =
+        node.name().equals(self.name())
+            ? self.address()
+            : consensus.addressOf(node.name()).orElse(node.address());
+    return node.role() == Role.COORDINATOR && member.equals(node.address());
   }
 
   /** A process that runs beside such a node lacks its latest rows, and has nowhere to get them. */

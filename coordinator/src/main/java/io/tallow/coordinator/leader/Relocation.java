@@ -1,16 +1,29 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.procedures.Backup;
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.procedure.Event;
+import io.tallow.procedure.Procedure;
 import io.tallow.wire.Address;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
 import io.tallow.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +36,13 @@ import org.slf4j.LoggerFactory;
 public final class Relocation {
   private static final Logger LOG = LoggerFactory.getLogger(Relocation.class);
 
+  /** A running node that gets no probes calls about every second. */
+  private static final Duration CALLERS_WAIT = Duration.ofSeconds(3);
+
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
+
   private final CoordinatorConfig config;
+  private final Set<NodeIdentity> callers = new HashSet<>();
   private final CompletableFuture<Done> cleared = new CompletableFuture<>();
   private boolean suspect;
   private long clearedAt = Long.MAX_VALUE;
@@ -43,8 +62,38 @@ public final class Relocation {
     clearedAt = Math.min(clearedAt, probe.index());
     if (suspect && applied.index() >= clearedAt) {
       suspect = false;
+      callers.clear();
       cleared.complete(Done.DONE);
     }
+  }
+
+  /** A node registers when no leader probes it, so one that does so here has no other. */
+  public void heard(Request<?> request) {
+    NodeIdentity caller = CoordinatorRequest.joinerOf(request);
+    if (suspect && caller != null) {
+      callers.add(caller);
+    }
+  }
+
+  /** After a reboot, gives the nodes that have kept running time to call. */
+  void awaitCallers(Term term, ClusterState state, Runnable then) {
+    awaitCallers(term, state, term.nanoTime(), then);
+  }
+
+  private void awaitCallers(Term term, ClusterState state, long since, Runnable then) {
+    if (suspect && term.nanoTime() - since < CALLERS_WAIT.toNanos() && lacksCallers(state)) {
+      term.schedule(CHECK_PERIOD, () -> awaitCallers(term, state, since, then));
+    } else {
+      then.run();
+    }
+  }
+
+  private boolean lacksCallers(ClusterState state) {
+    Set<String> names = callers.stream().map(NodeIdentity::name).collect(Collectors.toSet());
+    return !hasNewAddresses(state)
+        && state.nodes().stream()
+            .filter(node -> node.identity().address().port() != 0 && state.isNeeded(node))
+            .anyMatch(node -> !names.contains(node.name()));
   }
 
   public boolean mayBeACopy(ClusterState state) {
@@ -62,14 +111,34 @@ public final class Relocation {
         && elsewhere.size() > config.coordinators().size() / 2;
   }
 
-  static void forgetAddresses(Workspace workspace, Membership membership) {
-    LOG.warn("the coordinators have moved or rebooted, so they call only the nodes that call them");
-    List<Node> nodes = List.copyOf(workspace.state().nodes());
+  /** A copy's nodes are all new processes, so it is never called by a life that is on record. */
+  void forgetAddresses(Workspace workspace, Membership membership) {
+    List<Node> nodes = new ArrayList<>(workspace.state().nodes());
+    if (!nodes.isEmpty()) {
+      LOG.warn(
+          "the coordinators may have moved or rebooted, so they call only those that call them");
+    }
+    boolean isOriginal =
+        !hasNewAddresses(workspace.state())
+            && nodes.removeIf(node -> callers.contains(node.identity()));
+    if (!isOriginal) {
+      beginBackupsAnew(workspace);
+    }
     // Disks go first, before a failover can fence them. Coordinators go last, so that a successor
     // does the rest if only some of this commits.
     for (Node node : nodes.stream().sorted(Comparator.comparingInt(Relocation::turn)).toList()) {
       workspace.change(new Change.NodeJoined(node.identity().withoutPort()));
       membership.revoke(node.lease(), "the coordinators have moved or rebooted");
+    }
+  }
+
+  private static void beginBackupsAnew(Workspace workspace) {
+    for (Procedure<Task> procedure : List.copyOf(workspace.ledger().unfinished())) {
+      Task step = Backup.apartFromOriginal(workspace.context(), procedure.step());
+      if (!step.equals(procedure.step())) {
+        workspace.record(
+            new Event.Advanced<>(procedure.id(), step, null, workspace.wallClockMillis()));
+      }
     }
   }
 

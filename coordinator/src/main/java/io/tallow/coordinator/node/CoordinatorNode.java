@@ -20,6 +20,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
@@ -180,8 +181,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Leader elected =
         new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);
     leader = elected;
-    elected.start(
-        vigil.handOver(), probeGaps.unwatched(), relocation.mayBeACopy(committed.cluster()));
+    elected.start(vigil.handOver(), probeGaps.unwatched(), relocation);
   }
 
   @Override
@@ -255,6 +255,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       return presence.answer(probe);
     }
 
+    if (request instanceof PeerRequest.Identify) {
+      return presence.identify();
+    }
+    relocation.heard(request);
     if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
       Leader current = leader;
       return loneGuard == null

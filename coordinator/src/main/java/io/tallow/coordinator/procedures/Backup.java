@@ -67,6 +67,16 @@ public sealed interface Backup extends Task {
         first);
   }
 
+  /**
+   * For a cluster that may be a copy (S17), whose original may go on with the same backup. Under
+   * another id the two write no file in common but objects, and only one of them can complete it.
+   */
+  static Task apartFromOriginal(Context context, Task step) {
+    return step instanceof Writing writing && context.state().version() >= 4
+        ? new Claim(writing.job().anewAs(Long.toHexString(context.random().nextLong())))
+        : step;
+  }
+
   static CompletableFuture<Reports.Backups> list(Context context, String folder) {
     return new BackupIndex(context.environment(), folder).list();
   }
@@ -97,6 +107,20 @@ public sealed interface Backup extends Task {
 
     Job after(int number) {
       return with(number, catchUps, versions);
+    }
+
+    Job anewAs(String newId) {
+      return new Job(
+          databaseId,
+          folder,
+          newId,
+          idBound,
+          expiryTime,
+          startedAtMillis,
+          earlier,
+          keep,
+          0,
+          versions);
     }
 
     Job catchingUp() {

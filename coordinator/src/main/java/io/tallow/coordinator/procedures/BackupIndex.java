@@ -297,8 +297,19 @@ record BackupIndex(BackupFolder folder) {
         .thenCompose(editions ->
             inTurn(
                 editions.stream().filter(edition -> isOf(job.id(), edition)).toList(),
-                edition -> folder.deleteFolder(TABLES + "/" + edition)))
+                edition -> deleteUnlessComplete(job, edition)))
         .thenCompose(_ -> leave(job));
+  }
+
+  /** An older copy of the cluster takes up a job that has long since succeeded. */
+  private CompletableFuture<Done> deleteUnlessComplete(Backup.Job job, String edition) {
+    return headersSince(job)
+        .thenCompose(since ->
+            since.values().stream()
+                    .flatMap(Optional::stream)
+                    .anyMatch(header -> header.edition().equals(edition))
+                ? DONE
+                : folder.deleteFolder(TABLES + "/" + edition));
   }
 
   /** No other backup will take the number, and the job's header is void whenever it arrives. */

@@ -7,6 +7,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.drill.InstantLog;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.leader.Leader;
+import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -92,17 +93,18 @@ final class PaperFleet implements Network {
     Environment machine = world.machine("leader").boot();
     loop = machine.loop();
     var self = new NodeIdentity("leader", Role.COORDINATOR, "leader", new Address("leader", 0), 1);
+    var config = CoordinatorConfig.of(self, List.of(self.address()), 3);
     leader =
         new Leader(
             new Environment(loop, this, machine.volume()),
-            CoordinatorConfig.of(self, List.of(self.address()), 3),
+            config,
             new InstantLog(loop, committed, this::leader),
             1,
             committed,
             new Committed(committed.snapshot()),
             new HostClocks(loop),
             () -> {});
-    leader.start(null, Duration.ZERO, false);
+    leader.start(null, Duration.ZERO, new Relocation(config));
     await(new CoordinatorRequest.Register(self));
     addHosts(hostCount);
     tendLogs();

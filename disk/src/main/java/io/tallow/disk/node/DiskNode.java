@@ -28,6 +28,7 @@ import io.tallow.wire.DiskRequest.RetainObjects;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.node.CoordinatorClient;
@@ -172,6 +173,7 @@ public final class DiskNode {
       try {
         return switch (request) {
           case DiskRequest<?> own -> serve(own);
+          case PeerRequest.Identify _ -> presence.identify();
           case Probe probe -> {
             gate.setStandingAside(probe.advice().standAside());
             syncTimer.setRunning(needsTiming(probe));

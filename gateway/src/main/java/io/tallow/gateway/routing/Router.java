@@ -14,6 +14,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.Route;
@@ -101,6 +102,9 @@ public final class Router {
       fitness.probed(probe);
       namedGateways.hear(probe.advice().gateways());
       return presence.answer(probe);
+    }
+    if (request instanceof PeerRequest.Identify) {
+      return presence.identify();
     }
     if (request instanceof GatewayRequest<?> && peers != null) {
       return peers.handle(request);

@@ -4,12 +4,14 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,27 @@ public final class Presence {
             register(node);
           }
         });
+  }
+
+  /**
+   * For a storage node. Coordinators that have rebooted leave it its lease only if it calls (S17).
+   */
+  public void registerWhileUnprobed(NodeIdentity node, BooleanSupplier hasLease) {
+    probed = false;
+    loop.schedule(
+        SILENCE,
+        () -> {
+          if (!probed
+              && hasLease.getAsBoolean()
+              && coordinator.isVersionOn(NodeIdentity.RACKS_SINCE)) {
+            coordinator.call(new CoordinatorRequest.Register(node), SILENCE);
+          }
+          registerWhileUnprobed(node, hasLease);
+        });
+  }
+
+  public CompletableFuture<PeerRequest.Life> identify() {
+    return CompletableFuture.completedFuture(new PeerRequest.Life(state.get().bootId()));
   }
 
   public CompletableFuture<Probe.Reply> answer(Probe probe) {

@@ -1,0 +1,145 @@
+package io.tallow.acceptance.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster is copied in the middle of a backup. The two take turns, with one backup folder. */
+@Timeout(600)
+class CopiedBackupTest {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+
+  @TempDir Path top;
+  private LocalCluster cluster;
+  private TallowClient client;
+  private long backup;
+
+  @BeforeEach
+  void copyInTheMiddleOfABackup() throws IOException {
+    cluster = LocalCluster.attach(top.resolve("cluster"));
+    String port = "--port=" + Ports.freeRange(8);
+    cluster.run("up", port, "--memory=3g", "--coordinators=1", "--disk=1", "--storage=1");
+    client = cluster.client();
+    client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
+    client.store("north", "first,k=a v=1 1");
+    client.store("north", "second,k=a v=1 1");
+    String add = "backup?db=north&incremental=true&folder=" + top.resolve("backups");
+    order(add);
+
+    Path stall = stallAt("first");
+    order(add + "&wait=0");
+    backup =
+        client
+            .execute(null, "SELECT max(id) FROM system.procedures WHERE type = 'backup'")
+            .integer(0, 0);
+    awaitCopyOf("first");
+    order("procedures/suspend?id=" + backup);
+    cluster.blackOut();
+    Files.delete(stall);
+    Programs.run(List.of("cp", "-a", nodes().toString(), top.resolve("other").toString()));
+    cluster.run("up");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.blackOut();
+  }
+
+  @Test
+  void theCopyLeavesABackupThatTheOriginalHasFinished() throws IOException {
+    resume();
+    assertThat(outcome()).isEqualTo("succeeded");
+
+    changeTurns();
+    resume();
+    outcome();
+
+    assertThat(restoredValue()).isEqualTo(1);
+  }
+
+  @Test
+  void theOriginalsBackupGetsNoRowsOfTheCopy() throws IOException {
+    Path stall = stallAt("second");
+    resume();
+    awaitCopyOf("second");
+    Files.writeString(top.resolve("other/coordinator-1/place"), "another machine");
+    changeTurns();
+    client.store("north", "first,k=a v=999 1");
+    resume();
+    awaitCopyOf("second");
+    cluster.blackOut();
+    Files.delete(stall);
+
+    changeTurns();
+
+    assertThat(outcome()).isEqualTo("succeeded");
+    assertThat(restoredValue()).isEqualTo(1);
+  }
+
+  /** A backup reads each object that the folder has, and waits for ever for a pipe. */
+  private Path stallAt(String table) throws IOException {
+    String query = "SELECT region_id FROM system.regions WHERE table_name = '" + table + "'";
+    Path objects = top.resolve("backups/data/regions/" + client.execute(null, query).integer(0, 0));
+    try (Stream<Path> files = Files.list(objects)) {
+      Path object = files.findFirst().orElseThrow();
+      Files.delete(object);
+      Programs.run(List.of("mkfifo", object.toString()));
+      return object;
+    }
+  }
+
+  private void resume() throws IOException {
+    order("procedures/resume?id=" + backup);
+  }
+
+  private void changeTurns() throws IOException {
+    cluster.blackOut();
+    Files.move(nodes(), top.resolve("stopped"));
+    Files.move(top.resolve("other"), nodes());
+    Files.move(top.resolve("stopped"), top.resolve("other"));
+    cluster.run("up");
+  }
+
+  private Path nodes() {
+    return cluster.folder().resolve("nodes");
+  }
+
+  private void awaitCopyOf(String table) throws IOException {
+    Pause.until("the copy of " + table, LIMIT, () -> about("waiting_for").contains(table));
+  }
+
+  private String outcome() throws IOException {
+    Pause.until("its end", LIMIT, () -> !List.of("queued", "running").contains(about("state")));
+    return about("state");
+  }
+
+  private String about(String column) throws IOException {
+    String query =
+        "SELECT coalesce(" + column + ", '') FROM system.procedures WHERE id = " + backup;
+    return client.execute(null, query).text(0, 0);
+  }
+
+  private double restoredValue() throws IOException {
+    order("restore?db=restored&folder=" + top.resolve("backups"));
+    return client.execute("restored", "SELECT v FROM \"first\"").real(0, 0);
+  }
+
+  private void order(String order) throws IOException {
+    TallowClient.retrying(() -> client.post("/admin/" + order, new byte[0])).orThrow();
+  }
+}

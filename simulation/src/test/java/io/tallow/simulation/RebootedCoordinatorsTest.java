@@ -1,0 +1,127 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Request;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coordinators that cannot tell a reboot from a copy of their folders (S17). */
+final class RebootedCoordinatorsTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anOwnerKeepsServingThoughItsLogCouldNotBeSealed(long seed) {
+    var stage = new Stage(seed);
+    Lease lease = stage.state().leases().get(stage.region().lease());
+    List<NodeIdentity> replicas = lease.segments().getLast().replicas();
+    stage.world.machine(replicas.get(0).name()).losePower();
+
+    reboot(stage, List.of(stage.world.machine(replicas.get(1).name())));
+
+    assertThat(stage.state().leases().findLive(lease.id())).isNotNull();
+    stage.awaitService();
+  }
+
+  @Test
+  void aNodeThatDoesNotCallIsForgottenAndLosesItsLease() {
+    var stage = new Stage(1);
+    long lease = stage.region().lease();
+    Machine owner = stage.owner(stage.region());
+    owner.pause();
+
+    reboot(stage, List.of());
+
+    assertThat(stage.state().node(stage.firstOwner).identity().address().port()).isZero();
+    assertThat(stage.state().leases().findLive(lease)).isNull();
+    owner.resume();
+    stage.settle();
+  }
+
+  @Test
+  void aBackupEndsAfterABlackout() {
+    var stage = new Stage(1);
+    stage.stopLoad();
+    var backup = new Operation.Backup(Stage.DATABASE, folder.toString(), false, 0);
+    List<Machine> all = stage.cluster.machines();
+    stage.atCommit(
+        () -> stage.isAt("backup", "write_schemas"), () -> all.forEach(Machine::losePower));
+    long id = stage.await(stage.start(backup)).id();
+    stage.until("the blackout", () -> all.stream().noneMatch(Machine::isRunning));
+
+    reboot(stage, all);
+
+    stage.until("the backup's end", () -> stage.ledger().result(id) != null);
+    assertThat(stage.ledger().result(id).failure()).isNull();
+    var restore = new Operation.Restore("restored", folder.toString(), null, 0, null);
+    assertThat(stage.run(restore).failure()).isNull();
+    assertThat(stage.cells("restored", "fleet"))
+        .isNotEmpty()
+        .isEqualTo(stage.cells(Stage.DATABASE, "fleet"));
+  }
+
+  @Test
+  void aCopyFromTheMiddleOfASplitAsksNothingOfTheOriginalsNodes() {
+    var stage = new Stage(1);
+    Region region = stage.region();
+    List<Machine> originals = stage.cluster.machines(Role.COORDINATOR);
+    stage.atCommit(
+        () -> stage.now(region).tenure().releasedAt() != null,
+        () -> originals.forEach(Machine::kill));
+    stage.start(new Operation.SplitRegion(region.id()));
+    stage.until("its middle", () -> originals.stream().noneMatch(Machine::isRunning));
+    stage.world.runFor(Duration.ofSeconds(1));
+    List<Request<?>> asked = new ArrayList<>();
+    stage.world.links().observeWith((_, request, _, _) -> asked.add(request));
+
+    new LookAlikes(stage.world, stage.cluster, stage.consensus, stage.violations).startACopy();
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(asked).noneMatch(RegionRequest.class::isInstance);
+  }
+
+  @Test
+  void aCloneThatRaftHasNotTakenGetsNoCoordinatorsName() {
+    var stage = new Stage(1);
+    String name = stage.consensus.leaderName().orElseThrow();
+    NodeIdentity member = stage.state().node(name).identity();
+    Machine machine = stage.world.machine("clone");
+    var clone = new NodeIdentity(name, Role.COORDINATOR, member.host(), machine.address(), 1);
+
+    var reply =
+        machine
+            .boot()
+            .network()
+            .call(member.address(), new CoordinatorRequest.Register(clone), Duration.ofSeconds(1));
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(stage.state().node(name).identity()).isEqualTo(member);
+  }
+
+  /** The coordinators lose power for 5 s, and some others with them. */
+  private static void reboot(Stage stage, List<Machine> others) {
+    List<Machine> machines = new ArrayList<>(stage.cluster.machines(Role.COORDINATOR));
+    machines.addAll(others);
+    machines.forEach(Machine::losePower);
+    stage.world.runFor(Duration.ofSeconds(5));
+    stage.cluster.inNewPlaces = true;
+    machines.forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(10));
+  }
+}

@@ -237,25 +237,28 @@ public record BackupFolder(Loop loop, String path) {
 
   private <T> CompletableFuture<T> run(Work<T> work) {
     long writer = loop.random().nextLong();
-    return loop.offload(() -> {
-      try {
-        return work.on(
-            path.startsWith("s3:")
-                ? S3Store.at(path)
-                : new FolderStore(Path.of(path).normalize(), writer));
-      } catch (Store.AwayException away) {
-        throw new TallowException(
-            ErrorCode.UNAVAILABLE, unusable(String.valueOf(away.getMessage())).getMessage());
-      } catch (NoSuchFileException missing) {
-        throw unusable(missing.getFile() + " is missing");
-      } catch (AccessDeniedException denied) {
-        throw unusable("the user that runs the nodes has no permission for " + denied.getFile());
-      } catch (FileSystemException refused) {
-        throw unusable(refused.toString());
-      } catch (IOException | InvalidPathException failure) {
-        throw unusable(String.valueOf(failure.getMessage()));
-      }
-    });
+    return loop.offloadAt(
+        path,
+        () -> {
+          try {
+            return work.on(
+                path.startsWith("s3:")
+                    ? S3Store.at(path)
+                    : new FolderStore(Path.of(path).normalize(), writer));
+          } catch (Store.AwayException away) {
+            throw new TallowException(
+                ErrorCode.UNAVAILABLE, unusable(String.valueOf(away.getMessage())).getMessage());
+          } catch (NoSuchFileException missing) {
+            throw unusable(missing.getFile() + " is missing");
+          } catch (AccessDeniedException denied) {
+            throw unusable(
+                "the user that runs the nodes has no permission for " + denied.getFile());
+          } catch (FileSystemException refused) {
+            throw unusable(refused.toString());
+          } catch (IOException | InvalidPathException failure) {
+            throw unusable(String.valueOf(failure.getMessage()));
+          }
+        });
   }
 
   private static String ownersMark(String backupId) {

@@ -91,8 +91,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> offload(Callable<T> work) {
+    return runOn(Pools.BLOCKING, work);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> offloadAt(
+      String place, Callable<T> work) {
+    return runOn(Pools.of(place), work);
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> runOn(Executor pool, Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Pools.BLOCKING.execute(() -> {
+    pool.execute(() -> {
       try {
         T value = work.call();
         execute(() -> result.complete(value));

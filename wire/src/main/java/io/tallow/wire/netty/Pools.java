@@ -3,6 +3,8 @@ package io.tallow.wire.netty;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -29,7 +31,14 @@ final class Pools {
           new DefaultThreadFactory("blocking", true),
           (task, _) -> OVERFLOW.execute(task));
 
+  private static final int THREADS_FOR_A_PLACE = 16;
+  private static final Map<String, Executor> BY_PLACE = new ConcurrentHashMap<>();
+
   private Pools() {}
+
+  static Executor of(String place) {
+    return BY_PLACE.computeIfAbsent(place, _ -> queueing("outside", THREADS_FOR_A_PLACE));
+  }
 
   private static Executor queueing(String name, int threads) {
     var pool =

@@ -40,6 +40,12 @@ public interface Loop extends Executor {
   /** Runs blocking work, such as a file sync, on another thread. The result completes here. */
   <T extends @Nullable Object> CompletableFuture<T> offload(Callable<T> work);
 
+  /** The same at a place outside the node, which may hang. Only work for that place then waits. */
+  default <T extends @Nullable Object> CompletableFuture<T> offloadAt(
+      String place, Callable<T> work) {
+    return offload(work);
+  }
+
   default CompletableFuture<@Nullable Void> sleep(Duration delay) {
     CompletableFuture<@Nullable Void> woken = new CompletableFuture<>();
     schedule(delay, () -> woken.complete(null));

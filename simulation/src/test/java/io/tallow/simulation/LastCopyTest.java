@@ -3,10 +3,12 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,5 +118,42 @@ class LastCopyTest {
     stage.cluster.machines().forEach(stage.cluster::bootIfDown);
     stage.until("it is up", () -> stage.report(holder).state().equals("up"));
     assertThat(stage.region().contents().disks()).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+  void onceAllAreUpWithMoreCopiesTheOldLogSurvivesItsDisk(long seed, boolean ownersRestart) {
+    Stage stage = new Stage(seed, Duration.ofHours(1), cluster -> cluster.copies = 1);
+    stage.stopLoad();
+    var client = new TextClient(stage.world, stage.cluster);
+    assertThat(client.decide(null, "CREATE DATABASE south WITH (regions = 1)").error()).isEmpty();
+    assertThat(client.untilDecided(() -> client.write("south", "t n=7i 1")).error()).isEmpty();
+    long database = stage.state().catalog().database("south").id();
+    var lease = stage.state().leases().get(stage.state().regionsOf(database).getFirst().lease());
+    Machine holder = stage.world.machine(lease.lastSegment().replicas().getFirst().name());
+    stage.cluster.copies = 3;
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    if (ownersRestart) {
+      stage.cluster.machines(Role.STORAGE).forEach(Machine::kill);
+    }
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+
+    for (int polls = 0; !allDisksAreUp(stage); polls++) {
+      assertThat(polls).as("polls until all are up").isLessThan(1000);
+      stage.world.runFor(Duration.ofMillis(50));
+    }
+    stage.cluster.machines(Role.STORAGE).forEach(Machine::kill);
+    holder.kill();
+    holder.replaceVolume(new SimulatedVolume());
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+
+    stage.settle();
+    assertThat(client.decide("south", "SELECT n FROM t").rows().integer(0, 0)).isEqualTo(7);
+  }
+
+  private static boolean allDisksAreUp(Stage stage) {
+    return stage.await(stage.ask(new AdminRequest.ListNodes())).nodes().stream()
+        .filter(node -> node.role() == Role.DISK)
+        .allMatch(node -> node.state().equals("up"));
   }
 }

@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
+import io.tallow.disk.client.Replicas;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Ledger;
@@ -17,6 +18,8 @@ import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
+import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Gives one batch of regions and segments new disks, and waits until those have the objects.
@@ -50,10 +55,52 @@ public sealed interface RestoreCopies extends Task {
   }
 
   record Place() implements RestoreCopies, First {
+    private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
+
     @Override
     public Outcome<Task, Change> run(Context context) {
       RepairPlan plan = new RepairPlan(context);
-      return context.next(new Fetch(plan.transfers(), 0), plan.changes());
+      List<Change.SegmentReplicasSet> lone = ofLoneSegments(context, plan.changes());
+      if (lone.isEmpty()) {
+        return context.next(new Fetch(plan.transfers(), 0), plan.changes());
+      }
+      // Its holder counts as up once a segment names more disks, so those get it first.
+      return context.callAll(
+          "the only copies of " + lone.size() + " segments to be copied",
+          lone.stream().flatMap(change -> copies(context, change)).toList(),
+          _ -> context.next(this, List.<Change>copyOf(ofLoneSegments(context, lone))));
+    }
+
+    private static List<Change.SegmentReplicasSet> ofLoneSegments(
+        Context context, List<? extends Change> changes) {
+      return changes.stream()
+          .filter(Change.SegmentReplicasSet.class::isInstance)
+          .map(Change.SegmentReplicasSet.class::cast)
+          .filter(change -> LoneSegments.find(context, change).isPresent())
+          .toList();
+    }
+
+    /** A disk that fails is named all the same. It goes on trying, and shows as catching up. */
+    private static Stream<Function<Environment, CompletableFuture<Boolean>>> copies(
+        Context context, Change.SegmentReplicasSet change) {
+      ClusterState state = context.state();
+      Segment segment = state.readdressed(LoneSegments.find(context, change).orElseThrow());
+      var request =
+          new DiskRequest.CopyLog(
+              segment.lease(),
+              Math.max(
+                  segment.firstEntry(), state.retainedFrom(state.leases().get(change.lease()))),
+              segment.endEntry(),
+              Replicas.addresses(segment.replicas()),
+              false);
+      return change.replicas().stream()
+          .filter(disk -> !Replicas.includes(segment.replicas(), disk.name()))
+          .map(disk ->
+              environment ->
+                  environment
+                      .network()
+                      .call(disk.address(), request.forDisk(disk), COPY_TIMEOUT)
+                      .handle((_, failure) -> failure == null));
     }
   }
 

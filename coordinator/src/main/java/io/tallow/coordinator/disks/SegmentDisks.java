@@ -93,12 +93,15 @@ public final class SegmentDisks {
   }
 
   /**
-   * Whether a replica of an open segment could be lost together with another, or lies outside its
-   * writer's cell while a good disk inside could take its place.
+   * Whether a replica of an open segment is its only one, could be lost together with another, or
+   * lies outside its writer's cell while a good disk inside could take its place.
    */
   boolean isMisplaced(Lease writer, String disk) {
     if (!isOpenOn(writer, disk)) {
       return false;
+    }
+    if (LoneSegments.isLone(context, writer.segments().getLast())) {
+      return true;
     }
     List<NodeIdentity> apart = context.domains().oneOfEach(writer.segments().getLast().replicas());
     if (!Replicas.includes(apart, disk)) {

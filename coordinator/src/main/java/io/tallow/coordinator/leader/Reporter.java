@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.disks.LoneSegments;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Verdict;
@@ -199,17 +200,19 @@ final class Reporter {
   }
 
   /**
-   * The disk nodes with the only copy of a region that should have more. They cannot be spared, so
-   * are not up.
+   * The disk nodes with the only copy of a region or a log that should have more. They cannot be
+   * spared, so are not up.
    */
   private Set<String> soleHolders() {
-    return unplacedCopies() == 0
-        ? Set.of()
-        : state.regions().all().stream()
-            .map(region -> region.contents().disks())
-            .filter(disks -> disks.size() < workspace.config().fewestCopies())
-            .flatMap(List::stream)
-            .collect(Collectors.toSet());
+    Stream<String> ofRegions =
+        unplacedCopies() == 0
+            ? Stream.empty()
+            : state.regions().all().stream()
+                .map(region -> region.contents().disks())
+                .filter(disks -> disks.size() < workspace.config().fewestCopies())
+                .flatMap(List::stream);
+    return Stream.concat(ofRegions, LoneSegments.holders(workspace.context()))
+        .collect(Collectors.toSet());
   }
 
   private Reports.Node describe(Node node, boolean soleHolder) {

@@ -9,4 +9,4 @@ Another tenant's database gives false, whether or not it exists. A token that on
 
 **Tests.** `CatalogQueriesTest`, against PostgreSQL, and `AccessTest.aTenantIsToldOfNoRightsToAnothersDatabase`.
 
-**Cost.** Like the catalog, these functions now need the coordinators to answer about a table.
+**Cost.** Like the catalog, these functions now need the coordinators to answer about a table, and know only the tables of the session's database.

@@ -104,6 +104,10 @@ final class CatalogValues {
           add.accept(relation.name(), relation.oid());
         }
       }
+      // Statements may name a table by its database.
+      for (PgRelation.Table table : binder.tables().snapshot().tables()) {
+        add.accept(table.database() + SEPARATOR + table.schema().name(), table.oid());
+      }
     } else {
       plainNames(label).forEach(add);
     }

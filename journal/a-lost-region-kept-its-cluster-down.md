@@ -7,8 +7,10 @@ By the code, `roll` restarted one node, and failed after as long. Neither named 
 
 **Cause.** `up` took any failure of its wait for a failed start.
 
-**Fix.** If all nodes are ready, `up` leaves them running, names the tables and exits with 1. `roll` counts such a region among its reasons to wait, before it restarts anything.
+A model-run outside test of the operator's tools found the same on a full disk, whose disk nodes are never ready.
+
+**Fix.** If all nodes run and have a leader, `up` leaves them running, names the tables or the full disks, and exits with 1. `roll` counts such a region among its reasons to wait, before it restarts anything.
 
 **Left.** `up` still waits its two minutes, since a slow opening looks the same. `roll` goes on only once the table is dropped or opens; `cluster restart` does not wait.
 
-**Test.** `ClusterFolderTest.aLostRegionLeavesTheClusterRunningAndIsNamed`, which failed before the fix.
+**Test.** `ClusterFolderTest.aLostRegionLeavesTheClusterRunningAndIsNamed`, which failed before the fix, and `FullDiskStartTest.aLocalClusterIsLeftRunningOnAFullDisk`.

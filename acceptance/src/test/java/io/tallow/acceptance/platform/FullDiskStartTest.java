@@ -81,6 +81,28 @@ class FullDiskStartTest {
       "$tallow" cluster down --dir "$disk"
       """;
 
+  /** Its disk node is never ready, but only a running cluster can drop tables. */
+  private static final String UP_SCRIPT =
+      """
+      disk=$1 port=$2 tallow=$3
+      mount -t tmpfs -o size=600m none "$disk" || exit 1
+      "$tallow" cluster up --dir "$disk/c" --port "$port" --memory 3g \\
+        --coordinators 1 --disk 1 --storage 1 && echo "ready with room"
+      "$tallow" sql --url "http://127.0.0.1:$port" "CREATE DATABASE north"
+      "$tallow" cluster down --dir "$disk/c"
+      cat /dev/zero >"$disk/filler"
+      truncate -s -100M "$disk/filler"
+      "$tallow" cluster up --dir "$disk/c" 2>&1 | grep "the disk of disk-1 is full" &&
+        "$tallow" sql --url "http://127.0.0.1:$port" "DROP DATABASE north" && echo "ready when full"
+      "$tallow" cluster down --dir "$disk/c"
+      """;
+
+  @Test
+  @Timeout(600)
+  void aLocalClusterIsLeftRunningOnAFullDisk(@TempDir Path disk) throws Exception {
+    assertStartsWhenFull(UP_SCRIPT, disk);
+  }
+
   @Test
   void aNodeUnderAHostIsRestartedWithNoByteFree(@TempDir Path disk) throws Exception {
     assertStartsWhenFull(RESTART_SCRIPT, disk);

@@ -5,6 +5,8 @@ import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
+import io.tallow.disk.DiskSettings;
+import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -117,14 +120,10 @@ final class UpCommand implements Callable<Integer> {
     try (var health = new Health(folder, layout)) {
       health.awaitServing(layout.nodes());
     } catch (IOException failure) {
-      Optional<String> closed = closedRegionsOfReadyNodes(layout);
-      if (closed.isPresent()) {
-        // The other tables serve, and only a running cluster can drop or restore these.
-        throw new IOException(
-            closed.get()
-                + ". The nodes are left running: bring those regions' files back, or drop the"
-                + " tables and restore a backup",
-            failure);
+      Optional<String> advice = adviceIfRunning(layout);
+      if (advice.isPresent()) {
+        // Some tables may serve, and only a running cluster can drop or restore the others.
+        throw new IOException(failure.getMessage() + "; " + advice.get(), failure);
       }
       ClusterFolder.stop(
           layout.nodes().stream().filter(node -> !alreadyRunning.contains(node.name())).toList());
@@ -136,14 +135,25 @@ final class UpCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Optional<String> closedRegionsOfReadyNodes(Layout layout) {
+  /** Returns nothing unless every node runs and there is a leader. */
+  private Optional<String> adviceIfRunning(Layout layout) {
+    if (!layout.nodes().stream().allMatch(Member::running)) {
+      return Optional.empty();
+    }
+    var advice = new StringJoiner("; ");
     try (var health = new Health(folder, layout)) {
-      return layout.nodes().stream().allMatch(node -> health.isReady(node).orElse(false))
-          ? ClosedRegions.describe(health.regions())
-          : Optional.empty();
+      ClosedRegions.describe(health.regions())
+          .ifPresent(
+              closed -> advice.add(closed + " (if their files are lost, drop those tables)"));
     } catch (IOException noLeader) {
       return Optional.empty();
     }
+    for (Member disk : layout.withRole(NodeKind.DISK)) {
+      if (new File(disk.dir()).getUsableSpace() < DiskSettings.DEFAULTS.reserveBytes()) {
+        advice.add("the disk of " + disk.name() + " is full");
+      }
+    }
+    return Optional.of(advice.add("the nodes are left running").toString());
   }
 
   Layout plan(Optional<Layout> current) throws IOException {

@@ -13,4 +13,4 @@ A model-run outside test of the operator's tools found the same on a full disk, 
 
 **Left.** `up` still waits its two minutes, since a slow opening looks the same. `roll` goes on only once the table is dropped or opens; `cluster restart` does not wait.
 
-**Test.** `ClusterFolderTest.aLostRegionLeavesTheClusterRunningAndIsNamed`, which failed before the fix, and `FullDiskStartTest.aLocalClusterIsLeftRunningOnAFullDisk`.
+**Test.** `ClusterFolderTest.aLostRegionLeavesTheClusterRunningAndIsNamed`, which failed before the fix, and `FullDiskStartTest.aLocalClusterIsLeftRunningOnAFullDisk`, whose script did.

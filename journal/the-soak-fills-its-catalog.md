@@ -3,6 +3,7 @@
 **Found by** running `tallow check soak` at 3ed00f4e, for the first time since 0.1.0.
 
 **How it showed.** After 32 minutes, truncations, a `CREATE TABLE` and an `ADD COLUMN` got a 400, "the catalog is full". No write was lost and no answer was wrong.
+Release 0.3.0 fails in the same way, after 28 minutes.
 
 **Cause.** Its load truncates tables four times a second. Since 0.2.0 each truncation is kept for an hour, for `UNDROP`, and since 0.3.0 it counts against the catalog's limit. That showed two faults.
 
@@ -18,3 +19,4 @@
 **Left.** Tables that are made and dropped without `PURGE` can still fill the share, since a drop is never refused for it. The message then says how to free them.
 
 **Tests.** `CatalogSizeTest.keptTruncationsLeaveRoomForPresentTablesAndCanBeFreed` and `aCatalogFullOfDroppedTablesSaysHowToFreeThem`. Both failed before the fix.
+The new scenario passed its hour, with at most 1,304 tables kept in the middle third and 1,302 in the last.

@@ -192,7 +192,8 @@ public final class StandInCoordinator {
             List.of(),
             List.of(),
             VersionRange.OF_THIS_BUILD.newest(),
-            null);
+            null,
+            0);
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
 
@@ -207,7 +208,8 @@ public final class StandInCoordinator {
         changedSince(since).filter(id -> entries.get(id) == null).toList(),
         List.of(),
         VersionRange.OF_THIS_BUILD.newest(),
-        null);
+        null,
+        0);
   }
 
   private <T> List<T> all(Class<T> kind, long since) {

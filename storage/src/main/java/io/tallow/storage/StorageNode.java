@@ -102,7 +102,8 @@ public final class StorageNode {
                 services.config().identity(),
                 attempt,
                 VersionRange.OF_THIS_BUILD,
-                services.config().mostRegions()),
+                services.config().mostRegions(),
+                services.config().heap()),
             ACQUIRE_LIMIT)
         .whenComplete((lease, failure) -> {
           if (failure == null) {

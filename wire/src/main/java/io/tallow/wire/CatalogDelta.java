@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param revisions changed tables of which the receiver has the version before
  * @param version the committed cluster version
  * @param page null unless this is only a part of the answer
+ * @param mostRowBytes the largest row that every node has room for, or 0 if that is not known
  */
 public record CatalogDelta(
     long index,
@@ -31,7 +32,8 @@ public record CatalogDelta(
     List<Long> removed,
     List<TableRevision> revisions,
     @Since(value = 3, hint = true) int version,
-    @Since(value = 3, hint = true) @Nullable Page page)
+    @Since(value = 3, hint = true) @Nullable Page page,
+    @Since(value = 4, hint = true) long mostRowBytes)
     implements SharedReply {
 
   /** One of the parts of a large answer, counted from 0. Only its maker knows the edition. */
@@ -48,7 +50,7 @@ public record CatalogDelta(
   }
 
   /** An answer whose lists are empty, and can be added to. */
-  public static CatalogDelta toFill(long index, boolean complete, int version) {
+  public static CatalogDelta toFill(long index, boolean complete, int version, long mostRowBytes) {
     return new CatalogDelta(
         index,
         complete,
@@ -59,12 +61,28 @@ public record CatalogDelta(
         new ArrayList<>(),
         new ArrayList<>(),
         version,
-        null);
+        null,
+        mostRowBytes);
+  }
+
+  /** Returns the same answer with empty lists, which can be added to. */
+  public CatalogDelta emptied() {
+    return toFill(index, complete, version, mostRowBytes);
   }
 
   public CatalogDelta as(Page part) {
     return new CatalogDelta(
-        index, complete, databases, tables, routes, tokens, removed, revisions, version, part);
+        index,
+        complete,
+        databases,
+        tables,
+        routes,
+        tokens,
+        removed,
+        revisions,
+        version,
+        part,
+        mostRowBytes);
   }
 
   public void addAll(CatalogDelta part) {

@@ -52,7 +52,8 @@ public final class CatalogHistory {
   public CatalogDelta since(long index) {
     boolean complete = !reaches(index);
     CatalogDelta delta =
-        CatalogDelta.toFill(Math.max(index, state.index()), complete, state.version());
+        CatalogDelta.toFill(
+            Math.max(index, state.index()), complete, state.version(), RowRoom.of(state));
     if (complete) {
       addEverything(delta);
       return delta;

@@ -131,7 +131,7 @@ public final class CatalogPages {
     }
 
     void turnPage() {
-      pages.add(CatalogDelta.toFill(whole.index(), whole.complete(), whole.version()));
+      pages.add(whole.emptied());
       room = PAGE_BYTES;
     }
   }

@@ -34,6 +34,7 @@ public final class CatalogMirror {
   private final List<Runnable> listeners = new ArrayList<>();
   private final CompletableFuture<Catalog> loaded = new CompletableFuture<>();
   private volatile Catalog current = Catalog.EMPTY;
+  private long mostRowBytes;
   private boolean confirming;
   private @Nullable CompletableFuture<Catalog> nextConfirmation;
 
@@ -54,6 +55,11 @@ public final class CatalogMirror {
 
   public boolean isLoaded() {
     return loaded.isDone();
+  }
+
+  /** See {@link CatalogDelta#mostRowBytes}. */
+  public long mostRowBytes() {
+    return mostRowBytes;
   }
 
   /** Returns a region's latest route, or null if it was dropped, truncated or split. */
@@ -129,6 +135,10 @@ public final class CatalogMirror {
   /** A delta covers all since an index that the mirror had reached, so any later one applies. */
   private Catalog apply(CatalogDelta delta) {
     coordinator.learnVersion(delta.version());
+    // A coordinator of an earlier release does not say.
+    if (delta.index() >= current.index() && delta.mostRowBytes() > 0) {
+      mostRowBytes = delta.mostRowBytes();
+    }
     if (delta.index() > current.index()) {
       boolean changed = delta.complete() || !isEmpty(delta);
       current = changed ? state.apply(delta) : current.at(delta.index());

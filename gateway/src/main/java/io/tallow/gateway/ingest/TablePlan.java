@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class TablePlan {
   private static final String TIME_COLUMN = "time";
 
-  /** What the smallest storage node can read back. Only a query can make a row so large. */
-  private static final int MOST_ROW_BYTES = 4_500_000;
-
   private record Piece(int region, RowBatchWriter writer) {}
 
   private final WritePlan plan;
@@ -189,8 +186,11 @@ public final class TablePlan {
   /** Adds a row, all of whose columns were found, to the batch of its region. */
   public void append(RowBuilder row, long time) {
     TableView view = requireNonNull(table);
-    if (row.size() > MOST_ROW_BYTES) {
-      throw new BadLine("the row is larger than " + MOST_ROW_BYTES + " bytes");
+    if (row.size() > plan.mostRowBytes()) {
+      throw new BadLine(
+          "the row is larger than "
+              + plan.mostRowBytes()
+              + " bytes, which the smallest node's memory allows");
     }
     if (activeSeries != null
         && !activeSeries.admit(

@@ -36,6 +36,9 @@ public final class WritePlan {
   private static final int BYTES_PER_BATCH = 512;
   private static final int CHARGED_AHEAD_BYTES = 16 << 10;
 
+  /** What the least storage node can read back. Only a query can make a row so large. */
+  private static final long ROW_BYTES_ON_ANY_NODE = 4_500_000;
+
   private final DatabaseView database;
   private final long nowNanos;
   private final Map<String, String> unalterable;
@@ -49,6 +52,7 @@ public final class WritePlan {
   private final Map<String, Long> settled = new HashMap<>();
 
   private long expiryNanos;
+  private long mostRowBytes = ROW_BYTES_ON_ANY_NODE;
   private @Nullable Reservation memory;
   private long encodedBytes;
   private long chargedBytes;
@@ -78,6 +82,15 @@ public final class WritePlan {
     }
     return tables.computeIfAbsent(
         name, _ -> new TablePlan(this, name, database.tables().get(name)));
+  }
+
+  /** Raises the limit on a row to what this cluster's nodes have room for. */
+  void allowRowsOf(long bytes) {
+    mostRowBytes = Math.max(mostRowBytes, bytes);
+  }
+
+  long mostRowBytes() {
+    return mostRowBytes;
   }
 
   void chargeTo(Reservation reservation) {

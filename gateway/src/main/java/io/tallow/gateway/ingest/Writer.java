@@ -145,6 +145,7 @@ public final class Writer {
       latest = plan;
       plan.chargeTo(job.memory());
       plan.expireBy(expiryNanos);
+      plan.allowRowsOf(router.mirror().mostRowBytes());
       if (shipped != null) {
         plan.follow(shipped);
       }

@@ -26,10 +26,7 @@ public final class CatalogReader {
     if (page == null) {
       return CompletableFuture.completedFuture(reply);
     }
-    CatalogDelta gathered =
-        page.number() == 0
-            ? CatalogDelta.toFill(reply.index(), reply.complete(), reply.version())
-            : earlier;
+    CatalogDelta gathered = page.number() == 0 ? reply.emptied() : earlier;
     gathered.addAll(reply);
     return page.isLast()
         ? CompletableFuture.completedFuture(gathered)

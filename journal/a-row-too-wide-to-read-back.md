@@ -11,7 +11,7 @@ A row that several writes had grown to 39 MB could never be compacted. And 16 qu
 | A full page decoded the next row, a window held a flushed and an unflushed one, and each worker had its own | None does any more. A scan of very many text columns has fewer workers. |
 | A rewrite could cut its input by key and time only | It also cuts by fields (`Slice.fitByFields`) |
 | Texts from a memtable were decoded all at once, and charged to nobody | Long ones are decoded field by field, and charged |
-| Pages, strings of two bytes a character and the reply take three times a row, so 8 MiB cannot fit in 16 MB | One write may give a row 4.5 MB, which is more than a statement or `COPY` can carry |
+| Pages, strings of two bytes a character and the reply take three times a row, so 8 MiB cannot fit in 16 MB | One write may give a row 4.5 MB, which is more than a statement or `COPY` can carry. [Larger nodes take more](a-row-limit-for-the-least-node.md). |
 
 **Wrong guess.** That charging unflushed texts at two bytes a character would do. It refused rows that had just become readable.
 
@@ -19,4 +19,6 @@ A row that several writes had grown to 39 MB could never be compacted. And 16 qu
 
 **Still open.** Writes to other columns can grow a row to 256 MB. It is flushed and compacted, and each value can be read, but a query of more of its columns than fit gets a 400
 (`aRowThatGrewPastAllMemoryCanBeReadWhole`). Reading it in groups of columns would tear a write in two, unless one snapshot could outlast a page. A limit would have each write read the row first.
+The [sieve](overlapping-runs-that-did-not-fit.md) was tried on it, and does not help: it frees the row's pages and older copies, but the row is one message and one row in the gateway.
+Pieces with a hash of the whole row would catch a tear, but need a new message, and the gateway would still hold the row whole. That was not built.
 A sort holds two rows, so on the smallest heap it can refuse rows that a plain query gives.

@@ -11,4 +11,4 @@
 **Test.** `ResentSeriesTest.seriesThatWereSentAgainCanBeSummed`. Its first form, with four runs, fitted without the fix.
 
 **Second fix.** One worker still held the indexes of all runs that overlap, so 16 runs were refused (`seriesThatWereSentManyTimesCanBeSummed`). `NarrowedTile` now reads such a tile's indexes a few at a time,
-keeps only the stripes of its first keys, and leaves the others to a further tile. That reads each index several times. Compactions do the same. A slice still holds a page or two of each run, so the smallest node takes about a hundred.
+keeps only the stripes of its first keys, and leaves the others to a further tile. That reads each index several times. Compactions do the same. A slice still holds a page or two of each run. Past about a hundred on the smallest node, it needs [the sieve](overlapping-runs-that-did-not-fit.md).

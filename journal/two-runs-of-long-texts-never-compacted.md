@@ -14,8 +14,4 @@ gives most of that back, so a turn held megabytes that it did not use. [Texts al
 
 **Test.** `OverlappingTextsTest`, `MemoryBudgetTest.scratchReservesOnlyWhatIsMissing`.
 
-**Still open.** If those texts are not Latin, their strings take twice the room, and a query of both columns is refused until the runs are compacted
-(`lateRowsThatAreNotLatinCanBeReadBeforeCompaction`).
-On a heap of 160 MB, with three such runs, even a query of one column is refused, also after compaction, as it was before this fix.
-With the least memory for rewrites, their compaction can be refused too, even two runs at a time (`theSmallestNodeCompactsAndReadsTextsThatAreNotLatin`).
-A window decodes a whole chunk of each run and column. Shorter windows that decode only their own texts were not tried.
+Texts that are not Latin, and more runs, were still refused until [the sieve](overlapping-runs-that-did-not-fit.md).

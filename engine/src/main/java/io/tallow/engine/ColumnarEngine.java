@@ -74,7 +74,7 @@ public final class ColumnarEngine implements Engine {
     }
 
     Allotment allot(Executor turns, Reservation memory) {
-      return new Allotment(turns, memory, nanoClock, objectBytes);
+      return new Allotment(turns, memory, nanoClock, objectBytes, 0);
     }
   }
 

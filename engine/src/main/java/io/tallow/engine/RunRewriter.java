@@ -1,6 +1,7 @@
 package io.tallow.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.memtable.MemtableView;
@@ -8,6 +9,7 @@ import io.tallow.engine.object.ObjectBuilder;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.Cutter;
 import io.tallow.engine.scan.Futures;
 import io.tallow.engine.scan.MinutesToStore;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -41,6 +44,9 @@ final class RunRewriter {
 
   /** With less, the stripes of a few runs would often not fit together, and could not be merged. */
   private static final long OBJECTS_PER_SLICE = 6;
+
+  /** The longest text, at two bytes a character. */
+  private static final long LARGEST_VALUE_BYTES = 128 << 10;
 
   private static final int WORK_PER_STEP = 16;
   private static final int INDEXES_AT_ONCE = 16;
@@ -76,33 +82,51 @@ final class RunRewriter {
   }
 
   CompletableFuture<List<StoredObject>> run(RewritePlan plan) {
+    // More runs are sooner merged a few at a time.
+    boolean maySieve = plan.kind() != RewritePlan.Kind.FLUSH && plan.end() - plan.start() <= 2;
     return run(
         () -> storedFields(plan).thenApply(plan::tiles),
         series ->
             plan.kind() == RewritePlan.Kind.DIGEST
                 ? new SeriesMerger(series.selection(), List.of(new LastValues(series)))
                 : series,
-        true);
+        true,
+        maySieve);
   }
 
   CompletableFuture<List<StoredObject>> run(MinutesToStore minutes) {
-    return run(() -> completedFuture(List.of(minutes.tile())), minutes::rowsOf, false);
+    return run(() -> completedFuture(List.of(minutes.tile())), minutes::rowsOf, false, false);
   }
 
   private CompletableFuture<List<StoredObject>> run(
       Supplier<CompletableFuture<List<Tile>>> input,
       UnaryOperator<SeriesMerger> rowsOf,
-      boolean mayPartFields) {
+      boolean mayPartFields,
+      boolean maySieve) {
     long outputBytes = (long) COPIES_OF_OUTPUT * resources.objectBytes();
     long sliceBytes =
         Math.min(
             OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
+    LongFunction<CompletableFuture<Boolean>> attempt =
+        sieveBytes ->
+            input
+                .get()
+                .thenComposeAsync(
+                    tiles -> merge(tiles, new Merge(rowsOf, sliceBytes, mayPartFields, sieveBytes)),
+                    resources.workers());
     return memory
         .chargeWhenFree(outputBytes)
-        .thenCompose(_ -> input.get())
-        .thenComposeAsync(
-            tiles -> merge(tiles, new Merge(rowsOf, sliceBytes, mayPartFields)),
-            resources.workers())
+        .thenCompose(_ ->
+            attempt
+                .apply(0)
+                .exceptionallyCompose(failure -> {
+                  if (!maySieve || !memory.forgive(failure)) {
+                    return failedFuture(failure);
+                  }
+                  evictOutput();
+                  output.clear();
+                  return attempt.apply((memory.largest() - outputBytes) / 4);
+                }))
         .whenComplete((_, failure) -> {
           memory.close();
           if (failure != null) {
@@ -129,23 +153,30 @@ final class RunRewriter {
     return read.thenApply(_ -> stored);
   }
 
-  private CompletableFuture<?> merge(List<Tile> tiles, Merge merge) {
-    return SliceWalk.rewrite(tiles, resources.allot(resources.workers(), memory), merge)
+  private CompletableFuture<Boolean> merge(List<Tile> tiles, Merge merge) {
+    Allotment allotment = resources.allot(resources.workers(), memory).withSieve(merge.sieveBytes);
+    return SliceWalk.rewrite(tiles, allotment, merge)
         .thenCompose(_ -> {
           merge.writer.finish();
-          return merge.resumable();
+          return merge.resumable().thenApply(_ -> true);
         });
   }
 
   private final class Merge implements SliceWalk.Visitor {
     final RunWriter writer;
+    final long sieveBytes;
     private final Cutter cutter;
     private final UnaryOperator<SeriesMerger> rowsOf;
     private final boolean mayPartFields;
     private @Nullable Selection previous;
     private @Nullable SeriesMerger current;
 
-    Merge(UnaryOperator<SeriesMerger> rowsOf, long sliceBytes, boolean mayPartFields) {
+    Merge(
+        UnaryOperator<SeriesMerger> rowsOf,
+        long sliceBytes,
+        boolean mayPartFields,
+        long sieveBytes) {
+      this.sieveBytes = sieveBytes;
       this.rowsOf = rowsOf;
       this.mayPartFields = mayPartFields;
       writer = new RunWriter(resources.objectBytes(), effort);
@@ -155,6 +186,11 @@ final class RunRewriter {
     @Override
     public List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
       List<Slice> slices = Slice.fit(tile.view(), objects, tile.selection(), cutter);
+      if (sieveBytes > 0) {
+        // A sieve holds at least a row.
+        int fields = Math.clamp(sieveBytes / LARGEST_VALUE_BYTES, 1, Integer.MAX_VALUE);
+        return slices.stream().flatMap(slice -> slice.inFieldsOf(fields).stream()).toList();
+      }
       return mayPartFields
           ? slices.stream().flatMap(slice -> slice.fitByFields(cutter).stream()).toList()
           : slices;

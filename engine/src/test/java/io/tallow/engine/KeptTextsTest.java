@@ -20,7 +20,7 @@ class KeptTextsTest {
   private static final EngineMemory LIMITS =
       new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 1 << 20, 22_400_000, 24 << 20);
 
-  private final TestRegion region = new TestRegion(Runnable::run, 3 << 19, () -> 0, LIMITS);
+  private final TestRegion region = new TestRegion(new CallersThread(), 3 << 19, () -> 0, LIMITS);
 
   @ParameterizedTest
   @EnumSource(names = {"MIN", "MAX", "FIRST", "LAST"})

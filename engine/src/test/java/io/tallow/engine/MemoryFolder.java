@@ -47,6 +47,11 @@ final class MemoryFolder implements RegionObjects {
     return CompletableFuture.supplyAsync(() -> name, answers);
   }
 
+  void takeOver(MemoryFolder other) {
+    objects.putAll(other.objects);
+    nextSequence.set(other.nextSequence.get());
+  }
+
   long storedBytes() {
     return objects.values().stream().mapToLong(object -> object.length).sum();
   }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs of long texts that overlap in time, with the memory of a storage node of 200 MB. */
 class OverlappingTextsTest {
@@ -56,9 +55,6 @@ class OverlappingTextsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a window decodes a whole chunk of each run and column",
-      withExceptions = AssertionError.class)
   void lateRowsThatAreNotLatinCanBeReadBeforeCompaction() {
     writeRuns(2, 3, 300, 8000, "ж");
 
@@ -66,9 +62,6 @@ class OverlappingTextsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a window decodes a whole chunk of each column",
-      withExceptions = AssertionError.class)
   void theSmallestNodeCompactsAndReadsTextsThatAreNotLatin() {
     region = region(22_400_000, 24 << 20);
     writeRuns(3, 4, 300, 8000, "ж");
@@ -78,6 +71,26 @@ class OverlappingTextsTest {
     assertCompacts();
 
     assertReads(0, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "ж, 2", "中, 3"})
+  void theSmallestNodeReadsWhatALargeOneWrote(char alphabet, int bytesPerLetter) {
+    region = region(512 << 20, 128 << 20);
+    for (int run = 0; run < 3; run++) {
+      for (int row = 0; row < 200; row++) {
+        write(0, row * 3 + run, text(60_000 / bytesPerLetter, alphabet));
+      }
+      region.flush(schema, 0);
+      if (run == 1) {
+        assertCompacts();
+      }
+    }
+    region = region.movedTo(3 << 19, limits(22_400_000, 24 << 20));
+
+    assertReads(0, 1);
+    assertCompacts();
+    assertReads(0, 1);
   }
 
   @ParameterizedTest
@@ -117,8 +130,12 @@ class OverlappingTextsTest {
   }
 
   private String text(int length) {
+    return text(length, '0');
+  }
+
+  private String text(int length, char alphabet) {
     StringBuilder text = new StringBuilder();
-    random.ints(length, '0', '0' + 64).forEach(text::appendCodePoint);
+    random.ints(length, alphabet, alphabet + 64).forEach(text::appendCodePoint);
     return text.toString();
   }
 
@@ -161,8 +178,12 @@ class OverlappingTextsTest {
   }
 
   private static TestRegion region(int scanBytes, int rewriteBytes) {
-    var limits = new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, scanBytes, rewriteBytes);
-    return new TestRegion(Runnable::run, rewriteBytes / 16, () -> 0, limits);
+    return new TestRegion(
+        new CallersThread(), rewriteBytes / 16, () -> 0, limits(scanBytes, rewriteBytes));
+  }
+
+  private static EngineMemory limits(int scanBytes, int rewriteBytes) {
+    return new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, scanBytes, rewriteBytes);
   }
 
   private static TableSchema schema() {

@@ -42,6 +42,17 @@ class RegionModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void answersAsTheReferenceDoes(int seed) {
+    run(seed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void answersTheSameThroughASieve(int seed) {
+    // In the shortest histories, any row is too large for it.
+    run(seed, seed % 8 == 3 ? 1 : seed % 11 < 4 ? 5000 : seed % 11 < 8 ? 50_000 : 500_000);
+  }
+
+  private void run(int seed, long sieveBytes) {
     random = new Random(seed * 7919L);
     // Few long series cross chunks; many short ones cross stripes.
     turbines = seed % 4 == 0 ? 1 : seed % 4 == 1 ? 60 : 3;
@@ -58,6 +69,7 @@ class RegionModelTest {
               seed % 3 == 0 ? 0 : 1 << 26,
               seed % 5 < 2 ? 500 : seed % 5 == 2 ? 8000 : 1 << 23,
               () -> clock.addAndGet(seed % 7 < 3 ? 1_000_000 : 0));
+      region.sieveBytes = sieveBytes;
       for (int step = 0; step < 50; step++) {
         change();
         check();

@@ -1,9 +1,14 @@
 package io.tallow.engine;
 
+import io.tallow.engine.object.CacheRoom;
+import io.tallow.engine.scan.Allotment;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Scanner;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
@@ -23,7 +28,12 @@ final class TestRegion {
   RegionStore store;
   boolean storesMinutes = true;
 
+  /** Unless it is 0, every scan passes a sieve of this size, as if it had been short of memory. */
+  long sieveBytes;
+
   private final List<byte[]> log = new ArrayList<>();
+  private final ColumnarEngine.Resources resources;
+  private final Scanner scanner = new Scanner(3, new CacheRoom(), 16 << 20, 16 << 20);
   private ObjectName manifest;
 
   TestRegion(Executor workers, long cacheBytes, int objectBytes) {
@@ -53,8 +63,8 @@ final class TestRegion {
 
   TestRegion(Executor workers, int objectBytes, LongSupplier clock, EngineMemory limits) {
     folder = new MemoryFolder(workers);
-    engine =
-        new ColumnarEngine(ColumnarEngine.Resources.of(workers, limits, clock, objectBytes), 3);
+    resources = ColumnarEngine.Resources.of(workers, limits, clock, objectBytes);
+    engine = new ColumnarEngine(resources, 3);
     store = engine.open(KeyRange.ALL, null, folder).join();
   }
 
@@ -106,6 +116,15 @@ final class TestRegion {
     folder.objects.keySet().retainAll(store.liveObjects());
   }
 
+  /** Opens its flushed rows on a node with other memory. */
+  TestRegion movedTo(int objectBytes, EngineMemory limits) {
+    var other = new TestRegion(resources.workers(), objectBytes, resources.nanoClock(), limits);
+    other.folder.takeOver(folder);
+    other.manifest = manifest;
+    other.reopen(KeyRange.ALL);
+    return other;
+  }
+
   void reopen(KeyRange range) {
     store.close();
     store = engine.open(range, manifest, folder).join();
@@ -123,7 +142,7 @@ final class TestRegion {
     List<List<Object>> rows = new ArrayList<>();
     Deque<ScanPlan> left = new ArrayDeque<>(List.of(plan));
     while (!left.isEmpty()) {
-      ScanResult result = engine.scan(left.pop(), List.of(snapshot)).join();
+      ScanResult result = scan(left.pop(), snapshot);
       ScanResult.Page page = ScanResults.finish(plan, List.of(result));
       for (int row = 0; row < page.size(); row++) {
         rows.add(rowOf(page, row));
@@ -131,6 +150,17 @@ final class TestRegion {
       page.unfinished().reversed().forEach(resume -> left.push(plan.resuming(resume)));
     }
     return rows;
+  }
+
+  private ScanResult scan(ScanPlan plan, RegionStore.Snapshot snapshot) {
+    if (sieveBytes == 0) {
+      return engine.scan(plan, List.of(snapshot)).join();
+    }
+    try (Reservation memory = engine.scanMemory().open("")) {
+      RegionView view = ((ColumnarRegion.Pin) snapshot).viewFor(memory);
+      Allotment allotment = resources.allot(resources.workers(), memory).withSieve(sieveBytes);
+      return scanner.scan(plan, List.of(view), allotment).join();
+    }
   }
 
   long rowsRead(ScanPlan plan) {

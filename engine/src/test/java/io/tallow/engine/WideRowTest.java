@@ -19,10 +19,12 @@ import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows of many long texts, with the memory of the smallest storage node. */
@@ -33,10 +35,10 @@ class WideRowTest {
   private static final int FIRST_TEXT = 2;
   private static final int TEXTS_PER_WRITE = 8;
 
-  /** As many as one write may give a row. */
+  /** As many as one write may give a row on such a node. */
   private static final int MOST_TEXTS = 69;
 
-  private final TestRegion region = new TestRegion(Runnable::run, 3 << 19, () -> 0, LIMITS);
+  private final TestRegion region = new TestRegion(new CallersThread(), 3 << 19, () -> 0, LIMITS);
   private final TableSchema schema = schema(600);
   private String prefix = "";
 
@@ -92,6 +94,42 @@ class WideRowTest {
 
     assertCompacts();
     assertReads(all(0, MOST_TEXTS), List.of(row(1, 0, MOST_TEXTS, 5)));
+  }
+
+  @Test
+  void rowsThatWereWrittenOftenCanBeReadBeforeCompaction() {
+    prefix = "€";
+    for (int version = 0; version < 4; version++) {
+      write("farm", 1, 0, MOST_TEXTS, version);
+      write("farm", 2, 0, MOST_TEXTS, version);
+      region.flush(schema, 0);
+    }
+
+    assertReads(all(0, MOST_TEXTS), List.of(row(1, 0, MOST_TEXTS, 3), row(2, 0, MOST_TEXTS, 3)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {MOST_TEXTS, 60})
+  void aCorrectionIsNotHeldBesideWhatItReplaces(int corrected) {
+    prefix = "€";
+    write("farm", 1, 0, MOST_TEXTS, 0);
+    region.flush(schema, 0);
+    write("farm", 1, 0, corrected, 1);
+    IntFunction<List<List<Object>>> expected =
+        version -> {
+          List<Object> row = new ArrayList<>(row(1, 0, corrected, version));
+          row.addAll(row(1, corrected, MOST_TEXTS, 0));
+          return List.of(row);
+        };
+
+    assertReads(all(0, MOST_TEXTS), expected.apply(1));
+    region.flushAfter(
+        schema,
+        0,
+        () -> {
+          write("farm", 1, 0, corrected, 2);
+          assertReads(all(0, MOST_TEXTS), expected.apply(2));
+        });
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.tallow.engine.object;
 
 import io.tallow.engine.codec.DoubleDecoder;
 import io.tallow.engine.codec.IntegerDecoder;
-import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.scan.Samples;
 
@@ -20,13 +19,11 @@ public final class Decoders {
   final ByteSource source = new ByteSource();
 
   private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
-  private final Samples texts = new Samples(Samples.Holds.TEXTS);
   private long[] rowNumbers = {};
 
-  Samples samples(FieldKind kind, int count) {
-    Samples samples = kind == FieldKind.TEXT ? texts : numbers;
-    samples.reserve(count);
-    return samples;
+  long[] numbers(int count) {
+    numbers.reserve(count);
+    return numbers.numbers;
   }
 
   long[] rowNumbers(int count) {

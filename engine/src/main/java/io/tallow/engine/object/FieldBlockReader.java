@@ -91,28 +91,44 @@ final class FieldBlockReader {
     return (int) rows[0];
   }
 
+  /** Returns the row up to which, from another on, the entry has about so many bytes of texts. */
+  int endOfTexts(ChunkTimes chunk, int firstRow, long bytes) {
+    if (kind != FieldKind.TEXT) {
+      return chunk.rowCount();
+    }
+    ByteSource source = decoders.source.moveTo(block.array(), entryStart);
+    int count = sparse ? source.getCount() : chunk.rowCount();
+    long[] rows = decoders.rowNumbers(count);
+    if (sparse) {
+      decoders.integers.decodeSized(source, count, rows, 0, count);
+    } else {
+      Arrays.setAll(rows, row -> row);
+    }
+    long fitting = Math.max(1, count * bytes / Math.max(1, TextCodec.plainLength(source)));
+    long end = positionOf(rows, count, firstRow) + fitting;
+    return end < count ? (int) rows[(int) end] : chunk.rowCount();
+  }
+
   /** Decodes an entry's newest values, and keeps the first of them, which have their times. */
   private void decode(int position, int count, int newest, Samples into, int start) {
-    if (start + newest <= into.times.length) {
-      decodeRange(position, count, into, start, start + newest);
-      return;
-    }
-    // A scan of many fields in short windows must not keep a whole chunk of each.
-    Samples all = decoders.samples(kind, newest);
-    decodeRange(position, count, all, 0, newest);
+    ByteSource source = decoders.source.moveTo(block.array(), position);
     if (kind == FieldKind.TEXT) {
-      System.arraycopy(all.texts, 0, into.texts, start, into.size - start);
+      TextCodec.decode(source, count, newest, decoders.integers, into.texts, start, into.size);
+    } else if (start + newest <= into.times.length) {
+      decodeNumbers(source, count, into.numbers, start, start + newest);
     } else {
-      System.arraycopy(all.numbers, 0, into.numbers, start, into.size - start);
+      // A scan of many fields in short windows must not keep a whole chunk of each.
+      long[] all = decoders.numbers(newest);
+      decodeNumbers(source, count, all, 0, newest);
+      System.arraycopy(all, 0, into.numbers, start, into.size - start);
     }
   }
 
-  private void decodeRange(int position, int count, Samples into, int from, int to) {
-    ByteSource source = decoders.source.moveTo(block.array(), position);
-    switch (kind) {
-      case DOUBLE -> decoders.doubles.decode(source, count, into.numbers, from, to);
-      case INTEGER -> decoders.integers.decode(source, count, into.numbers, from, to);
-      case TEXT -> TextCodec.decode(source, count, decoders.integers, into.texts, from, to);
+  private void decodeNumbers(ByteSource source, int count, long[] into, int from, int to) {
+    if (kind == FieldKind.DOUBLE) {
+      decoders.doubles.decode(source, count, into, from, to);
+    } else {
+      decoders.integers.decode(source, count, into, from, to);
     }
   }
 }

@@ -114,6 +114,23 @@ final class ObjectCursor extends SeriesSource {
     return last < chunks.count() - 1 ? chunks.maxTime(last) : Long.MAX_VALUE;
   }
 
+  /** A part ends with its chunk, or sooner if that has long texts. */
+  @Override
+  public long partEnd(int field, long minTime, long bytes) {
+    openChunks();
+    int chunk = chunks.firstReaching(minTime);
+    if (chunk == chunks.count()) {
+      return Long.MAX_VALUE;
+    }
+    if (field == ROW_TIMES || !choose(field, chunk)) {
+      return chunks.maxTime(chunk);
+    }
+    int endRow = fieldBlocks[field].endOfTexts(chunks, chunks.firstRowAtOrAfter(minTime), bytes);
+    Samples last = new Samples(Samples.Holds.ONLY_TIMES);
+    chunks.appendTimes(endRow - 1, endRow, last);
+    return last.times[0];
+  }
+
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
     if (!mayHold(minTime, maxTime)) {

@@ -187,13 +187,24 @@ public final class RunWriter {
     int end = start;
     for (; end < texts.size && (end == start || !isFull()); end++) {
       weight +=
-          end > start && texts.texts[end] == texts.texts[end - 1] ? 0 : texts.texts[end].length();
+          end > start && texts.texts[end] == texts.texts[end - 1]
+              ? 0
+              : encodedLength(texts.texts[end]);
     }
     boolean isCut = end < texts.size;
     nextField -= isCut ? 1 : 0;
     nextSample = isCut ? end : 0;
     texts.size = 0;
     texts.append(texts, start, end);
+  }
+
+  private static int encodedLength(String text) {
+    int bytes = text.length();
+    for (int i = 0; i < text.length(); i++) {
+      char letter = text.charAt(i);
+      bytes += letter < 0x80 ? 0 : letter < 0x800 || Character.isSurrogate(letter) ? 1 : 2;
+    }
+    return bytes;
   }
 
   /**

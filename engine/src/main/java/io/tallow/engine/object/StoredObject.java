@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** An object that a manifest lists. Its index and pages are read when first needed. */
 public final class StoredObject {
@@ -103,6 +104,15 @@ public final class StoredObject {
           needed.set(stripe.page(Math.max(0, stripe.blockOf(field))));
         }
       }
+    }
+
+    /** Parts it, for a reader that has room for only one stripe at a time. */
+    public Stream<Reading> byStripe() {
+      return stripes.stream().map(stripe -> new Reading(index, List.of(stripe), selection));
+    }
+
+    public boolean reaches(Selection part) {
+      return stripes.stream().anyMatch(stripe -> part.overlaps(stripe.extent()));
     }
 
     /** Counts cached pages too, since the cache may let go of them while they are read. */

@@ -42,6 +42,11 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
     return true;
   }
 
+  /** See {@link SliceWalk.Visitor#isFull}. */
+  boolean isFull() {
+    return false;
+  }
+
   /** Returns about how much memory the answer so far takes. */
   abstract long answerBytes();
 

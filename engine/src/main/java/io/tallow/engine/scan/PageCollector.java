@@ -14,6 +14,7 @@ import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.TextSize;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes rows until a page is full, and then says where the scan must go on. */
@@ -42,8 +43,13 @@ final class PageCollector extends SeriesCollector {
   }
 
   @Override
+  boolean isFull() {
+    return page.bytes() >= pageBytes;
+  }
+
+  @Override
   boolean addWindow(SeriesMerger series) {
-    if (page.bytes() >= pageBytes) {
+    if (isFull()) {
       // The window may be another large row, which would be decoded in vain.
       stop = resumeAt(series, series.rowTimes().times[0]);
       return false;
@@ -102,8 +108,8 @@ final class PageCollector extends SeriesCollector {
   @Override
   ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
     List<Resume> unfinished = new ArrayList<>();
-    if (stop != null && page.size() < limit) {
-      unfinished.add(stop);
+    if (page.size() < limit) {
+      Stream.ofNullable(stop).forEach(unfinished::add);
       unvisited.forEach(piece -> addRange(piece, unfinished));
     }
     return page.toPage(unfinished, statistics);
@@ -112,9 +118,10 @@ final class PageCollector extends SeriesCollector {
   /** Neighbours over the same times become one, since the plan's filters skip their gaps again. */
   private void addRange(Piece piece, List<Resume> unfinished) {
     Selection next = piece.selection();
-    Resume previous = unfinished.getLast();
+    Resume previous = unfinished.isEmpty() ? null : unfinished.getLast();
     Resume start = columns.plan.resume();
-    if (piece.view().range().contains(previous.keys().last())
+    if (previous != null
+        && piece.view().range().contains(previous.keys().last())
         && previous.minTime() == next.minTime()
         && previous.maxTime() == next.maxTime()) {
       KeyRange longer = new KeyRange(previous.keys().first(), next.keys().last());

@@ -60,7 +60,8 @@ final class Scan {
     lastValues = latest.reader(plan);
     // The slices that its workers hold at once must leave room for the answer.
     long each = 3 * Math.max(allotment.pieceBytes(), widestRow());
-    this.parallelism = Math.clamp(allotment.memory().largest() / each, 1, parallelism);
+    this.parallelism =
+        allotment.sieves() ? 1 : Math.clamp(allotment.memory().largest() / each, 1, parallelism);
     int smaller = columns.order() == Cutter.Order.BY_KEY ? 1 : SMALL_START;
     tileCutter = new Cutter(allotment.pieceBytes() / smaller, columns.order());
     sliceCutter = new Cutter(allotment.pieceBytes() / Math.min(2, smaller), columns.order());
@@ -161,6 +162,10 @@ final class Scan {
   }
 
   private boolean isPaged() {
+    return isPaged(plan);
+  }
+
+  static boolean isPaged(ScanPlan plan) {
     return plan.output() instanceof ScanPlan.RawRows rows && rows.orderToCutBy().isEmpty();
   }
 
@@ -195,7 +200,8 @@ final class Scan {
               boolean isSmall =
                   workOf(slices) <= MOST_WORK_ON_CALLER
                       && !columns.hasCalls()
-                      && wholeSeries == null;
+                      && wholeSeries == null
+                      && !allotment.sieves();
               return walk(
                   mustKeepOrder(slices) ? List.of(slices) : divide(slices, parallelism),
                   regionCount,
@@ -288,8 +294,8 @@ final class Scan {
           new LatestCollector(columns, memory, groups, lastValues, setAside);
       case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups, summaries);
       case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() -> {
-        long bytes =
-            wholeSeries == null ? Math.min(PAGE_BYTES, memory.largest() / 12) : Long.MAX_VALUE;
+        long share = memory.largest() / (allotment.sieves() ? 24 : 12);
+        long bytes = wholeSeries == null ? Math.min(PAGE_BYTES, share) : Long.MAX_VALUE;
         yield new PageCollector(
             columns, memory, rows, rows.pageRows() / partCount, bytes / partCount);
       }
@@ -322,6 +328,16 @@ final class Scan {
     @Override
     public boolean wants(Selection selection) {
       return collector.wants(selection);
+    }
+
+    @Override
+    public boolean readsStoredRowsAlone() {
+      return columns.needsOnlyLast();
+    }
+
+    @Override
+    public boolean isFull() {
+      return collector.isFull();
     }
 
     @Override

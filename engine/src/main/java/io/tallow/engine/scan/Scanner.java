@@ -1,8 +1,10 @@
 package io.tallow.engine.scan;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.object.CacheRoom;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs plans over snapshots, with the summaries and last values that all scans share. */
 public final class Scanner {
+  /** The rest is for a stripe's pages, a chunk's texts, a row that is larger, and the answer. */
+  private static final int SIEVES_IN_MEMORY = 16;
+
   private final int parallelism;
   private final MinuteSummaries summaries;
   private final LatestIndex latest;
@@ -31,7 +36,25 @@ public final class Scanner {
     return new MinutesToStore(summaries, view, from, leastEnd);
   }
 
+  /** What the objects take is known only as they are read, so the quick way is always tried. */
   public CompletableFuture<ScanResult> scan(
+      ScanPlan plan, List<RegionView> views, Allotment allotment) {
+    Reservation memory = allotment.memory();
+    long before = memory.held();
+    return attempt(plan, views, allotment)
+        .exceptionallyCompose(failure -> {
+          long answerBytes = memory.held() - before;
+          boolean isAnswerTooLarge = !Scan.isPaged(plan) && answerBytes > memory.largest() / 2;
+          if (isAnswerTooLarge || !memory.forgive(failure)) {
+            return failedFuture(failure);
+          }
+          memory.release(answerBytes);
+          return completedFuture(allotment.withSieve(memory.largest() / SIEVES_IN_MEMORY))
+              .thenComposeAsync(sieving -> attempt(plan, views, sieving), allotment.turns());
+        });
+  }
+
+  private CompletableFuture<ScanResult> attempt(
       ScanPlan plan, List<RegionView> views, Allotment allotment) {
     return completedFuture(plan)
         .thenCompose(_ -> {

@@ -167,8 +167,18 @@ abstract sealed class SeriesCollector extends Collector
     long before = Scratch.used();
     series.read(field, samples);
     Scratch.charge(series.takeTextBytes());
+    // Those that a newer source has replaced are gone.
+    Scratch.refund(Math.max(0, Scratch.used() - before - mostBytesOf(samples)));
     windowTextBytes += Scratch.used() - before;
     return samples;
+  }
+
+  private static long mostBytesOf(Samples texts) {
+    long bytes = 0;
+    for (int i = 0; i < texts.size; i++) {
+      bytes += BYTES_PER_CELL + 2L * texts.texts[i].length();
+    }
+    return bytes;
   }
 
   final long[] timesOf(Rows rows) {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +65,20 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
     return Stream.of(selection.withFields(0, low), selection.withFields(low, count))
         .flatMap(half -> new Slice(view, objects, half, 0).fitByFields(cutter).stream())
         .toList();
+  }
+
+  /** Cuts it into parts of at most so many fields. */
+  public List<Slice> inFieldsOf(int most) {
+    int count = selection.fields().length;
+    return count <= most
+        ? List.of(this)
+        : IntStream.iterate(0, from -> from < count, from -> from + most)
+            .mapToObj(from -> over(selection.withFields(from, Math.min(count, from + most))))
+            .toList();
+  }
+
+  Slice over(Selection part) {
+    return new Slice(view, objects, part, work);
   }
 
   private long weightOf(int firstField, int endField) {
@@ -179,11 +194,17 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
 
   SeriesMerger merger(List<SeriesSource> objectSources, LongConsumer charge) {
     List<SeriesSource> sources = new ArrayList<>(objectSources);
+    sources.addAll(unflushed(charge));
+    return new SeriesMerger(selection, sources);
+  }
+
+  List<SeriesSource> unflushed(LongConsumer charge) {
+    List<SeriesSource> sources = new ArrayList<>();
     for (MemtableView memtable : view.memtables()) {
       if (selection.overlaps(memtable.extent())) {
         sources.add(memtable.open(selection, charge));
       }
     }
-    return new SeriesMerger(selection, sources);
+    return sources;
   }
 }

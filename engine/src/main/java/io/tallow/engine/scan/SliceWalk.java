@@ -7,11 +7,13 @@ import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.series.Sieve;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.Scratch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +44,7 @@ public final class SliceWalk {
   private long indexBytes;
   private long pageBytes;
   private long cursorBytes;
+  private long sieveBytes;
 
   /** How far a visit got. */
   public enum Progress {
@@ -59,6 +62,16 @@ public final class SliceWalk {
 
     /** Returns false if nothing in a piece can matter any more. */
     default boolean wants(Selection selection) {
+      return true;
+    }
+
+    /** Whether a visit would end at its first row, so that rows should not be sieved for it. */
+    default boolean isFull() {
+      return false;
+    }
+
+    /** Whether it needs even those stored values that memtables replace. */
+    default boolean readsStoredRowsAlone() {
       return true;
     }
 
@@ -160,6 +173,7 @@ public final class SliceWalk {
     }
     return switch (piece) {
       case Tile tile -> open(tile);
+      case Slice slice when allotment.sieves() && !slice.objects().isEmpty() -> sieve(slice);
       case Slice slice -> open(slice);
     };
   }
@@ -202,7 +216,12 @@ public final class SliceWalk {
   }
 
   private @Nullable CompletableFuture<?> open(Slice slice) {
-    List<StoredObject.Reading> readings = slice.readings();
+    return read(slice.readings(), all -> visit(slice, slice.merger(all, this::chargeCursor)));
+  }
+
+  private @Nullable CompletableFuture<?> read(
+      List<StoredObject.Reading> readings,
+      Function<List<SeriesSource>, @Nullable CompletableFuture<?>> reader) {
     long bytes = 0;
     for (StoredObject.Reading reading : readings) {
       bytes += reading.heapBytes();
@@ -213,13 +232,70 @@ public final class SliceWalk {
           pageBytes = borrowed;
           List<CompletableFuture<SeriesSource>> sources = new ArrayList<>(readings.size());
           readings.forEach(reading -> sources.add(reading.open(decoders, keepPages)));
-          return after(
-              Futures.all(sources), all -> visit(slice, slice.merger(all, this::chargeCursor)));
+          return after(Futures.all(sources), reader);
         });
   }
 
+  private @Nullable CompletableFuture<?> sieve(Slice slice) {
+    if (visitor.isFull()) {
+      pieces.push(slice);
+      ended = true;
+      return null;
+    }
+    boolean keepsNewest = tileCutter.order() == Cutter.Order.NEWEST_FIRST;
+    return sieve(
+        slice,
+        new Sieve(slice.selection(), allotment.sieveBytes(), keepsNewest),
+        slice.readings().stream().flatMap(StoredObject.Reading::byStripe).iterator());
+  }
+
+  /** Takes one stripe in each turn. Then it visits what the sieve has kept, and later the rest. */
+  private @Nullable CompletableFuture<?> sieve(
+      Slice slice, Sieve sieve, Iterator<StoredObject.Reading> stripes) {
+    while (stripes.hasNext()) {
+      StoredObject.Reading stripe = stripes.next();
+      if (stripe.reaches(sieve.kept())) {
+        return read(
+            List.of(stripe),
+            sources -> {
+              lendSieveBytes();
+              sieve.add(sources.getFirst());
+              keepSieveBytes(sieve.heapBytes());
+              repayPages();
+              step = () -> sieve(slice, sieve, stripes);
+              return NO_WAIT;
+            });
+      }
+    }
+    sieve.leftOut().forEach(part -> pieces.push(slice.over(part)));
+    Slice kept = slice.over(sieve.kept());
+    if (sieve.isOverfull() && !visitor.readsStoredRowsAlone()) {
+      kept.unflushed(this::chargeCursor).forEach(sieve::dropReplacedBy);
+      allotment.memory().release(sieveBytes - sieve.heapBytes());
+      sieveBytes = Math.min(sieveBytes, sieve.heapBytes());
+    }
+    return visit(kept, kept.merger(List.of(sieve.rows()), this::chargeCursor));
+  }
+
+  /**
+   * Makes them the turn's, like texts that it has decoded, so that an answer can take them over.
+   */
+  private long lendSieveBytes() {
+    long lent = sieveBytes;
+    Scratch.adopt(lent);
+    sieveBytes = 0;
+    return lent;
+  }
+
+  private void keepSieveBytes(long most) {
+    sieveBytes = Math.clamp(Scratch.used(), 0, most);
+    Scratch.keep(sieveBytes);
+  }
+
   private @Nullable CompletableFuture<?> visit(Slice slice, SeriesMerger series) {
+    long lent = lendSieveBytes();
     Progress progress = visitor.visit(slice, series, turn);
+    keepSieveBytes(lent);
     ended = progress == Progress.FULL;
     step = progress == Progress.PAUSED ? () -> visit(slice, series) : this::takePiece;
     return progress == Progress.PAUSED ? visitor.resumable() : null;
@@ -230,11 +306,16 @@ public final class SliceWalk {
     cursorBytes += bytes;
   }
 
-  private void releaseSlice() {
+  private void repayPages() {
     allotment.memory().repay(pageBytes);
-    allotment.memory().release(cursorBytes);
     pageBytes = 0;
+  }
+
+  private void releaseSlice() {
+    repayPages();
+    allotment.memory().release(cursorBytes + sieveBytes);
     cursorBytes = 0;
+    sieveBytes = 0;
   }
 
   private void releaseAll() {

@@ -33,6 +33,11 @@ public abstract class SeriesSource {
   /** Returns a time up to which this source has about so many rows, from {@code minTime}. */
   public abstract long windowEnd(long minTime, int rows);
 
+  /** Returns a time up to which a field takes about so many bytes at most, from {@code minTime}. */
+  public long partEnd(int field, long minTime, long bytes) {
+    return windowEnd(minTime, 1);
+  }
+
   /** Appends a field's samples between two times, both included, oldest first. */
   public abstract void read(int field, long minTime, long maxTime, Samples into);
 

@@ -91,8 +91,12 @@ class CodecTest {
       sink.putLong(0);
       String[] newest = new String[300];
       TextCodec.decode(
-          new ByteSource(sink.toArray(), 0), 500, new IntegerDecoder(), newest, 0, 300);
+          new ByteSource(sink.toArray(), 0), 500, 300, new IntegerDecoder(), newest, 0, 300);
       assertThat(newest).isEqualTo(Arrays.copyOfRange(texts, 200, 500));
+      String[] middle = new String[50];
+      TextCodec.decode(
+          new ByteSource(sink.toArray(), 0), 500, 300, new IntegerDecoder(), middle, 0, 50);
+      assertThat(middle).isEqualTo(Arrays.copyOfRange(texts, 200, 250));
     }
   }
 

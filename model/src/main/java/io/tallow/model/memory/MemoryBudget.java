@@ -169,6 +169,11 @@ public final class MemoryBudget {
     private long borrowed;
     private volatile @Nullable TallowException stopped;
 
+    /** Its refusal for asking more than it can ever hold. */
+    private @Nullable TallowException excess;
+
+    private boolean hasOtherReasonToStop;
+
     private Reservation(String tenant) {
       this.tenant = tenant;
     }
@@ -241,9 +246,7 @@ public final class MemoryBudget {
     private boolean tryTake(long bytes, long spare) {
       check();
       if (bytes > largest() - amount) {
-        throw new TallowException(
-            pastLargest,
-            "the request needs more than its limit of " + largest() + " bytes of " + what);
+        throw excess();
       }
       long own = heldBy(tenant);
       boolean pastShare = !standsAlone(bytes) && own + bytes + spare > free - bytes - spare;
@@ -252,6 +255,16 @@ public final class MemoryBudget {
       }
       add(bytes);
       return true;
+    }
+
+    private TallowException excess() {
+      if (excess == null) {
+        excess =
+            new TallowException(
+                pastLargest,
+                "the request needs more than its limit of " + largest() + " bytes of " + what);
+      }
+      return excess;
     }
 
     /** Small ones do not count against a large one, as a DECLARE must not against its cursor. */
@@ -315,11 +328,24 @@ public final class MemoryBudget {
       List<Runnable> answers = new ArrayList<>(0);
       synchronized (MemoryBudget.this) {
         stopped = stopped == null ? reason : stopped;
+        hasOtherReasonToStop |= !reason.equals(excess);
         while (!waiters.isEmpty() && answer(waiters.getFirst(), answers)) {
           forget(waiters.getFirst());
         }
       }
       answers.forEach(Runnable::run);
+    }
+
+    /**
+     * Lets work try again in a way that needs less, if asking for more than {@link #largest} is all
+     * that has failed or stopped it.
+     */
+    public boolean forgive(Throwable failure) {
+      synchronized (MemoryBudget.this) {
+        boolean isForgiven = !hasOtherReasonToStop && TallowException.of(failure).equals(excess);
+        stopped = isForgiven ? null : stopped;
+        return isForgiven;
+      }
     }
 
     /** Throws if the work was stopped. It is cheap enough for each row. */

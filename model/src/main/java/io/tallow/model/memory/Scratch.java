@@ -71,6 +71,11 @@ public final class Scratch {
     scratch.reserved -= bytes;
   }
 
+  /** The reverse of {@link #keep}: makes some of the reservation's bytes the turn's own. */
+  public static void adopt(long bytes) {
+    keep(-bytes);
+  }
+
   /** Lets the turn use again what it had charged for something that it has dropped. */
   public static void refund(long bytes) {
     if (CURRENT.isBound()) {

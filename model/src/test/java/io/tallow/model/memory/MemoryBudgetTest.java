@@ -2,6 +2,7 @@ package io.tallow.model.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -114,6 +115,22 @@ class MemoryBudgetTest {
               return work.held();
             });
     assertThat(held).isEqualTo(1_200_000);
+  }
+
+  @Test
+  void onlyItsOwnExcessIsForgiven() {
+    Reservation work = new MemoryBudget("the memory", 4 << 20, ErrorCode.LIMIT_EXCEEDED).open("a");
+    TallowException excess = TallowException.of(catchThrowable(() -> work.charge(4 << 20)));
+    work.stop(excess);
+    assertThat(work.forgive(new TallowException(ErrorCode.LIMIT_EXCEEDED, "groups"))).isFalse();
+    assertThat(work.forgive(excess)).isTrue();
+    work.charge(1);
+
+    work.stop(excess);
+    work.stop(MemoryBudget.ended());
+
+    assertThat(work.forgive(excess)).isFalse();
+    assertThat(catchThrowable(work::check)).isNotNull();
   }
 
   private static long buildTexts(int count) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a memtable series by series, turning each one's rows into columns when first asked. */
 final class MemtableCursor extends SeriesSource {
   private static final int FIELDS_FOR_WHOLE_ROWS = 5;
+  private static final int MOST_ROOM_PER_SAMPLE = 4;
 
   private final MemtableView view;
   private final SeriesOrder order;
@@ -213,14 +214,25 @@ final class MemtableCursor extends SeriesSource {
       columns = new Samples[selection.fields().length];
       Arrays.setAll(columns, selection::newSamples);
     }
-    for (Samples column : columns) {
-      column.size = 0;
+    for (int field = 0; field < columns.length; field++) {
+      empty(field);
     }
     boolean withTexts = !hasLargeRows();
     for (int i = from; i < to; i++) {
       int address = rows.addresses[i];
       cells.readAll(view.page(address), RowArena.offset(address), columns, withTexts);
     }
+  }
+
+  /** A field keeps only the room that it last needed, since each series may have other fields. */
+  private void empty(int field) {
+    Samples column = columns[field];
+    if (column.times.length > MOST_ROOM_PER_SAMPLE * (column.size + 1)) {
+      columns[field] = selection.newSamples(field);
+    } else if (column.holds == Samples.Holds.TEXTS) {
+      Arrays.fill(column.texts, 0, column.size, null);
+    }
+    columns[field].size = 0;
   }
 
   @Override

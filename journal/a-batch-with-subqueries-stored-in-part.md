@@ -20,4 +20,14 @@ arguments, and its constant values are checked (`SqlEngine.check`). Only then do
 | Sending the waiting rows along with each scan, for the storage nodes to merge | It could work, but is a transaction's private view: a new protocol, and a batch of n such INSERTs would send n²/2 rows |
 | Taking the earlier rows back | They have been seen by then, and have replaced the values that they merged with |
 
+**Is a fix possible without transactions?** Yes, but not without one part of them. Take `INSERT a`, and then an INSERT that divides by the table's count less some number.
+Whether it fails depends on `a` and on the stored rows together, so no check of the text, or of either alone, can tell. That leaves three choices:
+
+1. Store `a` before the query runs. Another client may read it then, so taking it back is no fix unless it was hidden, which is a transaction.
+2. Refuse every such batch before anything is stored. That is safe, but breaks the good ones, which work today.
+3. Run the query on the stored rows with `a` laid over them, as in the second and third rows above. It needs no lock, undo or commit protocol.
+
+The third is a fix only if the rows of that run are the ones stored, since a second run can meet another client's write and fail. So they must all be held, and a larger result refused.
+Every kind of scan would have to merge unstored rows. That is why it is not built; it is not impossible.
+
 **Cost.** An INSERT without `FROM` that gives no row or several runs its query once more. One with a query is planned once more if it is not alone in its batch.

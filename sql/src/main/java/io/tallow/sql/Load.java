@@ -111,6 +111,11 @@ public final class Load {
     return heldBytes > MOST_HELD_BYTES && !holdsAll ? storeHeld() : completedFuture(this);
   }
 
+  /** Tells whether it has stored rows before its end, or may do so soon. */
+  public boolean isLarge() {
+    return stored > 0 || heldBytes > MOST_HELD_BYTES / 2;
+  }
+
   /** Stores the rest, and gives the number of all rows. */
   public CompletableFuture<Long> finish() {
     return storeHeld()

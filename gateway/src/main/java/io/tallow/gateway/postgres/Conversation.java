@@ -3,6 +3,8 @@ package io.tallow.gateway.postgres;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.netty.channel.Channel;
+import io.tallow.gateway.postgres.HangUpProbe.Work;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.ListedRows;
@@ -54,6 +56,7 @@ final class Conversation implements Stage, Seniority.Sender {
   private final Registry registry = new Registry();
   private final Map<String, String> reported = new HashMap<>();
   private final Cursors cursors;
+  private final HangUpProbe probe;
   private @Nullable Portal current;
   private @Nullable CopyIn copy;
 
@@ -69,7 +72,12 @@ final class Conversation implements Stage, Seniority.Sender {
   private boolean busy;
   private boolean disconnected;
 
-  Conversation(SqlEngine engine, Session session, Replies replies, Seniority.Account memory) {
+  Conversation(
+      SqlEngine engine,
+      Session session,
+      Channel channel,
+      Replies replies,
+      Seniority.Account memory) {
     this.memory = memory;
     this.kept = new KeptMemory(memory);
     this.engine = engine;
@@ -77,11 +85,14 @@ final class Conversation implements Stage, Seniority.Sender {
     this.transaction = session.transaction();
     this.replies = replies;
     this.cursors = new Cursors(engine, session, replies, registry, kept);
+    this.probe = new HangUpProbe(channel, this::work);
   }
 
   @Override
   public CompletableFuture<Conversation> handle(Message message) {
     char type = message.type();
+    boolean pausing = "QSHc".indexOf(type) >= 0;
+    probe.noteMessage(!pausing);
     if (copy != null) {
       var taken = new CompletableFuture<Conversation>();
       turn = taken;
@@ -117,7 +128,7 @@ final class Conversation implements Stage, Seniority.Sender {
           } else if (failure != null || type == 'H') {
             replies.flush();
           }
-          if (kept.isWorthCounting(registry.size(), type == 'Q' || type == 'S')) {
+          if (kept.isWorthCounting(registry.size(), pausing)) {
             kept.settle(
                 registry.bytes()
                     + transaction.savepointBytes()
@@ -138,7 +149,21 @@ final class Conversation implements Stage, Seniority.Sender {
     if (refusal != null) {
       return failedFuture(refusal);
     }
-    return batch != null && batch.isFull() ? storeBatch() : completedFuture(this);
+    if (batch == null || !batch.isFull()) {
+      return completedFuture(this);
+    }
+    probe.send();
+    return storeBatch();
+  }
+
+  private Work work() {
+    if (copy != null) {
+      return copy.isLarge() ? Work.LARGE_COPY : Work.NONE;
+    }
+    if (batch != null) {
+      return Work.BATCH;
+    }
+    return busy ? Work.STATEMENT : Work.NONE;
   }
 
   @Override
@@ -418,7 +443,7 @@ final class Conversation implements Stage, Seniority.Sender {
   private CompletableFuture<Long> receive(Session own, Load load, CopyFormat format) {
     CopyIn begun;
     try {
-      begun = new CopyIn(own, load, format);
+      begun = new CopyIn(own, load, format, probe);
     } catch (TallowException refusal) {
       throw load.abandon(refusal);
     }

@@ -31,6 +31,7 @@ final class CopyIn {
 
   private final Session session;
   private final Load load;
+  private final HangUpProbe probe;
   private final CopyDecoder decoder;
   private final List<ValueType> types;
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
@@ -42,7 +43,8 @@ final class CopyIn {
   private @Nullable Throwable stopped;
 
   /** The session is the statement's own. */
-  CopyIn(Session session, Load load, CopyFormat format) {
+  CopyIn(Session session, Load load, CopyFormat format, HangUpProbe probe) {
+    this.probe = probe;
     this.session = session;
     this.load = load;
     types = load.columns().stream().map(column -> ValueType.of(column.type())).toList();
@@ -56,6 +58,10 @@ final class CopyIn {
   /** The number of rows, once all are stored. */
   CompletableFuture<Long> outcome() {
     return outcome;
+  }
+
+  boolean isLarge() {
+    return load.isLarge();
   }
 
   /** Runs {@code ready} once it can take another message, unless the COPY has ended. */
@@ -176,6 +182,9 @@ final class CopyIn {
       added = added.thenCompose(_ -> load.add(page));
     }
     full.clear();
+    if (!added.isDone()) {
+      probe.send();
+    }
     return added;
   }
 }

@@ -103,7 +103,7 @@ final class Login implements Stage {
     Seniority.Account account = server.seniority.new Account(memory);
     decoder.loggedIn(account);
     connection.loggedIn(memory);
-    Conversation conversation = new Conversation(server.engine, session, replies, account);
+    Conversation conversation = new Conversation(server.engine, session, channel, replies, account);
     channel.closeFuture().addListener(_ -> conversation.disconnected());
     long key = server.keys.add(conversation::cancel);
     channel.closeFuture().addListener(_ -> server.keys.remove(key));

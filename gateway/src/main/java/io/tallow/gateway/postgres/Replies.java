@@ -161,6 +161,11 @@ final class Replies {
     }
   }
 
+  /** PostgreSQL sends this level whatever {@code client_min_messages} says. */
+  void info(String text) {
+    report('N', "INFO", "00000", text, null);
+  }
+
   void fatal(TallowException failure) {
     report("FATAL", failure, "", null);
     close();
@@ -221,13 +226,18 @@ final class Replies {
 
   private void report(
       String severity, TallowException failure, String note, @Nullable String routine) {
+    report('E', severity, failure.code().sqlState(), failure.getMessage() + note, routine);
+  }
+
+  private void report(
+      char type, String severity, String sqlState, String text, @Nullable String routine) {
     send(
-        'E',
+        type,
         body -> {
           writeText(body.writeByte('S'), severity);
           writeText(body.writeByte('V'), severity);
-          writeText(body.writeByte('C'), failure.code().sqlState());
-          writeText(body.writeByte('M'), failure.getMessage() + note);
+          writeText(body.writeByte('C'), sqlState);
+          writeText(body.writeByte('M'), text);
           if (routine != null) {
             writeText(body.writeByte('R'), routine);
           }

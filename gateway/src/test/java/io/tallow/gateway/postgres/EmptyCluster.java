@@ -93,6 +93,9 @@ final class EmptyCluster implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, String idempotencyKey) {
+    if (change.database().equals("slow")) {
+      return new CompletableFuture<>();
+    }
     throw change.database().equals("unanswered")
         ? new TallowException(ErrorCode.UNAVAILABLE, "no answer")
         : new TallowException(ErrorCode.FORBIDDEN, "this cluster stays empty");

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallow.gateway.query.SessionKeys;
 import io.tallow.model.ErrorCode;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +46,7 @@ class PostgresServerTest {
           new SessionKeys(CompletableFuture::completedFuture),
           buffers,
           null);
-  private EmbeddedChannel channel = new EmbeddedChannel(server);
+  private EmbeddedChannel channel = connect();
   private String lastError = "";
 
   @Test
@@ -51,7 +54,7 @@ class PostgresServerTest {
     assertThat(exchange(STARTUP, message('p', "guess"), message('Q', "SELECT 1")))
         .isEqualTo("R E28P01");
     assertThat(channel.isOpen()).isFalse();
-    channel = new EmbeddedChannel(server);
+    channel = connect();
     assertThat(exchange(STARTUP, message('Q', "SELECT 1"))).isEqualTo("R E28P01");
     assertThat(channel.isOpen()).isFalse();
   }
@@ -60,7 +63,7 @@ class PostgresServerTest {
   void otherProtocolsAndHugeMessagesEndTheConnection() {
     assertThat(exchange("POST /sql HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEqualTo("E08P01");
     assertThat(channel.isOpen()).isFalse();
-    channel = new EmbeddedChannel(server);
+    channel = connect();
     exchange(LOGIN);
     assertThat(exchange(new byte[] {'Q', 0x7f, 0, 0, 0})).isEqualTo("E08P01");
     assertThat(channel.isOpen()).isFalse();
@@ -185,6 +188,78 @@ class PostgresServerTest {
   }
 
   @Test
+  void aBatchThatEndsWithAFlushIsNoLongerCharged() {
+    exchange(LOGIN, parse("", "INSERT INTO north.t VALUES ($1)"), message('S'));
+    long before = cluster.memory.held();
+    byte[] value = "x".repeat(1000).getBytes(UTF_8);
+    byte[] insert =
+        join(
+            message('B', "", "", (short) 0, (short) 1, value.length, value, (short) 0),
+            message('E', "", 0));
+    exchange(Collections.nCopies(100, insert).toArray(byte[][]::new));
+    assertThat(cluster.memory.held()).isGreaterThan(before + 1_000_000);
+
+    exchange(message('H'));
+
+    assertThat(cluster.memory.held()).isEqualTo(before);
+  }
+
+  @Test
+  void aBatchAmongManyStatementsIsChargedUntilItsSync() {
+    exchange(LOGIN, parse("", "INSERT INTO north.t VALUES ('" + "x".repeat(1000) + "')"));
+    for (int i = 0; i < 1000; i++) {
+      exchange(parse("s" + i, "SELECT 1"));
+    }
+    exchange(message('S'));
+    long before = cluster.memory.held();
+    exchange(Collections.nCopies(200, join(bind(""), message('E', "", 0))).toArray(byte[][]::new));
+    assertThat(cluster.memory.held()).isGreaterThan(before + 2_000_000);
+
+    exchange(message('S'));
+
+    assertThat(cluster.memory.held()).isLessThan(before + 64 * 1000);
+  }
+
+  @Test
+  void aBatchIsProbedOnlyWhileItGrows() {
+    exchange(LOGIN, extended("INSERT INTO north.t VALUES (1)"));
+    assertThat(afterAWhile()).isEqualTo("1 2 S");
+    assertThat(afterAWhile()).isEmpty();
+    exchange(bind(""), message('E', "", 0));
+    assertThat(afterAWhile()).isEqualTo("S");
+    assertThat(exchange(message('S'))).isEqualTo("E3D000 Z");
+    assertThat(afterAWhile()).isEmpty();
+  }
+
+  @Test
+  void aSlowStatementIsProbedOnlyWithABacklogBehindIt() {
+    exchange(LOGIN, message('Q', "CREATE DATABASE slow"));
+    assertThat(afterAWhile()).isEmpty();
+    exchange(Collections.nCopies(5000, message('Q', "SELECT 1")).toArray(byte[][]::new));
+    assertThat(afterAWhile()).isEqualTo("S");
+    assertThat(afterAWhile()).isEqualTo("S");
+  }
+
+  @Test
+  void probesDoNotPileUpForAClientThatOnlyWrites() {
+    exchange(LOGIN, extended("INSERT INTO north.t VALUES (1)"));
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext fullSocket) {}
+            });
+    for (int i = 0; i < 1000; i++) {
+      exchange(bind(""), message('E', "", 0));
+      afterAWhile();
+    }
+    assertThat(channel.isWritable()).isTrue();
+    channel.pipeline().removeFirst();
+    assertThat(exchange(message('S'))).isEqualTo("1 2 S E3D000 Z");
+  }
+
+  @Test
   void closingAConnectionFreesItsWaitingBatch() {
     exchange(
         LOGIN, parse("", "INSERT INTO north.t VALUES ('" + "x".repeat(1000) + "')"), message('S'));
@@ -259,10 +334,22 @@ class PostgresServerTest {
         batch[random.nextInt(batch.length)] = (byte) random.nextInt();
       }
       channel.finishAndReleaseAll();
-      channel = new EmbeddedChannel(server);
+      channel = connect();
       exchange(LOGIN);
       assertThat(exchange(batch)).as(HexFormat.of().formatHex(batch)).doesNotContain("EXX000");
     }
+  }
+
+  /** Its time stands still, so that no probe comes between the replies. */
+  private EmbeddedChannel connect() {
+    var connected = new EmbeddedChannel(server);
+    connected.freezeTime();
+    return connected;
+  }
+
+  private String afterAWhile() {
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    return exchange();
   }
 
   /** Sends bytes, and gives the type of each reply, with the SQLSTATE of errors. */

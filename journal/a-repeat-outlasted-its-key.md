@@ -6,10 +6,12 @@
 
 **Cause.** Its repeats had no end. The Java client, and so `tallow sql`, had the same mistake in a smaller form: it always made one more try after its minute, however long the process or its machine had been stopped.
 
-**Fix.** Both look at the wall clock just before each repeat, and make none after a minute.
+**Fix.** Both look at the wall clock just before each repeat under a key. The console makes none after a minute, and the client none after three.
+
+**What failed.** The client's first limit was a minute, for every request. A try that timed out was then never repeated, so one silent gateway ended an import. A tester of the fix found that.
 
 **Cost.** The console no longer follows a schema change for longer than that. The Procedures view does.
 
-**What remains.** Neither knows `keep-results`, so a setting under a minute still lets a repeat outlast its key. The finder's script used 10 s to stand for the default.
+**What remains.** Neither knows `keep-results`, so a setting under three minutes still lets a repeat outlast its key. The finder's script used 10 s to stand for the default.
 
-**Tests.** `ConsoleEditorTest.aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted` and `RetryTest.noTryBeginsOnceTheTimeIsUp` failed before the fix.
+**Tests.** `ConsoleEditorTest.aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted` and the first form of `RetryTest.afterASlowTry` failed before the fix.

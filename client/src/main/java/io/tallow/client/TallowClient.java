@@ -17,14 +17,12 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * unknown. {@link #execute} and {@link #store} retry temporary failures and throw on errors.
  */
 public final class TallowClient {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
   /** A gateway has a minute to produce each page of a result. */
@@ -151,10 +147,10 @@ public final class TallowClient {
   /** As {@link #execute}, but returns the last reply, of any status. */
   public Reply replyTo(@Nullable String database, String statement) throws IOException {
     if (!Sql.readsOrDefines(statement)) {
-      return retrying(() -> sql(database, statement), false);
+      return new Retries(Retries.Kind.ONLY_IF_SAFE).of(() -> sql(database, statement));
     }
     TallowClient keyed = withHeader("Idempotency-Key", UUID.randomUUID().toString());
-    return retrying(() -> keyed.sql(database, statement));
+    return retryingUnderKey(() -> keyed.sql(database, statement));
   }
 
   /** Writes line protocol with times in nanoseconds, and returns once all of it is durable. */
@@ -180,49 +176,12 @@ public final class TallowClient {
    * it at once, since that usually means a wrong URL, unless {@link #doubtingItsUrl} knows better.
    */
   public static Reply retrying(Attempt attempt) throws IOException {
-    return retrying(attempt, true);
+    return new Retries(Retries.Kind.REPEATABLE).of(attempt);
   }
 
-  private static Reply retrying(Attempt attempt, boolean repeatable) throws IOException {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    // Only the wall clock runs while a machine sleeps.
-    Instant end = Instant.now().plus(PATIENCE);
-    return retrying(
-        attempt, repeatable, () -> System.nanoTime() > deadline || Instant.now().isAfter(end));
-  }
-
-  static Reply retrying(Attempt attempt, boolean repeatable, BooleanSupplier isLate)
-      throws IOException {
-    while (true) {
-      try {
-        Reply reply = attempt.send();
-        if (reply.retryable() && !repeatable && reply.header("Tallow-Repeat").isEmpty()) {
-          throw new UnknownOutcomeException(reply.error());
-        }
-        if (!reply.retryable() || isLateAfterAPause(isLate)) {
-          return reply;
-        }
-      } catch (ConnectException
-          | InterruptedIOException
-          | SSLException
-          | UnknownOutcomeException
-          | WrongGatewayException hopeless) {
-        throw hopeless;
-      } catch (IOException lost) {
-        if (!repeatable && !(lost instanceof GatewayAwayException)) {
-          throw new UnknownOutcomeException("no reply came (" + lost + ")");
-        }
-        if (isLateAfterAPause(isLate)) {
-          throw lost;
-        }
-      }
-    }
-  }
-
-  /** Asked last before a repeat, which after a long stop could find its key forgotten. */
-  private static boolean isLateAfterAPause(BooleanSupplier isLate) throws IOException {
-    Pause.sleep(RETRY_PAUSE);
-    return isLate.getAsBoolean();
+  /** The same for a change under an idempotency key, which is not repeated after a long stop. */
+  public static Reply retryingUnderKey(Attempt attempt) throws IOException {
+    return new Retries(Retries.Kind.KEYED).of(attempt);
   }
 
   private HttpRequest.Builder request(String target) {
@@ -277,7 +236,7 @@ public final class TallowClient {
       return false;
     }
     try {
-      Pause.sleep(RETRY_PAUSE);
+      Pause.sleep(Retries.PAUSE);
       new TallowClient(url).withTimeout(CONNECT_LIMIT).get("/ping");
       return false;
     } catch (ConnectException | HttpTimeoutException | InterruptedIOException _) {

@@ -67,19 +67,23 @@ class RetryTest {
     }
   }
 
-  /** As when the process was suspended. Its key may have expired by then. */
-  @Test
-  void noTryBeginsOnceTheTimeIsUp() {
+  /** A time-out takes a minute. After a long suspension, a key may have expired. */
+  @ParameterizedTest
+  @CsvSource({"60, true, 2", "1200, false, 2", "1200, true, 1"})
+  void afterASlowTry(int seconds, boolean keyed, int expectedTries) {
     var tries = new AtomicInteger();
     TallowClient.Attempt lost =
         () -> {
           tries.incrementAndGet();
           throw new IOException("lost");
         };
+    var retries =
+        new Retries(
+            keyed ? Retries.Kind.KEYED : Retries.Kind.REPEATABLE,
+            () -> Duration.ofSeconds((seconds + 1L) * tries.get()));
 
-    assertThat(catchThrowable(() -> TallowClient.retrying(lost, true, () -> tries.get() > 0)))
-        .hasMessage("lost");
-    assertThat(tries).hasValue(1);
+    assertThat(catchThrowable(() -> retries.of(lost))).hasMessage("lost");
+    assertThat(tries).hasValue(expectedTries);
   }
 
   @Test

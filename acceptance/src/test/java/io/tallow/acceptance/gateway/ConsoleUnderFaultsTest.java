@@ -155,6 +155,8 @@ class ConsoleUnderFaultsTest extends ConsoleOnCluster {
       page.awaitText("#unconfirmed", "No coordinator answers");
       page.run("SELECT power FROM turbines");
       page.awaitText("#result", "817.6");
+      page.run("INSERT INTO masts (time, farm, wind) VALUES ('2026-01-02', 'marge', 9)");
+      page.awaitText("#outcome", "INSERT 0 1");
     } finally {
       cluster.nodes().resume(COORDINATORS);
     }

@@ -54,6 +54,9 @@ class HeldBatchTest {
         "t | t | TRUNCATE t PURGE",
         "u | t | TRUNCATE t PURGE; TRUNCATE u PURGE",
         "u | w | TRUNCATE t PURGE; TRUNCATE u PURGE",
+        "u | t | ALTER TABLE t DROP COLUMN v; TRUNCATE u PURGE",
+        "u | t | TRUNCATE t PURGE; ALTER TABLE u DROP COLUMN v; ALTER TABLE u ADD COLUMN v BIGINT",
+        "t | t | TRUNCATE t PURGE; ALTER TABLE t SET (ttl = '9 days')",
         "t | t | DROP TABLE t CASCADE; CREATE TABLE t" + COLUMNS,
         "t | t | DROP DATABASE d; CREATE DATABASE d; CREATE TABLE t"
             + COLUMNS
@@ -73,7 +76,9 @@ class HeldBatchTest {
     "TRUNCATE t PURGE",
     "TRUNCATE u PURGE",
     "TRUNCATE u PURGE; TRUNCATE other PURGE",
-    "ALTER TABLE t ADD COLUMN x BIGINT; ALTER TABLE u ADD COLUMN x BIGINT"
+    "ALTER TABLE t ADD COLUMN x BIGINT; ALTER TABLE u ADD COLUMN x BIGINT",
+    "TRUNCATE t PURGE; ALTER TABLE u ADD COLUMN x BIGINT; ALTER TABLE u RENAME x TO y; ALTER TABLE u DROP y",
+    "ALTER TABLE t SET (ttl = '9 days'); ALTER TABLE u SET (ttl = '9 days')"
   })
   void itIsStoredIfSomeOrderExplainsIt(String changes) throws IOException {
     assertThat(copyAcross("u", "t", changes)).doesNotContain("ERROR");

@@ -37,7 +37,7 @@ public final class AdminApi {
   Reply post(String path, @Nullable Object... parameters) throws IOException {
     TallowClient client =
         gateway.client().withHeader("Idempotency-Key", UUID.randomUUID().toString());
-    return TallowClient.retrying(() -> client.post(target(path, parameters), new byte[0]))
+    return TallowClient.retryingUnderKey(() -> client.post(target(path, parameters), new byte[0]))
         .orThrow();
   }
 

@@ -58,6 +58,10 @@ final class LiteralRows {
     return literal && !mustBeText.isEmpty();
   }
 
+  boolean isRepeatableInAnyTable() {
+    return literal && mustBeText.isEmpty();
+  }
+
   /** Judges by the table as the session's catalog has it now. */
   boolean isRepeatable(Session session) {
     if (!dependsOnTable() || !(statement instanceof Statement.Insert insert)) {

@@ -37,7 +37,7 @@ final class Repeats {
   }
 
   CompletableFuture<Result> run(TableName table, @Nullable String key) {
-    if (key == null) {
+    if (key == null || (!session.keysLiterals() && rows.isRepeatableInAnyTable())) {
       return attempt();
     }
     String database = new Catalog(session).authorize(table, Backend.Access.WRITE);

@@ -55,6 +55,7 @@ public final class SqlEndpoint {
     call.atEnd(backend::close);
     call.chargeReplyUntil(backend.interruption());
     Session session = Session.ofOneRequest(backend, call.database());
+    session.setKeysLiterals(!"unkeyed".equals(call.header("Tallow-Literals")));
     boolean showsNanBits = "bits".equals(call.header("Tallow-NaN"));
     return backend
         .step(() -> engine.execute(session, statement, key))

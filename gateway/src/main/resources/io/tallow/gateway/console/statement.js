@@ -46,7 +46,8 @@ export const isInconclusive = (error) =>
 export async function execute(statement, database, signal, onRetry) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   // Any change needs the key: a browser silently repeats a request whose reused connection closes.
-  const headers = { "Tallow-Late-Error": "inline", ...(!onlyReads(statement) && { "Idempotency-Key": key }) };
+  const keyed = { "Idempotency-Key": key, "Tallow-Literals": "unkeyed" };
+  const headers = { "Tallow-Late-Error": "inline", ...(!onlyReads(statement) && keyed) };
   // Only the wall clock runs while a machine sleeps.
   const end = Date.now() + PATIENCE_MILLIS;
   for (;;) {

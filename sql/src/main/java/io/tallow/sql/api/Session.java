@@ -14,6 +14,7 @@ public final class Session {
   private final boolean lasting;
   private long cancellations;
   private boolean safeToRepeat = true;
+  private boolean keysLiterals = true;
   private List<TableSchema> tablesRead = List.of();
 
   /** The database need not exist until a table name is resolved. */
@@ -52,6 +53,15 @@ public final class Session {
 
   public void setSafeToRepeat(boolean safe) {
     safeToRepeat = safe;
+  }
+
+  /** Whether an INSERT that lists only literals uses the request's idempotency key. */
+  public boolean keysLiterals() {
+    return keysLiterals;
+  }
+
+  public void setKeysLiterals(boolean keys) {
+    keysLiterals = keys;
   }
 
   /** The tables and views of the latest query, at the versions that it reads. */

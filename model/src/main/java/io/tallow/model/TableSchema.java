@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param view null for a table. A view has no stored columns and no regions.
  * @param rowsSince 0, unless {@code additiveSince} was moved only to renew the database's limits;
  *     see {@link #readsAlikeSince}
+ * @param alteredSince 0, unless the latest changes were alterations; see {@link #keepsRowsSince}
  */
 public record TableSchema(
     long id,
@@ -31,9 +32,13 @@ public record TableSchema(
     long ttlNanos,
     long expiredBefore,
     @Nullable View view,
-    @Since(4) long rowsSince) {
+    @Since(4) long rowsSince,
+    @Since(TableSchema.ALTERED_SINCE) long alteredSince) {
   public static final int NO_TAG = -1;
   public static final int MOST_COLUMNS = 4096;
+
+  /** The cluster version from which {@code alteredSince} is set. */
+  public static final int ALTERED_SINCE = 4;
 
   /** The name of the time column of a table that shows none. All its rows have the time 0. */
   public static final String HIDDEN_TIME = "";
@@ -62,12 +67,25 @@ public record TableSchema(
         ttlNanos,
         expiredBefore,
         null,
+        0,
         0);
   }
 
   public static TableSchema ofView(long id, long databaseId, String name, long version, View view) {
     return new TableSchema(
-        id, databaseId, name, version, version, List.of(), NO_TAG, 0, 0, Long.MIN_VALUE, view, 0);
+        id,
+        databaseId,
+        name,
+        version,
+        version,
+        List.of(),
+        NO_TAG,
+        0,
+        0,
+        Long.MIN_VALUE,
+        view,
+        0,
+        0);
   }
 
   public TableSchema {
@@ -102,7 +120,8 @@ public record TableSchema(
         newTtlNanos,
         newExpiredBefore,
         view,
-        rowsSince);
+        rowsSince,
+        alteredSince);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -150,12 +169,12 @@ public record TableSchema(
 
   /** Returns a version that differs only in its number, so that older plans are made again. */
   public TableSchema nextVersion() {
-    return numbered(version + 1, additiveSince, rowsSince);
+    return numbered(version + 1, additiveSince, rowsSince, alteredSince);
   }
 
   /** Returns a version under which writes too are planned again, while begun reads may go on. */
   public TableSchema underNewLimits() {
-    return numbered(version + 1, version + 1, readsAlikeSince());
+    return numbered(version + 1, version + 1, readsAlikeSince(), alteredSince);
   }
 
   /**
@@ -174,6 +193,7 @@ public record TableSchema(
         ttlNanos,
         expiredBefore,
         view,
+        0,
         0);
   }
 
@@ -184,10 +204,21 @@ public record TableSchema(
 
   /** Returns this version as one that only added columns to {@code earlier}. */
   public TableSchema addingTo(TableSchema earlier) {
-    return numbered(version, earlier.additiveSince, earlier.rowsSince);
+    return numbered(version, earlier.additiveSince, earlier.rowsSince, earlier.alteredSince);
   }
 
-  private TableSchema numbered(long newVersion, long newAdditiveSince, long newRowsSince) {
+  /** Since this version, the table's rows were not replaced, as by a truncation. */
+  public long keepsRowsSince() {
+    return alteredSince == 0 ? readsAlikeSince() : alteredSince;
+  }
+
+  /** Returns this version as one that has the rows of {@code earlier}. */
+  public TableSchema keepingRowsOf(TableSchema earlier) {
+    return numbered(version, additiveSince, rowsSince, earlier.keepsRowsSince());
+  }
+
+  private TableSchema numbered(
+      long newVersion, long newAdditiveSince, long newRowsSince, long newAlteredSince) {
     return new TableSchema(
         id,
         databaseId,
@@ -200,7 +231,8 @@ public record TableSchema(
         ttlNanos,
         expiredBefore,
         view,
-        newRowsSince);
+        newRowsSince,
+        newAlteredSince);
   }
 
   /** Returns the earliest time that a row may have at this wall-clock time. */

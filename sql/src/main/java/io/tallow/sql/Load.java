@@ -71,7 +71,7 @@ public final class Load {
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
     this.keys = targets.upsertedKeys();
-    this.sources = new Sources(sources, targets.table());
+    this.sources = new Sources(sources, targets);
     // A query of the target would otherwise come upon the rows that it inserts.
     this.holdsAll = sources.contains(targets.table());
     this.memory = session.backend().reserve(session.database());

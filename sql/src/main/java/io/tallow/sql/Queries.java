@@ -137,7 +137,7 @@ final class Queries {
           if (bound.read().stream().anyMatch(awaitsRows)) {
             return completedFuture(Optional.empty());
           }
-          var sources = new Sources(bound.read(), bound.targets().table());
+          var sources = new Sources(bound.read(), bound.targets());
           return firstTwoRows(execution, planned.columns())
               .thenApply(rows ->
                   rows.size() == 1

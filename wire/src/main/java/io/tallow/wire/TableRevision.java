@@ -73,6 +73,7 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
         table.ttlNanos(),
         table.expiredBefore(),
         table.view(),
-        table.rowsSince());
+        table.rowsSince(),
+        table.alteredSince());
   }
 }

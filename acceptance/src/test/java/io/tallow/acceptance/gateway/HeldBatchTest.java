@@ -54,7 +54,7 @@ class HeldBatchTest {
         "t | t | TRUNCATE t PURGE",
         "u | t | TRUNCATE t PURGE; TRUNCATE u PURGE",
         "u | w | TRUNCATE t PURGE; TRUNCATE u PURGE",
-        "u | t | ALTER TABLE t DROP COLUMN v; TRUNCATE u PURGE",
+        "u | t | ALTER TABLE t DROP COLUMN v CASCADE; TRUNCATE u PURGE",
         "u | t | TRUNCATE t PURGE; ALTER TABLE u DROP COLUMN v; ALTER TABLE u ADD COLUMN v BIGINT",
         "t | t | TRUNCATE t PURGE; ALTER TABLE t SET (ttl = '9 days')",
         "t | t | DROP TABLE t CASCADE; CREATE TABLE t" + COLUMNS,
@@ -69,6 +69,7 @@ class HeldBatchTest {
 
     assertThat(client.execute("d", "SELECT count(*) FROM " + target).integer(0, 0)).isZero();
     assertThat(reply).contains("run it again", "no INSERT");
+    assertThat(client.execute("d", "SELECT count(*) FROM other").integer(0, 0)).isZero();
   }
 
   @ParameterizedTest

@@ -114,7 +114,10 @@ sealed interface AlterTable extends Task {
       Context context, TableSchema old, List<AlterAction> actions, long now) {
     TableSchema altered = SchemaEditor.alter(old, actions, now);
     context.room().require(old.databaseId(), CatalogBytes.of(altered) - CatalogBytes.of(old));
-    return altered;
+    boolean onlyAdds = altered.additiveSince() == old.additiveSince();
+    return onlyAdds || context.state().version() < TableSchema.ALTERED_SINCE
+        ? altered
+        : altered.keepingRowsOf(old);
   }
 
   static Outcome<Task, Change> mark(Context context, TableSchema old, List<AlterAction> actions) {

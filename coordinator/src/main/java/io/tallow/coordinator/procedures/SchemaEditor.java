@@ -105,6 +105,7 @@ final class SchemaEditor {
         source.ttlNanos(),
         source.expiredBefore(),
         source.view(),
+        0,
         0);
   }
 

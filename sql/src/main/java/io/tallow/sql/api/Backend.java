@@ -48,9 +48,15 @@ public interface Backend {
 
   /** The table's present version, or null if it has changed by more than new columns and limits. */
   default @Nullable TableSchema readingAlike(TableSchema old) {
+    TableSchema now = presentVersionOf(old);
+    return now != null && now.readsAlikeSince() <= old.version() ? now : null;
+  }
+
+  /** Null if the table was dropped or renamed. */
+  default @Nullable TableSchema presentVersionOf(TableSchema old) {
     for (Database database : databases()) {
       TableSchema now = database.id() == old.databaseId() ? table(database, old.name()) : null;
-      if (now != null && now.id() == old.id() && now.readsAlikeSince() <= old.version()) {
+      if (now != null && now.id() == old.id()) {
         return now;
       }
     }

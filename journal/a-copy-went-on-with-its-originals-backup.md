@@ -19,3 +19,8 @@ The two are then rivals for one folder, of which the second to end fails.
 **What stays.** Before cluster version 4 the id stays, so only the first fix holds.
 
 **Tests.** `CopiedBackupTest`, and `RebootedCoordinatorsTest.aBackupEndsAfterABlackout` for a cluster that is no copy.
+
+**Still open.** A model-run outside test found two more cases, for which no fix was tried.
+
+- A backup that had not been planned runs in the copy as it is, and its `--keep` deletes the original's newer backups.
+- A copy's failed backup leaves objects under names that the original uses later. The original's backups to that folder then fail.

@@ -19,3 +19,8 @@ If a region is gone, all later folders that nobody claims become hidden regions 
 **What stays.** A table that was split without a note is unreadable. If it had never flushed before the older folder, it comes back empty, since it cannot be told from one that was never written to.
 
 **Tests.** `AcceptedLossTest.aTableThatWasOnlySplitKeepsItsRows` and the three after it.
+
+**Still open.** A model-run outside test found two more cases. No fix was tried for either.
+
+- `UNDROP` raises a table's count of truncations, so the notes of a later split no longer match it. The table is unreadable, or empty if it had not flushed. A note that named its ancestors would not depend on that count.
+- All unclaimed folders go to the first unreadable table. Dropping that one deletes those of the others.

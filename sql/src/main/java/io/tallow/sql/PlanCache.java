@@ -49,9 +49,10 @@ final class PlanCache {
   Planned plan(Context context, Tables tables, Query query) {
     ColumnIds ids = new ColumnIds();
     Query.Outline outline = query.outline();
-    // A parameter among the outputs gets its type there, so WHERE cannot be bound first.
+    // A parameter outside WHERE may get its type from any clause, so all are bound together.
     boolean outputsFirst =
-        context.infersParameters() && (outline == null || outline.before().contains("$"));
+        context.infersParameters()
+            && (outline == null || outline.before().contains("$") || outline.after().contains("$"));
     QueryBinder.Filtered begun =
         outputsFirst ? null : QueryBinder.bindThroughWhere(context, tables, ids, query);
     Node.Table table = begun == null ? null : Nodes.tableOf(begun.rows());

@@ -57,6 +57,7 @@ class BucketParametersTest extends InDatabase {
   @ValueSource(
       strings = {
         "SELECT sum(n) FROM (SELECT %s, count(*) n FROM t WHERE time >= $1 GROUP BY 1) s",
+        "SELECT count(%s) FILTER (WHERE time >= $1) FROM t",
         "SELECT count(*) FROM t WHERE %s IS NOT NULL AND time >= $1"
       })
   void anOriginKeepsItsOffsetInALaterUse(String query) throws SQLException {

@@ -128,7 +128,8 @@ final class HalfOfDay {
 
   /** The zone in a cell such as "PM UTC", and null for any other cell. */
   static @Nullable String zoneBeside(String cell) {
-    if (cell.length() < 4 || (cell.indexOf(' ') < 0 && cell.indexOf('\u00A0') < 0)) {
+    if (cell.length() < 4
+        || (cell.indexOf(' ') < 0 && cell.indexOf('\u00A0') < 0 && cell.indexOf('\u202F') < 0)) {
       return null;
     }
     Matcher both = MARK_AND_MORE.matcher(cell);

@@ -86,7 +86,9 @@ final class UnitLines {
     }
     String first = names.line().cell(values.getFirst());
     String timeCell = header.time().text(below);
-    boolean isAmount = first.matches("\\d.*");
+    // A channel, a height or an identifier is a name, although it starts with a digit.
+    boolean isName = names.namesItsTime() && first.matches("\\d{1,3}(?:c?m|ft|\\w*_\\w+)?");
+    boolean isAmount = first.matches("\\d.*") && !isName;
     return (isAmount || names.valueNames().size() == 1)
         && (mayBeAName(timeCell) || (isAmount && timeCell.isBlank()))
         && !claims.isColumn(first)
@@ -100,7 +102,11 @@ final class UnitLines {
    */
   private static boolean isOpen(
       CsvHeader header, Candidate names, Line below, ColumnClaims claims) {
-    if (names.headsItsTime() || TimeWords.nameATime(header.time().text(names.line()))) {
+    boolean yields =
+        TimeWords.nameATime(header.time().text(below))
+            && names.timeColumns().stream().map(names.line()::cell).noneMatch(TimeWords::nameATime);
+    if ((names.headsItsTime() && !yields)
+        || TimeWords.nameATime(header.time().text(names.line()))) {
       return false;
     }
     if (!header.units().contains(below)) {

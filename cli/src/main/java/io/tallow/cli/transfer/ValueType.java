@@ -16,6 +16,9 @@ enum ValueType {
     if (upper.equals("BIGINT UNSIGNED")) {
       return UNSIGNED;
     }
+    if (upper.endsWith("[]")) {
+      return TEXT;
+    }
     // A view's columns have any type that an expression can. Their text is written as it is.
     return switch (upper) {
       case "DOUBLE PRECISION", "REAL", "NUMERIC" -> DOUBLE;

@@ -50,6 +50,12 @@ class CsvUnclearTest {
           Date,Time,x,v\\1/13/2025,2:30,UTC PM,1 | --time
           '# Messzeit;power\\Zeit;kW\\2025-01-13 01:30;5' | or else --header 1
           '# TimeOfReading, power\\datetime, kW\\2025-01-13 01:30, 5' | or else --header 1
+          '#Logged,power,speed\\TS,kW,m/s\\2025-01-13 01:30,5,6' | --header
+          '# Messzeit,power,speed\\Zeit,kW,m/s\\2025-01-13 01:30,5,6' | --header
+          '# TimeOfReading,power,speed\\datetime,kW,m/s\\2025-01-13 01:30,5,6' | --header
+          'Measured at,North,WT01\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6' | --header
+          'Recorded on,North,WT01\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6' | --header
+          '#Export time,North,WT01\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6' | --header
           Time zone:\\-7\\time,GHI\\2025-01-13 01:30,5 | --zone
           Time zone:,\\-7,\\time,GHI\\2025-01-13 01:30,5 | --zone
           Site,TZ\\North,-5\\time,GHI\\2025-01-13 01:30,5 | --zone
@@ -188,9 +194,8 @@ class CsvUnclearTest {
       delimiter = '|',
       textBlock =
           """
-          '#Logged,power,speed\\TS,kW,m/s'
-          '# Messzeit,power,speed\\Zeit,kW,m/s'
-          '# TimeOfReading,power,speed\\datetime,kW,m/s'
+          '#Logged,power,speed\\,kW,m/s'
+          '# Messzeit,power,speed\\UTC,kW,m/s'
           'Site,Time zone\\North,UTC\\Owner,Acme\\time,power,speed'
           '# Logged, by hand, v2\\time,power,speed'
           """)
@@ -202,6 +207,7 @@ class CsvUnclearTest {
   @ParameterizedTest
   @CsvSource({
     "PM UTC,14:30",
+    "PM\u202FUTC,14:30",
     "p.m. GMT,14:30",
     "PM +01:00,13:30",
     "PM (UTC),14:30",
@@ -212,6 +218,24 @@ class CsvUnclearTest {
   void aHalfOfTheDayMayShareItsCellWithAZone(String cell, String clock) throws IOException {
     assertThat(CsvText.lines("Date,Time,,v\n1/13/2025,2:30," + cell + ",1\n"))
         .contains(nanosOf("2025-01-13T" + clock + ":00Z"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "time,80m,100m\\,m/s,m/s | 80m",
+        "Timestamp,10min_avg,speed\\,kW,m/s | 10min_avg",
+        "Timestamp,1,2\\,kW,m/s | 1"
+      })
+  void aNameMayStartWithADigit(String top, String name) throws IOException {
+    assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5,6", null).getFirst().value())
+        .startsWith("t " + name + "=5,");
+  }
+
+  @Test
+  void anArrayOfTimestampsIsNoTime() {
+    assertThat(ValueType.ofSqlName("timestamp with time zone[]")).isEqualTo(ValueType.TEXT);
   }
 
   @Test

@@ -133,7 +133,8 @@ class AccessTest {
     String rights =
         """
         SELECT has_database_privilege('victim', 'connect'), has_database_privilege('none', 'connect'),
-          has_database_privilege('intruder', 'connect'), has_table_privilege('intruder.own', 'insert'),
+          has_database_privilege('intruder', 'connect'), has_table_privilege('intruder.own', 'insert')
+            AND has_table_privilege('intruder.public.own', 'insert'),
           has_table_privilege(name, 'select') IS TRUE, has_database_privilege(home, 'connect') IS TRUE
         FROM (VALUES ('victim.secrets', 'victim')) other (name, home)\
         """;

@@ -11,12 +11,27 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The kinds of query by which Grafana, DBeaver and Metabase find tables. PostgreSQL has the right
  * answers.
  */
 class CatalogQueriesTest extends WithSampleTables {
+  @Test
+  @ExpectedToFail(
+      value = "a constant name is looked up while binding",
+      withExceptions = SQLException.class)
+  void aGuardKeepsAMissingTableFromAPrivilegeCheck() throws SQLException {
+    try (var statement = connection.createStatement();
+        var rows =
+            statement.executeQuery(
+                "SELECT CASE WHEN to_regclass('none') IS NULL THEN false ELSE has_table_privilege('none', 'select') END")) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getBoolean(1)).isFalse();
+    }
+  }
+
   @Test
   void theAnswersArePostgresOwn() throws IOException, SQLException {
     String script;

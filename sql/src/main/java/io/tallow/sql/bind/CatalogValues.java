@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -98,8 +99,10 @@ final class CatalogValues {
       return lookUp(Calls.call(Operation.LOWER, TEXT, bare), oids, OID);
     }
     if (label == Label.REGCLASS) {
+      String own = Objects.requireNonNullElse(binder.context().session().database(), "");
       for (PgRelation relation : binder.tables().snapshot().relations()) {
         add.accept(relation.schema() + SEPARATOR + relation.name(), relation.oid());
+        add.accept(String.join(SEPARATOR, own, relation.schema(), relation.name()), relation.oid());
         if (relation.isVisible()) {
           add.accept(relation.name(), relation.oid());
         }

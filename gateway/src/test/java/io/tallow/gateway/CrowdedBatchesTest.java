@@ -2,8 +2,13 @@ package io.tallow.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.batch.RowBatchReader;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +55,7 @@ class CrowdedBatchesTest extends GatewayOnPorts {
       assertThat(end(middle)).isEmpty();
       assertThat(end(stranger)).isEmpty();
       int stored = storage.stored.size();
+      assertThat(storedRows()).isEqualTo(oldestsHeadStart + 180 + 100 + 10);
       assertThat(end(youngest)).contains("53000", REFUSAL);
       assertThat(storage.stored).hasSize(stored);
       send(youngest, 100);
@@ -82,6 +88,67 @@ class CrowdedBatchesTest extends GatewayOnPorts {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDisplacedBatchIsToldOfItsStoredPiece(boolean nextRowIsLarge) throws Exception {
+    try (WireSession oldest = open("north");
+        WireSession middle = open("north");
+        WireSession youngest = open("north")) {
+      sendUntilHeld(oldest, 10, 10);
+      sendUntilHeld(middle, 100, 110);
+      send(youngest, 115);
+      await(() -> !storage.stored.isEmpty() && Math.floor(rowsHeld()) == 120);
+      sendUntilHeld(youngest, 90, 210);
+      send(oldest, 90);
+      await(() -> Math.floor(rowsHeld()) == 200);
+
+      if (nextRowIsLarge) {
+        // Its header alone asks for more room than is left.
+        youngest.sendHeader('P', MEBIBYTE);
+      } else {
+        send(youngest, 1);
+      }
+
+      assertThat(youngest.readThrough('E')).contains("53000", REFUSAL, "105 earlier statements");
+      assertThat(end(oldest)).isEmpty();
+      assertThat(end(middle)).isEmpty();
+      assertThat(storedRows()).isEqualTo(105 + 100 + 100);
+    }
+  }
+
+  @Test
+  void theOldestIsStoredWhileAllSendAtOnce() throws Exception {
+    var sessions = new ArrayList<WireSession>();
+    try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int count = 0; count < 6; count++) {
+        sessions.add(open("north"));
+      }
+      sendUntilHeld(sessions.getFirst(), 10, 10);
+      var sending = new ArrayList<Future<WireSession>>();
+      for (WireSession session : sessions) {
+        sending.add(
+            senders.submit(() -> {
+              send(session, 90);
+              return session;
+            }));
+      }
+
+      // They end in turn, since a batch that is being stored cannot give way.
+      assertThat(end(sending.getFirst().get())).isEmpty();
+      int rows = 100;
+      for (Future<WireSession> younger : sending.subList(1, sending.size())) {
+        String error = end(younger.get());
+        assertThat(error).matches(text -> text.isEmpty() || text.contains("53000"));
+        rows += error.isEmpty() ? 90 : 0;
+      }
+      assertThat(storedRows()).isEqualTo(rows);
+    } finally {
+      for (WireSession session : sessions) {
+        session.close();
+      }
+    }
+  }
+
   private WireSession open(String database) throws IOException {
     var session = new WireSession(postgresPort, database, "root");
     session.send("P", PARSE);
@@ -105,6 +172,16 @@ class CrowdedBatchesTest extends GatewayOnPorts {
   private static String end(WireSession session) throws IOException {
     session.send("S", "");
     return session.readThrough('Z');
+  }
+
+  private int storedRows() {
+    int count = 0;
+    for (var batch : storage.stored) {
+      for (var rows = new RowBatchReader(batch.rows()); rows.next(); ) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private double rowsHeld() {

@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 
 /** A PostgreSQL session that sends single messages, and reads only when it is told to. */
 final class WireSession implements AutoCloseable {
@@ -26,6 +27,11 @@ final class WireSession implements AutoCloseable {
 
   void send(String type, String body) throws IOException {
     socket.getOutputStream().write(GatewayOnPorts.sized(type, body));
+  }
+
+  /** Announces a message, and sends none of its body. */
+  void sendHeader(char type, int length) throws IOException {
+    socket.getOutputStream().write(ByteBuffer.allocate(5).put((byte) type).putInt(length).array());
   }
 
   /** Gives the statement's error, or an empty text. */

@@ -99,7 +99,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure.getCause() instanceof TallowException refusal) {
-      end(refusal);
+      end(stage.lastError(refusal));
     } else {
       channel.close();
     }

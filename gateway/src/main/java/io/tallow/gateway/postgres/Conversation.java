@@ -176,6 +176,19 @@ final class Conversation implements Stage, Seniority.Sender {
     return true;
   }
 
+  @Override
+  public TallowException lastError(TallowException reason) {
+    if (busy) {
+      return new TallowException(
+          reason.code(), reason.getMessage() + "; earlier statements may have taken effect");
+    }
+    if (batch != null && batch.bytes() > 0) {
+      batch.retract();
+    }
+    TallowException cause = displaced == null ? reason : displaced;
+    return new TallowException(cause.code(), cause.getMessage() + endBatch() + transaction.fail());
+  }
+
   private void fail(Throwable failure) {
     String leftOut = endBatch();
     if (current != null) {

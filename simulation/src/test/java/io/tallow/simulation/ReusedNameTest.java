@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.gateway.security.Secrets;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.StatementTry;
@@ -110,6 +111,24 @@ final class ReusedNameTest {
     }
     run(INSERT);
     assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+
+    run("INSERT INTO t VALUES ('2026-01-01', 50)");
+    var underNewKey = client.sql(DATABASE, INSERT, "new", () -> completedFuture(null));
+    assertThat(stage.await(underNewKey).error()).isEmpty();
+    assertThat(run("SELECT n FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void theKeysOfADroppedDatabaseSurviveASnapshot() {
+    run(TABLE.formatted("BIGINT"));
+    assertThat(keyed(INSERT).error()).isEmpty();
+    replaceDatabase();
+
+    ClusterState.Image image = stage.state().image();
+    var restored = new ClusterState(image);
+    assertThat(restored.statementKeys().count()).isOne();
+    assertThat(restored.statementKeys().countOf(DATABASE)).isZero();
+    assertThat(restored.image().statementKeys()).isEqualTo(image.statementKeys());
   }
 
   @Test

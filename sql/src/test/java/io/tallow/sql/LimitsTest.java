@@ -234,10 +234,26 @@ class LimitsTest {
       withExceptions = TallowException.class)
   void aSortInPassesOutlastsTheExpiryOfManyRows() {
     addRowsAboutToExpire(10);
-    Result result = client.start("SELECT power FROM fleet ORDER BY farm, power");
-    client.backend.rows.subList(2000, 2600).clear();
+    assertSortOutlastsTheLossOf(2000, 2600);
+  }
 
-    assertThat(Client.rows(result)).hasSizeBetween(2000, 2600).doesNotHaveDuplicates();
+  @Test
+  @ExpectedToFail(
+      value = "a pass cannot tell a row that expired unforeseen from a changed one",
+      withExceptions = TallowException.class)
+  void aSortInPassesOutlastsTheExpiryOfAnyOtherRow() {
+    assertSortOutlastsTheLossOf(0, 1);
+  }
+
+  private void assertSortOutlastsTheLossOf(int from, int to) {
+    String sql = "SELECT power FROM fleet ORDER BY farm, power";
+    List<String> before = client.run(sql);
+    Result result = client.start(sql);
+    client.backend.rows.subList(from, to).clear();
+
+    List<String> given = Client.rows(result);
+    assertThat(given).containsSubsequence(client.run(sql));
+    assertThat(before).containsSubsequence(given);
   }
 
   private void addRowsAboutToExpire(int eachMinute) {

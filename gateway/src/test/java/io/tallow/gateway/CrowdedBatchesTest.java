@@ -104,7 +104,7 @@ class CrowdedBatchesTest extends GatewayOnPorts {
 
       if (nextRowIsLarge) {
         // Its header alone asks for more room than is left.
-        youngest.sendHeader('P', MEBIBYTE);
+        youngest.sendHeader('P', 4 * MEBIBYTE);
       } else {
         send(youngest, 1);
       }

@@ -10,6 +10,9 @@ The fix brought that to single rows. `INSERT ... SELECT` had it already.
 **Fix.** From cluster version 4 on, a table's schema says since which version it has only been altered. Rows may be stored if their table has kept its rows and the columns that they write, since the `INSERT` could then have come first.
 Any other change leaves the new number at zero, which claims nothing.
 
+**What failed.** The first form took every change of the TTL for an alteration. A tester of the fix shortened it and raised it again, and the `INSERT` stored copies of the rows that had expired.
+A longer TTL now claims nothing. `HeldBatchTest.itIsNotStoredOnceARaisedTtlCouldKeepWhatHadExpired` failed before that.
+
 **What was dropped.** Comparing the two schemas shows an alteration only if it was the one change between them. Comparing the regions needs them as of the read.
 
 **Tests.** Two cases of `HeldBatchTest.itIsStoredIfSomeOrderExplainsIt` failed before the fix.

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,14 @@ class HeldBatchTest {
   void itIsStoredIfSomeOrderExplainsIt(String changes) throws IOException {
     assertThat(copyAcross("u", "t", changes)).doesNotContain("ERROR");
     assertThat(client.execute("d", "SELECT sum(v)::bigint FROM u").integer(0, 0)).isEqualTo(42);
+  }
+
+  @Test
+  void itIsNotStoredOnceARaisedTtlCouldKeepWhatHadExpired() throws IOException {
+    String changes = "ALTER TABLE t SET (ttl = '1 day'); ALTER TABLE t SET (ttl = '365 days')";
+
+    assertThat(copyAcross("t", "t", changes)).contains("run it again", "no INSERT");
+    assertThat(client.execute("d", "SELECT count(*) FROM t").integer(0, 0)).isEqualTo(1);
   }
 
   private static String copyAcross(String target, String source, String changes)

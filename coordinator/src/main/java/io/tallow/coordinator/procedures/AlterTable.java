@@ -115,7 +115,10 @@ sealed interface AlterTable extends Task {
     TableSchema altered = SchemaEditor.alter(old, actions, now);
     context.room().require(old.databaseId(), CatalogBytes.of(altered) - CatalogBytes.of(old));
     boolean onlyAdds = altered.additiveSince() == old.additiveSince();
-    return onlyAdds || context.state().version() < TableSchema.ALTERED_SINCE
+    // Rows that are stored after a longer TTL would escape the expiry that came before it.
+    boolean raisesTtl =
+        old.ttlNanos() != 0 && (altered.ttlNanos() == 0 || altered.ttlNanos() > old.ttlNanos());
+    return onlyAdds || raisesTtl || context.state().version() < TableSchema.ALTERED_SINCE
         ? altered
         : altered.keepingRowsOf(old);
   }

@@ -12,7 +12,7 @@ An owner takes a serial number once, but a new process has forgotten them, so it
 only if the two agree, and is otherwise an unknown fate, which ends in a 503. An owner of 0.3.0 names none, so its refusals of such tries are unknown fates too.
 
 **What was dropped.** Doubting every refusal of a copy needs no new field, but most copies arrive too late for their 0.1 s and are refused, so each cut would have failed the writes in flight.
-Doubting every refusal by another process would have failed writes that went only once, and could not have been applied to owners of 0.3.0.
+Doubting every refusal by another process fails writes that went only once, but [proved to be needed](a-repeated-message-reached-a-restarted-owner.md).
 
 **Tests.** `LostReplyTest.aCorrectionOutlastsACopyThatTheRestartedOwnerRefuses` failed before the fix, as did the seed, which `SimulationTest` keeps. `PeerNetworkTest` has the cases of the rule.
 On real processes, the run `restarted-owner` of `tallow check lost-replies` reported 143 violations without the fix, and none with it.

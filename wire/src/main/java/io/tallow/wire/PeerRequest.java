@@ -44,13 +44,18 @@ public sealed interface PeerRequest<R> extends Request<R> {
       return write.cancellable();
     }
 
-    /** Any other process, such as the owner after a restart, knows nothing of the other copies. */
+    /**
+     * Any other process, such as the owner after a restart, knows nothing of the other copies,
+     * whoever made them. An owner of 0.3.0 does not say which process it is.
+     */
     @Override
-    public StorageRequest.Written afterCopies(StorageRequest.Written reply) {
+    public StorageRequest.Written afterCopies(StorageRequest.Written reply, int sent) {
       Long answeredBy = reply.bootId();
-      return answeredBy != null && answeredBy.equals(write.bootId())
-          ? reply
-          : reply.withRefusalsInDoubt();
+      boolean isDefinite =
+          answeredBy == null || write.bootId() == null
+              ? sent == 1
+              : answeredBy.equals(write.bootId());
+      return isDefinite ? reply : reply.withRefusalsInDoubt();
     }
   }
 }

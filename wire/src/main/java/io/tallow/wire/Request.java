@@ -27,8 +27,8 @@ public sealed interface Request<R>
     return false;
   }
 
-  /** What the reply to one copy shows, if several copies of this were sent. */
-  default R afterCopies(R reply) {
+  /** What the reply to one copy shows, if this many copies were sent. */
+  default R afterCopies(R reply, int sent) {
     return reply;
   }
 }

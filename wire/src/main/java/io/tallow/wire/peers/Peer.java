@@ -299,7 +299,7 @@ final class Peer {
       }
       if (cause == null) {
         R answer = Objects.requireNonNull(value);
-        reply.complete(tries > 1 ? request.afterCopies(answer) : answer);
+        reply.complete(request.afterCopies(answer, tries));
       } else {
         reply.completeExceptionally(cause);
       }

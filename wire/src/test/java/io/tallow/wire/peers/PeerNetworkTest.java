@@ -91,7 +91,8 @@ class PeerNetworkTest {
     "true, 7, BUSY",
     "true, 8, UNKNOWN",
     "true, , UNKNOWN",
-    "false, 8, BUSY",
+    "false, 7, BUSY",
+    "false, 8, UNKNOWN",
     "false, , BUSY"
   })
   void theRefusalOfACopyIsDefiniteOnlyFromTheOwnersProcess(

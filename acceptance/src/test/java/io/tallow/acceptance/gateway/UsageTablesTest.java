@@ -58,9 +58,9 @@ class UsageTablesTest {
     assertThat(size("series")).isZero();
     assertThat(size("bytes")).isZero();
     String plain = "SELECT series FROM system.tables WHERE table_name = 'plain'";
-    assertThat(root.execute(null, plain).integer(0, 0)).isEqualTo(1);
+    assertThat(figure(plain)).isEqualTo(1);
     root.execute("sized", "TRUNCATE plain");
-    assertThat(root.execute(null, plain).integer(0, 0)).isZero();
+    assertThat(figure(plain)).isZero();
   }
 
   @Test

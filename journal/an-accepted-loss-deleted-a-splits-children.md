@@ -24,3 +24,5 @@ If a region is gone, all later folders that nobody claims become hidden regions 
 
 - `UNDROP` raises a table's count of truncations, so the notes of a later split no longer match it. The table is unreadable, or empty if it had not flushed. A note that named its ancestors would not depend on that count.
 - All unclaimed folders go to the first unreadable table. Dropping that one deletes those of the others.
+
+`aTableThatWasUndroppedAndSplitKeepsItsRows` and `aTableThatWasSplitBeforeVersionFourKeepsItsRows` are expected to fail.

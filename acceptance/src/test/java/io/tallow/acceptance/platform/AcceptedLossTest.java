@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone coordinator goes on from an older folder, while the other nodes keep running. */
 @Timeout(400)
@@ -229,8 +230,46 @@ class AcceptedLossTest {
     assertThat(countAndSum()).isEqualTo("[[40, 40.0]]");
   }
 
+  @Test
+  @ExpectedToFail(value = "such a split leaves no note", withExceptions = AssertionError.class)
+  void aTableThatWasSplitBeforeVersionFourKeepsItsRows() throws Exception {
+    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
+    cluster.down();
+    cluster.run("up");
+    long parent = fillOneRegion();
+    copyTheFolder();
+    split(parent);
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+
+    assertTheFortyRows();
+  }
+
+  @Test
+  @ExpectedToFail(value = "UNDROP counts as a truncation", withExceptions = AssertionError.class)
+  void aTableThatWasUndroppedAndSplitKeepsItsRows() throws Exception {
+    long parent = foundWithOneRegion();
+    copyTheFolder();
+    client.execute("north", "DROP TABLE t");
+    client.execute("north", "UNDROP TABLE t");
+    split(parent);
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+
+    assertTheFortyRows();
+  }
+
+  private void assertTheFortyRows() throws IOException {
+    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).as("readable").isTrue();
+    assertThat(countAndSum()).isEqualTo("[[40, 40.0]]");
+  }
+
   private long foundWithOneRegion() throws IOException {
     found(THIS_BUILD);
+    return fillOneRegion();
+  }
+
+  private long fillOneRegion() throws IOException {
     client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
     storeAndFlush(rows(40, 1));
     return regionIds().getFirst();

@@ -4,6 +4,7 @@ import static io.tallow.engine.Turbines.ALARM;
 import static io.tallow.engine.Turbines.FARM;
 import static io.tallow.engine.Turbines.TURBINE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.expression.Expression;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that groups and the index of last values keep, long after they were decoded. */
 class KeptTextsTest {
@@ -45,6 +47,18 @@ class KeptTextsTest {
     region.flush(Turbines.SCHEMA, 2);
 
     assertThat(region.query(plan(function, TURBINE)).size()).isEqualTo(130);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its texts count twice, and a scan is not read in parts",
+      withExceptions = AssertionError.class)
+  void anAnswerMayTakeMoreThanHalfOfTheMemory() {
+    write(1, 250, 60_000);
+    region.flush(Turbines.SCHEMA, 2);
+
+    assertThatCode(() -> region.query(plan(Aggregate.Function.MAX, TURBINE)))
+        .doesNotThrowAnyException();
   }
 
   @Test

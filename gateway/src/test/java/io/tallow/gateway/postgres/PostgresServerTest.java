@@ -16,6 +16,7 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.pgcatalog.PgType;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The protocol's corners that well-behaved drivers never reach. */
 class PostgresServerTest {
@@ -237,6 +239,18 @@ class PostgresServerTest {
     assertThat(afterAWhile()).isEmpty();
     exchange(Collections.nCopies(5000, message('Q', "SELECT 1")).toArray(byte[][]::new));
     assertThat(afterAWhile()).isEqualTo("S");
+    assertThat(afterAWhile()).isEqualTo("S");
+  }
+
+  /** On a slow link, a hang-up can wait behind such a message for as long as it takes to arrive. */
+  @Test
+  @ExpectedToFail(value = "only whole messages start probes", withExceptions = AssertionError.class)
+  void aClientIsProbedWhileALargeMessageArrives() {
+    exchange(LOGIN);
+    byte[] insert = message('Q', "INSERT INTO north.t VALUES ('" + "x".repeat(200_000) + "')");
+
+    exchange(Arrays.copyOf(insert, 100_000));
+
     assertThat(afterAWhile()).isEqualTo("S");
   }
 

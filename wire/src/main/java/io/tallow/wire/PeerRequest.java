@@ -52,7 +52,7 @@ public sealed interface PeerRequest<R> extends Request<R> {
     public StorageRequest.Written afterCopies(StorageRequest.Written reply, int sent) {
       Long answeredBy = reply.bootId();
       boolean isDefinite =
-          answeredBy == null || write.bootId() == null
+          (answeredBy == null || write.bootId() == null)
               ? sent == 1
               : answeredBy.equals(write.bootId());
       return isDefinite ? reply : reply.withRefusalsInDoubt();

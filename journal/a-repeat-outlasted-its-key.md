@@ -8,7 +8,7 @@
 
 **Fix.** Both look at the wall clock just before each repeat under a key. The console makes none after a minute, and the client none after three.
 
-**What failed.** The client's first limit was a minute, for every request. A try that timed out was then never repeated, so one silent gateway ended an import. A tester of the fix found that.
+**What failed.** The client's first limit was a minute, for every request. A try that timed out was then never repeated, so one silent gateway ended an import. A tester of the fix found that. The next form still counted queries as keyed, so `tallow sql` did not repeat one that had timed out.
 
 **Cost.** The console no longer follows a schema change for longer than that. The Procedures view does.
 

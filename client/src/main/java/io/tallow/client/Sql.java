@@ -5,16 +5,22 @@ import java.util.regex.Pattern;
 /** Quoting, so that names and values stay text inside a statement, and telling its kind. */
 public final class Sql {
   /** Nothing matches after a comment inside another, and that is the safe answer. */
-  private static final Pattern READS_OR_DEFINES =
-      Pattern.compile(
-          "(?is)(?:[\\s(;]++|--[^\\n\\r]*+|/\\*(?:(?!/\\*|\\*/).)*+\\*/)*+"
-              + "(?:select|with|values|table|show|desc|describe|explain|create|alter|drop|truncate|undrop|purge)\\b");
+  private static final String LEAD_IN =
+      "(?is)(?:[\\s(;]++|--[^\\n\\r]*+|/\\*(?:(?!/\\*|\\*/).)*+\\*/)*+";
+
+  private static final Pattern READS =
+      Pattern.compile(LEAD_IN + "(?:select|with|values|table|show|desc|describe|explain)\\b");
+  private static final Pattern DEFINES =
+      Pattern.compile(LEAD_IN + "(?:create|alter|drop|truncate|undrop|purge)\\b");
 
   private Sql() {}
 
-  /** Whether a statement is surely a query or a schema change. */
-  static boolean readsOrDefines(String statement) {
-    return READS_OR_DEFINES.matcher(statement).lookingAt();
+  /** Only what is surely a query or a schema change is repeated through any failure. */
+  static Retries.Kind retriesOf(String statement) {
+    if (READS.matcher(statement).lookingAt()) {
+      return Retries.Kind.REPEATABLE;
+    }
+    return DEFINES.matcher(statement).lookingAt() ? Retries.Kind.KEYED : Retries.Kind.ONLY_IF_SAFE;
   }
 
   public static String name(String name) {

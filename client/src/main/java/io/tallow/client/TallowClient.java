@@ -146,11 +146,12 @@ public final class TallowClient {
 
   /** As {@link #execute}, but returns the last reply, of any status. */
   public Reply replyTo(@Nullable String database, String statement) throws IOException {
-    if (!Sql.readsOrDefines(statement)) {
-      return new Retries(Retries.Kind.ONLY_IF_SAFE).of(() -> sql(database, statement));
-    }
-    TallowClient keyed = withHeader("Idempotency-Key", UUID.randomUUID().toString());
-    return retryingUnderKey(() -> keyed.sql(database, statement));
+    Retries.Kind kind = Sql.retriesOf(statement);
+    TallowClient sender =
+        kind == Retries.Kind.KEYED
+            ? withHeader("Idempotency-Key", UUID.randomUUID().toString())
+            : this;
+    return new Retries(kind).of(() -> sender.sql(database, statement));
   }
 
   /** Writes line protocol with times in nanoseconds, and returns once all of it is durable. */

@@ -69,8 +69,8 @@ class RetryTest {
 
   /** A time-out takes a minute. After a long suspension, a key may have expired. */
   @ParameterizedTest
-  @CsvSource({"60, true, 2", "1200, false, 2", "1200, true, 1"})
-  void afterASlowTry(int seconds, boolean keyed, int expectedTries) {
+  @CsvSource({"60, TRUNCATE t, 2", "179, TRUNCATE t, 2", "180, TRUNCATE t, 1", "1200, SELECT 1, 2"})
+  void afterASlowTry(int seconds, String statement, int expectedTries) {
     var tries = new AtomicInteger();
     TallowClient.Attempt lost =
         () -> {
@@ -79,8 +79,7 @@ class RetryTest {
         };
     var retries =
         new Retries(
-            keyed ? Retries.Kind.KEYED : Retries.Kind.REPEATABLE,
-            () -> Duration.ofSeconds((seconds + 1L) * tries.get()));
+            Sql.retriesOf(statement), () -> Duration.ofSeconds((seconds + 1L) * tries.get()));
 
     assertThat(catchThrowable(() -> retries.of(lost))).hasMessage("lost");
     assertThat(tries).hasValue(expectedTries);

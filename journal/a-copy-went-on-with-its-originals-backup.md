@@ -20,7 +20,20 @@ The two are then rivals for one folder, of which the second to end fails.
 
 **Tests.** `CopiedBackupTest`, and `RebootedCoordinatorsTest.aBackupEndsAfterABlackout` for a cluster that is no copy.
 
-**Still open.** A model-run outside test found two more cases, for which no fix was tried.
+## Two more cases
 
-- A backup that had not been planned runs in the copy as it is, and its `--keep` deletes the original's newer backups.
-- A copy's failed backup leaves objects under names that the original uses later. The original's backups to that folder then fail.
+**Found** by a model-run outside test of that fix, on real processes.
+
+- A backup that waited for its turn ran in the copy as it was. It took the original's latest backup for its own, and its `--keep` deleted it. The folder then restored 100 rows of 150.
+- A copy's backup failed only at its end, and left objects under names that the original used after its next restart. All of the original's backups to that folder then failed.
+
+**Cause.** The fix treated only the steps that write, and only the last of them looked for a rival.
+
+**Fix.** A leader that may be a copy cancels each backup that has not planned, and lets a complete one end without pruning.
+That last is a precaution: pruning already stops if the latest header is another's. A backup that finds a later header when it claims the folder fails before it copies anything.
+
+**Cost.** After a blackout, queued backups must be run again, and old ones stay until the next `--keep`. Each incremental backup lists the folder's headers once more.
+
+**Tests.** `CopiedBackupTest.theCopyAddsNoObjectsOnceTheOriginalHasFinished`, and in `RebootedCoordinatorsTest`, `aBackupThatHadNotBegunFailsAndDeletesNothing` and `aCompleteBackupLeavesItsPruningToTheNext`.
+
+**What stays,** by the code. A copy's backup still leaves such objects if it begins again before the original has added a backup, or before cluster version 4, where it does not claim the folder again.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Result;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
@@ -76,6 +77,30 @@ final class RebootedCoordinatorsTest {
   }
 
   @Test
+  void aBackupThatHadNotBegunFailsAndDeletesNothing() {
+    var stage = new Stage(1);
+
+    Result result = secondBackupWithABlackoutAt("plan", stage);
+
+    assertThat(result.failure()).isNotNull();
+    assertThat(result.failure().message()).contains("run it again");
+    assertThat(stage.run(restoreOf(1)).failure()).isNull();
+    assertThat(stage.run(backupKeepingOne()).failure()).isNull();
+  }
+
+  @Test
+  void aCompleteBackupLeavesItsPruningToTheNext() {
+    var stage = new Stage(1);
+
+    Result result = secondBackupWithABlackoutAt("prune", stage);
+
+    assertThat(result.failure()).isNull();
+    assertThat(stage.run(restoreOf(1)).failure()).isNull();
+    assertThat(stage.run(backupKeepingOne()).failure()).isNull();
+    assertThat(stage.run(restoreOf(2)).failure().message()).contains("no backup number 2");
+  }
+
+  @Test
   void aCopyFromTheMiddleOfASplitAsksNothingOfTheOriginalsNodes() {
     var stage = new Stage(1);
     Region region = stage.region();
@@ -112,6 +137,29 @@ final class RebootedCoordinatorsTest {
 
     assertThat(reply).isCompletedExceptionally();
     assertThat(stage.state().node(name).identity()).isEqualTo(member);
+  }
+
+  private Result secondBackupWithABlackoutAt(String step, Stage stage) {
+    stage.stopLoad();
+    assertThat(stage.run(backupKeepingOne()).failure()).isNull();
+    List<Machine> all = stage.cluster.machines();
+    stage.atCommit(() -> stage.isAt("backup", step), () -> all.forEach(Machine::losePower));
+    stage.start(backupKeepingOne());
+    stage.until("the blackout", () -> all.stream().noneMatch(Machine::isRunning));
+    long id = stage.running("backup").id();
+
+    reboot(stage, all);
+
+    stage.until("the backup's end", () -> stage.ledger().result(id) != null);
+    return stage.ledger().result(id);
+  }
+
+  private Operation backupKeepingOne() {
+    return new Operation.Backup(Stage.DATABASE, folder.toString(), true, 1);
+  }
+
+  private Operation restoreOf(int number) {
+    return new Operation.Restore("restored" + number, folder.toString(), null, number, null);
   }
 
   /** The coordinators lose power for 5 s, and some others with them. */

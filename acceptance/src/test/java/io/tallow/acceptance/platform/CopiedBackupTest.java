@@ -91,6 +91,29 @@ class CopiedBackupTest {
     assertThat(restoredValue()).isEqualTo(1);
   }
 
+  /** The original will give the same names to other objects. */
+  @Test
+  void theCopyAddsNoObjectsOnceTheOriginalHasFinished() throws IOException {
+    resume();
+    assertThat(outcome()).isEqualTo("succeeded");
+    List<Path> before = objects();
+    Files.writeString(top.resolve("other/coordinator-1/place"), "another machine");
+    changeTurns();
+    client.store("north", "first,k=a v=999 1");
+
+    resume();
+
+    assertThat(outcome()).isNotEqualTo("succeeded");
+    assertThat(about("error")).contains("another backup was added");
+    assertThat(objects()).isEqualTo(before);
+  }
+
+  private List<Path> objects() throws IOException {
+    try (Stream<Path> files = Files.walk(top.resolve("backups/data/regions"))) {
+      return files.sorted().toList();
+    }
+  }
+
   /** A backup reads each object that the folder has, and waits for ever for a pipe. */
   private Path stallAt(String table) throws IOException {
     String query = "SELECT region_id FROM system.regions WHERE table_name = '" + table + "'";

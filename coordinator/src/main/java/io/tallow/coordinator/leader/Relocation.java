@@ -41,6 +41,9 @@ public final class Relocation {
 
   private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
 
+  private static final String BACKUP_NOT_BEGUN =
+      "the cluster was rebooted, moved or copied before this backup began; run it again";
+
   private final CoordinatorConfig config;
   private final Set<NodeIdentity> callers = new HashSet<>();
   private final CompletableFuture<Done> cleared = new CompletableFuture<>();
@@ -122,7 +125,7 @@ public final class Relocation {
         !hasNewAddresses(workspace.state())
             && nodes.removeIf(node -> callers.contains(node.identity()));
     if (!isOriginal) {
-      beginBackupsAnew(workspace);
+      setBackupsApart(workspace);
     }
     // Disks go first, before a failover can fence them. Coordinators go last, so that a successor
     // does the rest if only some of this commits.
@@ -132,10 +135,13 @@ public final class Relocation {
     }
   }
 
-  private static void beginBackupsAnew(Workspace workspace) {
+  private static void setBackupsApart(Workspace workspace) {
     for (Procedure<Task> procedure : List.copyOf(workspace.ledger().unfinished())) {
       Task step = Backup.apartFromOriginal(workspace.context(), procedure.step());
-      if (!step.equals(procedure.step())) {
+      if (step instanceof Backup.Plan) {
+        // It would take the original's latest backup for its own, follow it and prune it.
+        workspace.executor().cancel(procedure.id(), BACKUP_NOT_BEGUN);
+      } else if (!step.equals(procedure.step())) {
         workspace.record(
             new Event.Advanced<>(procedure.id(), step, null, workspace.wallClockMillis()));
       }

@@ -70,8 +70,12 @@ public sealed interface Backup extends Task {
   /**
    * For a cluster that may be a copy (S17), whose original may go on with the same backup. Under
    * another id the two write no file in common but objects, and only one of them can complete it.
+   * One that is complete deletes no more.
    */
   static Task apartFromOriginal(Context context, Task step) {
+    if (step instanceof Prune(Job job)) {
+      return new Prune(job.keepingAll());
+    }
     return step instanceof Writing writing && context.state().version() >= 4
         ? new Claim(writing.job().anewAs(Long.toHexString(context.random().nextLong())))
         : step;
@@ -120,6 +124,20 @@ public sealed interface Backup extends Task {
           earlier,
           keep,
           0,
+          versions);
+    }
+
+    Job keepingAll() {
+      return new Job(
+          databaseId,
+          folder,
+          id,
+          idBound,
+          expiryTime,
+          startedAtMillis,
+          earlier,
+          0,
+          catchUps,
           versions);
     }
 

@@ -141,7 +141,7 @@ record BackupIndex(BackupFolder folder) {
   CompletableFuture<Done> begin(Backup.Job job, @Nullable String clusterId, Set<String> names) {
     CompletableFuture<Done> entered =
         job.earlier() > 0
-            ? folder.join(job.id())
+            ? join(job)
             : folder
                 .create()
                 .thenCompose(_ -> numbers())
@@ -156,6 +156,24 @@ record BackupIndex(BackupFolder folder) {
     return entered
         .thenCompose(_ -> folder.write(notesOf(job) + "/" + NAMES_AT_START, noted))
         .thenCompose(_ -> job.keep() == 0 ? DONE : noteObjects(job));
+  }
+
+  /**
+   * Does not wait for {@link #complete} to fail. A copy of the cluster would by then have left
+   * objects under names that its original gives to others later.
+   */
+  private CompletableFuture<Done> join(Backup.Job job) {
+    return numbers()
+        .thenCompose(numbers -> {
+          if (numbers.stream().anyMatch(number -> number > job.earlier())) {
+            throw overtaken();
+          }
+          return folder.join(job.id());
+        });
+  }
+
+  private TallowException overtaken() {
+    return folder.unusable("another backup was added to it while this one ran; run this one again");
   }
 
   /** The first note stands, so that it is older than every copy that the job makes. */
@@ -268,9 +286,7 @@ record BackupIndex(BackupFolder folder) {
                   .flatMap(Optional::stream)
                   .filter(each -> each.isOf(job))
                   .findFirst()
-                  .orElseThrow(() ->
-                      folder.unusable(
-                          "another backup was added to it while this one ran; run this one again"));
+                  .orElseThrow(this::overtaken);
           return own.edition().equals(header.edition()) ? DONE : deleteTables(header);
         });
   }

@@ -37,3 +37,4 @@ That last is a precaution: pruning already stops if the latest header is another
 **Tests.** `CopiedBackupTest.theCopyAddsNoObjectsOnceTheOriginalHasFinished`, and in `RebootedCoordinatorsTest`, `aBackupThatHadNotBegunFailsAndDeletesNothing` and `aCompleteBackupLeavesItsPruningToTheNext`.
 
 **What stays,** by the code. A copy's backup still leaves such objects if it begins again before the original has added a backup, or before cluster version 4, where it does not claim the folder again.
+There the two can also mix their rows in one backup: `CopiedBackupTest.norDoesItBeforeVersionFour` is expected to fail.

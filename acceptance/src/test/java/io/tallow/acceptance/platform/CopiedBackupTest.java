@@ -18,11 +18,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster is copied in the middle of a backup. The two take turns, with one backup folder. */
 @Timeout(600)
 class CopiedBackupTest {
   private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final Path THIS_BUILD = Path.of(System.getProperty("tallow.launcher"));
 
   @TempDir Path top;
   private LocalCluster cluster;
@@ -30,10 +32,25 @@ class CopiedBackupTest {
   private long backup;
 
   @BeforeEach
-  void copyInTheMiddleOfABackup() throws IOException {
+  void attach() {
     cluster = LocalCluster.attach(top.resolve("cluster"));
-    String port = "--port=" + Ports.freeRange(8);
-    cluster.run("up", port, "--memory=3g", "--coordinators=1", "--disk=1", "--storage=1");
+  }
+
+  private void found(Path launcher) throws IOException {
+    Programs.run(
+        List.of(
+            launcher.toString(),
+            "cluster",
+            "up",
+            "--dir=" + cluster.folder(),
+            "--port=" + Ports.freeRange(8),
+            "--memory=3g",
+            "--coordinators=1",
+            "--disk=1",
+            "--storage=1"));
+  }
+
+  private void copyInTheMiddleOfABackup() throws IOException {
     client = cluster.client();
     client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
     client.store("north", "first,k=a v=1 1");
@@ -62,6 +79,8 @@ class CopiedBackupTest {
 
   @Test
   void theCopyLeavesABackupThatTheOriginalHasFinished() throws IOException {
+    found(THIS_BUILD);
+    copyInTheMiddleOfABackup();
     resume();
     assertThat(outcome()).isEqualTo("succeeded");
 
@@ -74,6 +93,21 @@ class CopiedBackupTest {
 
   @Test
   void theOriginalsBackupGetsNoRowsOfTheCopy() throws IOException {
+    found(THIS_BUILD);
+    assertThatTheOriginalsBackupHasOnlyItsRows();
+  }
+
+  @Test
+  @ExpectedToFail(value = "the copy keeps the job's id", withExceptions = AssertionError.class)
+  void norDoesItBeforeVersionFour() throws Exception {
+    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
+    cluster.down();
+    cluster.run("up");
+    assertThatTheOriginalsBackupHasOnlyItsRows();
+  }
+
+  private void assertThatTheOriginalsBackupHasOnlyItsRows() throws IOException {
+    copyInTheMiddleOfABackup();
     Path stall = stallAt("second");
     resume();
     awaitCopyOf("second");
@@ -94,6 +128,8 @@ class CopiedBackupTest {
   /** The original will give the same names to other objects. */
   @Test
   void theCopyAddsNoObjectsOnceTheOriginalHasFinished() throws IOException {
+    found(THIS_BUILD);
+    copyInTheMiddleOfABackup();
     resume();
     assertThat(outcome()).isEqualTo("succeeded");
     List<Path> before = objects();

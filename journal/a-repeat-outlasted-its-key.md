@@ -6,12 +6,12 @@
 
 **Cause.** Its repeats had no end. The Java client, and so `tallow sql`, had the same mistake in a smaller form: it always made one more try after its minute, however long the process or its machine had been stopped.
 
-**Fix.** Both look at the wall clock just before each repeat under a key. The console makes none after a minute, and the client none after three.
+**Fix.** A repeat gives its key's age, by the later of two clocks. The gateway, which knows `keep-results`, refuses one that is older than half of that.
 
-**What failed.** The client's first limit was a minute, for every request. A try that timed out was then never repeated, so one silent gateway ended an import. A tester of the fix found that. The next form still counted queries as keyed, so `tallow sql` did not repeat one that had timed out.
+**What failed.** Limits in the clients. A minute for every request let one silent gateway end an import. Three minutes for keyed requests, and one in the console, still outlasted a shorter `keep-results`, and kept the console from following a slow change.
 
-**Cost.** The console no longer follows a schema change for longer than that. The Procedures view does.
+**Rejected.** A least value for `keep-results`: settings that worked would stop a node from starting.
 
-**What remains.** Neither knows `keep-results`, so a setting under three minutes still lets a repeat outlast its key. The finder's script used 10 s to stand for the default.
+**Cost.** With a short `keep-results`, a slow change ends as "outcome unknown" sooner. A gateway of 0.3.0 ignores the age.
 
-**Tests.** `ConsoleEditorTest.aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted` and the first form of `RetryTest.afterASlowTry` failed before the fix.
+**Tests.** `ForgottenKeysTest` and `ConsoleEditorTest.aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted` fail without the gateway's check.

@@ -5,10 +5,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Collections;
-import java.util.List;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /** Sends one request again through temporary failures. */
@@ -23,35 +19,16 @@ final class Retries {
   static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  /** A later repeat could find its key forgotten. It leaves room for a try that timed out. */
-  private static final Duration LATEST_UNDER_A_KEY = Duration.ofMinutes(3);
-
   private final Kind kind;
-  private final Supplier<Duration> elapsed;
 
   Retries(Kind kind) {
-    this(kind, stopwatch());
-  }
-
-  Retries(Kind kind, Supplier<Duration> elapsed) {
     this.kind = kind;
-    this.elapsed = elapsed;
-  }
-
-  /** Only the wall clock runs while a machine sleeps, and only the other never goes back. */
-  private static Supplier<Duration> stopwatch() {
-    long nanos = System.nanoTime();
-    Instant start = Instant.now();
-    return () ->
-        Collections.max(
-            List.of(
-                Duration.ofNanos(System.nanoTime() - nanos),
-                Duration.between(start, Instant.now())));
   }
 
   Reply of(Attempt attempt) throws IOException {
+    long start = System.nanoTime();
     while (true) {
-      boolean lastTry = elapsed.get().compareTo(PATIENCE) > 0;
+      boolean lastTry = System.nanoTime() - start > PATIENCE.toNanos();
       try {
         Reply reply = attempt.send();
         if (reply.retryable()
@@ -59,7 +36,7 @@ final class Retries {
             && reply.header("Tallow-Repeat").isEmpty()) {
           throw new UnknownOutcomeException(reply.error());
         }
-        if (!reply.retryable() || lastTry || isTooLateAfterAPause()) {
+        if (!reply.retryable() || lastTry) {
           return reply;
         }
       } catch (ConnectException
@@ -72,15 +49,11 @@ final class Retries {
         if (kind == Kind.ONLY_IF_SAFE && !(lost instanceof GatewayAwayException)) {
           throw new UnknownOutcomeException("no reply came (" + lost + ")");
         }
-        if (lastTry || isTooLateAfterAPause()) {
+        if (lastTry) {
           throw lost;
         }
       }
+      Pause.sleep(PAUSE);
     }
-  }
-
-  private boolean isTooLateAfterAPause() throws IOException {
-    Pause.sleep(PAUSE);
-    return kind == Kind.KEYED && elapsed.get().compareTo(LATEST_UNDER_A_KEY) > 0;
   }
 }

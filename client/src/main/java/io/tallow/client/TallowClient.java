@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -46,12 +45,13 @@ public final class TallowClient {
   private final URI url;
   private final Duration timeout;
   private final Map<String, String> headers;
+  private final @Nullable IdempotencyKey key;
 
   /** Whether a doubted URL has proved right. Derived clients share it. */
   private final AtomicBoolean hasAnswered;
 
   public TallowClient(URI url) {
-    this(SHARED, url, Duration.ofSeconds(60), Map.of(), new AtomicBoolean());
+    this(SHARED, url, Duration.ofSeconds(60), Map.of(), null, new AtomicBoolean());
   }
 
   private TallowClient(
@@ -59,6 +59,7 @@ public final class TallowClient {
       URI url,
       Duration timeout,
       Map<String, String> headers,
+      @Nullable IdempotencyKey key,
       AtomicBoolean hasAnswered) {
     if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
@@ -68,6 +69,7 @@ public final class TallowClient {
     this.url = url;
     this.timeout = timeout;
     this.headers = headers;
+    this.key = key;
     this.hasAnswered = hasAnswered;
   }
 
@@ -76,13 +78,18 @@ public final class TallowClient {
   }
 
   public TallowClient withTimeout(Duration timeout) {
-    return new TallowClient(http, url, timeout, headers, hasAnswered);
+    return new TallowClient(http, url, timeout, headers, key, hasAnswered);
   }
 
   public TallowClient withHeader(String name, String value) {
     var extended = new HashMap<>(headers);
     extended.put(name, value);
-    return new TallowClient(http, url, timeout, Map.copyOf(extended), hasAnswered);
+    return new TallowClient(http, url, timeout, Map.copyOf(extended), key, hasAnswered);
+  }
+
+  /** For one change, which takes effect once however often and however late it is repeated. */
+  public TallowClient withNewKey() {
+    return new TallowClient(http, url, timeout, headers, new IdempotencyKey(), hasAnswered);
   }
 
   public TallowClient withToken(@Nullable String token) {
@@ -91,7 +98,7 @@ public final class TallowClient {
 
   public TallowClient withTls(SSLContext context) {
     return new TallowClient(
-        newHttpClient().sslContext(context).build(), url, timeout, headers, hasAnswered);
+        newHttpClient().sslContext(context).build(), url, timeout, headers, key, hasAnswered);
   }
 
   /**
@@ -103,7 +110,7 @@ public final class TallowClient {
     if (context != null) {
       builder.sslContext(context);
     }
-    return new TallowClient(builder.build(), url, timeout, headers, new AtomicBoolean());
+    return new TallowClient(builder.build(), url, timeout, headers, key, new AtomicBoolean());
   }
 
   /** Sends line protocol with times in nanoseconds. */
@@ -147,10 +154,7 @@ public final class TallowClient {
   /** As {@link #execute}, but returns the last reply, of any status. */
   public Reply replyTo(@Nullable String database, String statement) throws IOException {
     Retries.Kind kind = Sql.retriesOf(statement);
-    TallowClient sender =
-        kind == Retries.Kind.KEYED
-            ? withHeader("Idempotency-Key", UUID.randomUUID().toString())
-            : this;
+    TallowClient sender = kind == Retries.Kind.KEYED ? withNewKey() : this;
     return new Retries(kind).of(() -> sender.sql(database, statement));
   }
 
@@ -180,15 +184,13 @@ public final class TallowClient {
     return new Retries(Retries.Kind.REPEATABLE).of(attempt);
   }
 
-  /** The same for a change under an idempotency key, which is not repeated after a long stop. */
-  public static Reply retryingUnderKey(Attempt attempt) throws IOException {
-    return new Retries(Retries.Kind.KEYED).of(attempt);
-  }
-
   private HttpRequest.Builder request(String target) {
     URI address = URI.create(url.toString().replaceAll("/+$", "") + target);
     HttpRequest.Builder request = HttpRequest.newBuilder(address).timeout(timeout);
     headers.forEach(request::header);
+    if (key != null) {
+      key.addTo(request);
+    }
     return request;
   }
 

@@ -67,24 +67,6 @@ class RetryTest {
     }
   }
 
-  /** A time-out takes a minute. After a long suspension, a key may have expired. */
-  @ParameterizedTest
-  @CsvSource({"60, TRUNCATE t, 2", "179, TRUNCATE t, 2", "180, TRUNCATE t, 1", "1200, SELECT 1, 2"})
-  void afterASlowTry(int seconds, String statement, int expectedTries) {
-    var tries = new AtomicInteger();
-    TallowClient.Attempt lost =
-        () -> {
-          tries.incrementAndGet();
-          throw new IOException("lost");
-        };
-    var retries =
-        new Retries(
-            Sql.retriesOf(statement), () -> Duration.ofSeconds((seconds + 1L) * tries.get()));
-
-    assertThat(catchThrowable(() -> retries.of(lost))).hasMessage("lost");
-    assertThat(tries).hasValue(expectedTries);
-  }
-
   @Test
   @Timeout(90)
   void aReplyThatFallsSilentIsAskedForAgain() throws IOException {

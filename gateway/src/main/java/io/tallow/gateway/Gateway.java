@@ -7,6 +7,7 @@ import io.netty.channel.ChannelOption;
 import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
+import io.tallow.gateway.endpoints.IdempotencyKeys;
 import io.tallow.gateway.endpoints.InfluxQlEndpoint;
 import io.tallow.gateway.endpoints.ProcedureEndpoints;
 import io.tallow.gateway.endpoints.SqlEndpoint;
@@ -107,9 +108,10 @@ public final class Gateway {
     new WriteEndpoints(writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
     new InfluxQlEndpoint(router).addTo(endpoints);
-    new SqlEndpoint(engine, backends).addTo(endpoints);
+    var keys = new IdempotencyKeys(config.keepResults());
+    new SqlEndpoint(engine, backends, keys).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);
-    new ProcedureEndpoints(router).addTo(endpoints);
+    new ProcedureEndpoints(router, keys).addTo(endpoints);
     new TokenEndpoints(router).addTo(endpoints);
     new ConsoleEndpoints(router).addTo(endpoints);
     boolean localOnly =
@@ -199,7 +201,7 @@ public final class Gateway {
   /** The server here is on no port, and its statement reads no table. */
   private void warmUp() {
     var onlySql = new Endpoints();
-    new SqlEndpoint(engine, backends).addTo(onlySql);
+    new SqlEndpoint(engine, backends, new IdempotencyKeys(config.keepResults())).addTo(onlySql);
     var anyone = new Authenticator(router.mirror(), null);
     WarmUp.run(
         new HttpServer(loop, resources, buffers, onlySql, new BrowserGuard(true), anyone, null),

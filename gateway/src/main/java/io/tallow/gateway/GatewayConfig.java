@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientTls without it, clients connect in plain text
  * @param memoryBytes the heap that the gateway may assume is its own
  * @param slowQuery a statement that works for longer is logged
+ * @param keepResults how long the coordinators keep an idempotency key
  */
 public record GatewayConfig(
     InetSocketAddress http,
@@ -20,7 +21,8 @@ public record GatewayConfig(
     @Nullable SslContext clientTls,
     long memoryBytes,
     int cores,
-    Duration slowQuery) {
+    Duration slowQuery,
+    Duration keepResults) {
   public static final Duration DEFAULT_SLOW_QUERY = Duration.ofSeconds(1);
 
   @Override

@@ -67,7 +67,8 @@ abstract class GatewayOnPorts {
             null,
             memoryBytes,
             Runtime.getRuntime().availableProcessors(),
-            GatewayConfig.DEFAULT_SLOW_QUERY);
+            GatewayConfig.DEFAULT_SLOW_QUERY,
+            Duration.ofMinutes(15));
     gateway =
         new Gateway(
             loop,

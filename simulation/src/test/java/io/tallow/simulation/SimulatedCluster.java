@@ -379,7 +379,15 @@ final class SimulatedCluster {
       Machine machine, Loop loop, Network network, NodeIdentity identity, Cores own) {
     var unused = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var config =
-        new GatewayConfig(unused, unused, null, null, 1 << 30, own.count(), Duration.ofDays(1));
+        new GatewayConfig(
+            unused,
+            unused,
+            null,
+            null,
+            1 << 30,
+            own.count(),
+            Duration.ofDays(1),
+            Duration.ofMinutes(15));
     var gateway =
         new Gateway(
             loop, new CostlyGatewayNetwork(world, loop, network), identity, coordinators, config);

@@ -102,7 +102,8 @@ class ConsoleEditorTest extends ConsoleOnCluster {
   }
 
   @Test
-  void aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted() {
+  void aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted() throws IOException {
+    root.store("north", "sleepers v=1");
     page.script(
         """
         const [real, now] = [fetch, Date.now];
@@ -114,10 +115,11 @@ class ConsoleEditorTest extends ConsoleOnCluster {
         };\
         """);
 
-    page.run("TRUNCATE copies");
+    page.run("TRUNCATE sleepers");
 
     page.awaitText("#outcome.busy", "the outcome is unknown");
-    assertThat(page.script("return tries")).isEqualTo(1L);
+    assertThat(page.script("return tries")).as("the second is refused").isEqualTo(2L);
+    assertThat(root.execute("north", "SELECT v FROM sleepers").size()).isOne();
   }
 
   @Test

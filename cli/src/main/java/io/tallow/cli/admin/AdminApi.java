@@ -12,7 +12,6 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.ObjectMapper;
@@ -35,9 +34,8 @@ public final class AdminApi {
   }
 
   Reply post(String path, @Nullable Object... parameters) throws IOException {
-    TallowClient client =
-        gateway.client().withHeader("Idempotency-Key", UUID.randomUUID().toString());
-    return TallowClient.retryingUnderKey(() -> client.post(target(path, parameters), new byte[0]))
+    TallowClient client = gateway.client().withNewKey();
+    return TallowClient.retrying(() -> client.post(target(path, parameters), new byte[0]))
         .orThrow();
   }
 

@@ -17,6 +17,7 @@ import io.tallow.disk.node.DiskNode;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
+import io.tallow.procedure.Limits;
 import io.tallow.storage.HeapShare;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
@@ -216,7 +217,8 @@ final class Roles {
             clientTls(),
             whole ? heap() / 4 : heap(),
             Runtime.getRuntime().availableProcessors(),
-            Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY));
+            Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY),
+            Objects.requireNonNullElse(shared.keepResults, Limits.DEFAULT.keepResults()));
     var node = new Gateway(loop, network, self, coordinators, config);
     node.start(loop);
     // Requests in flight are answered first, so that a planned restart fails none.

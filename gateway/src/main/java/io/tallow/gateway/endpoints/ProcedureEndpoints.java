@@ -35,9 +35,11 @@ public final class ProcedureEndpoints {
   private static final Set<String> UNFINISHED = Set.of("queued", "running");
 
   private final Router router;
+  private final IdempotencyKeys keys;
 
-  public ProcedureEndpoints(Router router) {
+  public ProcedureEndpoints(Router router, IdempotencyKeys keys) {
     this.router = router;
+    this.keys = keys;
   }
 
   public void addTo(Endpoints endpoints) {
@@ -98,7 +100,7 @@ public final class ProcedureEndpoints {
               .thenCompose(wanted -> {
                 String key =
                     Objects.requireNonNullElse(
-                        call.idempotencyKey(wanted.toString()), router.randomKey());
+                        keys.of(call, wanted.toString()), router.randomKey());
                 return ask(new AdminRequest.StartOperation(wanted, key));
               })
               .thenCompose(started -> follow(call, started, deadline))

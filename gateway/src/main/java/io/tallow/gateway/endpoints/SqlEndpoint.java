@@ -33,10 +33,12 @@ public final class SqlEndpoint {
 
   private final SqlEngine engine;
   private final Backends backends;
+  private final IdempotencyKeys keys;
 
-  public SqlEndpoint(SqlEngine engine, Backends backends) {
+  public SqlEndpoint(SqlEngine engine, Backends backends, IdempotencyKeys keys) {
     this.engine = engine;
     this.backends = backends;
+    this.keys = keys;
   }
 
   public void addTo(Endpoints endpoints) {
@@ -49,7 +51,7 @@ public final class SqlEndpoint {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
     String statement = call.text();
-    String key = call.idempotencyKey(statement);
+    String key = keys.of(call, statement);
     Backend backend = backends.of(call.principal());
     backend.begin(call.database(), statement, Duration.ZERO);
     call.atEnd(backend::close);

@@ -14,15 +14,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A request, as an endpoint sees it. */
 public final class HttpCall {
-  private static final int MAX_KEY_LENGTH = 256;
-
   private final HttpHeaders headers;
   private final Map<String, List<String>> parameters;
   private final Principal principal;
@@ -80,19 +77,6 @@ public final class HttpCall {
   public @Nullable String database() {
     String bucket = parameter("bucket");
     return bucket == null ? parameter("db") : bucket.replaceFirst("/(autogen|default)?$", "");
-  }
-
-  /** The client's key, bound to what it asks for, so that no other request gets its outcome. */
-  public @Nullable String idempotencyKey(String request) {
-    String key = header("Idempotency-Key");
-    if (key != null && (key.isEmpty() || key.length() > MAX_KEY_LENGTH)) {
-      throw new TallowException(
-          ErrorCode.INVALID_VALUE,
-          "Idempotency-Key must have 1 to " + MAX_KEY_LENGTH + " characters");
-    }
-    return key == null
-        ? null
-        : UUID.nameUUIDFromBytes((key + "\n" + request.strip()).getBytes(UTF_8)).toString();
   }
 
   /** It is closed, with the body's memory, once the endpoint has its answer. */

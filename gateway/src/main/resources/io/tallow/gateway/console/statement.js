@@ -5,8 +5,6 @@ import { pause, send } from "./api.js";
 /** A browser cannot hold much more. */
 const MOST_CHARACTERS = 16 << 20;
 const RETRY_MILLIS = 1000;
-/** A later repeat could find its key forgotten, and run again. */
-const PATIENCE_MILLIS = 60 * 1000;
 const OUTCOME_UNKNOWN = "40003";
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
@@ -41,23 +39,24 @@ export const isInconclusive = (error) =>
 
 /**
  * Gives the result. If it has only its first rows, `cutBy` says why, and `failed` whether that is an error. A schema
- * change is sent again under one key for up to a minute, and `onRetry` hears why.
+ * change is sent again under one key for as long as that lasts, and `onRetry` hears why.
  */
 export async function execute(statement, database, signal, onRetry) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   // Any change needs the key: a browser silently repeats a request whose reused connection closes.
   const keyed = { "Idempotency-Key": key, "Tallow-Literals": "unkeyed" };
   const headers = { "Tallow-Late-Error": "inline", ...(!onlyReads(statement) && keyed) };
-  // Only the wall clock runs while a machine sleeps.
-  const end = Date.now() + PATIENCE_MILLIS;
+  const [wallStart, steadyStart] = [Date.now(), performance.now()];
   for (;;) {
     try {
       return await read(await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal }));
     } catch (error) {
       if (signal.aborted || !changesSchema(statement) || !isInconclusive(error)) throw error;
+      if (error.code === OUTCOME_UNKNOWN) throw error;
       onRetry(error);
       await pause(RETRY_MILLIS);
-      if (Date.now() > end) throw error;
+      // Only the wall clock runs while a machine sleeps, and only the other never goes back.
+      headers["Tallow-Key-Age"] = Math.ceil(Math.max(Date.now() - wallStart, performance.now() - steadyStart));
     }
   }
 }

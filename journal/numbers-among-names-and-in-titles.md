@@ -1,9 +1,13 @@
 # Numbers among names and in titles
 
-**Still open.** A model-run outside test of the fix for titles found it.
+**Found by** a model-run outside test of the fix for titles.
 
-**How it showed.** `time,1001,1002` above a line of units is refused, though 0.3.0 read it. `Date,13,January` above `Timestamp,kW,m/s` gives fields called `13` and `January`, as in 0.3.0.
+**How it showed.** `time,1001,1002` above a line of units was refused, though 0.3.0 read it. `Date,13,January` above `Timestamp,kW,m/s` gave fields called `13` and `January`, as in 0.3.0.
 
-**Cause,** by the code. `UnitLines.tellsOfATime` judges a number by its shape, whatever stands below it.
+**Cause.** `UnitLines.tellsOfATime` judged the first value by its shape alone, whatever stood beside or below it.
 
-No fix was tried, and it has no test yet.
+**Fix.** A long number is a name if the line below cannot well be the names: it has nothing or `TS` above the times, or a unit twice. A date or a span that commas have cut into pieces counts as a whole one.
+
+**Tests.** `CsvUnclearTest.aNameMayStartWithADigit` and `anUnclearFileNeedsItsOption`.
+
+**Cost.** `time,1001` above `datetime,kW` has the form of `Date,2025` above `Timestamp,kW`, and needs `--header`.

@@ -5,6 +5,7 @@ import static io.tallow.cli.transfer.TransferException.quote;
 import io.tallow.cli.transfer.CsvFile.Line;
 import io.tallow.cli.transfer.HeaderSearch.Candidate;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,9 @@ final class UnitLines {
           "(?i)\\[.*]|\\(.*\\)|[kmg]?(?:w|wh|v|va|var|varh|a|hz|pa|bar|nm|j)|hpa|[kcm]?m|m?s|sec|min|h|k"
               + "|kg|rpm|pp[mb]|db|volts|deg(?:rees)?\\h?[cf]?|\\u00B0\\h?[cf]?|%|-"
               + "|(?:[kcm]?m|k?w|k?g|l|1|m[3\\u00B3])/[\\w^\\u00B2\\u00B3]{1,4}|avg|smp|std|tot|rn");
+
+  private static final Pattern DATE_IN_PIECES =
+      Pattern.compile("\\d\\d?,\\d\\d?,(?:19|20)\\d\\d|(?:19|20)\\d\\d,\\d\\d?,\\d\\d?");
 
   private UnitLines() {}
 
@@ -86,14 +90,35 @@ final class UnitLines {
     }
     String first = names.line().cell(values.getFirst());
     String timeCell = header.time().text(below);
-    // A channel, a height or an identifier is a name, although it starts with a digit.
-    boolean isName = names.namesItsTime() && first.matches("\\d{1,3}(?:c?m|ft|\\w*_\\w+)?");
-    boolean isAmount = first.matches("\\d.*") && !isName;
+    List<String> units = values.stream().map(below::cell).toList();
+    // A channel, a height or an identifier is a name, although it starts with a digit. One that is
+    // as long as a year needs a line below that is surely units.
+    boolean areSurelyUnits = timeCell.matches("\\h*|TS") || Set.copyOf(units).size() < units.size();
+    String number = areSurelyUnits ? "\\d+(?:\\.\\d+)?[A-Z]?" : "\\d{1,3}";
+    boolean isName = names.namesItsTime() && first.matches(number + "(?:c?m|ft|\\w*_\\w+)?");
+    boolean isAmount =
+        (first.matches("\\d.*") && !isName)
+            || isTimeInPieces(values.stream().map(names.line()::cell).toList(), units);
     return (isAmount || names.valueNames().size() == 1)
         && (mayBeAName(timeCell) || (isAmount && timeCell.isBlank()))
         && !claims.isColumn(first)
-        && !below.cell(values.getFirst()).matches("(?i)\\W?(?:h|min|m?s|sec)\\W?")
+        && !isUnitOfTime(units.getFirst())
         && TimeWords.tellOfATime(first);
+  }
+
+  /** As "13,January", "10,minutes" and "13,1,2025" are. */
+  private static boolean isTimeInPieces(List<String> cells, List<String> units) {
+    List<String> pair = cells.stream().limit(2).map(String::strip).toList();
+    return DATE_IN_PIECES.matcher(String.join(",", cells)).matches()
+        || (pair.size() == 2
+            && !isUnitOfTime(units.get(1))
+            && pair.stream().allMatch(TimeWords::tellOfATime)
+            && pair.stream().anyMatch(cell -> cell.matches("\\d{1,4}\\.?"))
+            && pair.stream().anyMatch(cell -> cell.matches("\\p{L}{3,}\\.?(?: \\d+)?")));
+  }
+
+  private static boolean isUnitOfTime(String cell) {
+    return cell.matches("(?i)\\W?(?:h|min|m?s|sec)\\W?");
   }
 
   /**

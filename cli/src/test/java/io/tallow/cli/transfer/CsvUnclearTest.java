@@ -32,6 +32,14 @@ class CsvUnclearTest {
           Time,14:30\\Timestamp,kW\\2025-01-13 01:30,5 | --header 2
           Date,13 January\\Zeit,power\\2025-01-13 01:30,5 | --header 2
           Date,13 January\\measured,power\\2025-01-13 01:30,5 | --header 2
+          Date,13,January\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6 | --header 2
+          Date,January,13\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6 | --header 2
+          'Date,January 13, 2025\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6' | --header 2
+          Datum;13.;Januar\\;kW;m/s\\2025-01-13 01:30;5;6 | --header 2
+          Time,10,minutes\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6 | --header 2
+          Date,13,1,2025\\Timestamp,kW,V,A\\2025-01-13 01:30,5,6,7 | --header 2
+          Date,2025,1,13\\TS,kW,V,A\\2025-01-13 01:30,5,6,7 | --header 2
+          Date,2025\\Timestamp,kW\\2025-01-13 01:30,5 | --header 2
           Datum;Januar 2025\\Zeit;kWh\\2025-01-13 01:30;5 | --header 2
           Date,Monday\\time,kWh\\2025-01-13 01:30,5 | --header 2
           Turbine,WT01\\# measured,power\\2025-01-13 01:30,5 | --header 2
@@ -226,7 +234,15 @@ class CsvUnclearTest {
       value = {
         "time,80m,100m\\,m/s,m/s | 80m",
         "Timestamp,10min_avg,speed\\,kW,m/s | 10min_avg",
-        "Timestamp,1,2\\,kW,m/s | 1"
+        "Timestamp,1,2\\,kW,m/s | 1",
+        "time,1001,1002\\,kW,kW | 1001",
+        "time,1001,speed\\TS,kW,m/s | 1001",
+        "time,1001,1002\\datetime,kW,kW | 1001",
+        "time,10.5,20.5\\,m/s,m/s | 10.5",
+        "time,101A,101B\\,kW,kW | 101A",
+        "time,1001_power,1001_speed\\,kW,m/s | 1001_power",
+        "time,62.5m,80m\\,m/s,m/s | 62.5m",
+        "time,1,hours\\,kW,h | 1"
       })
   void aNameMayStartWithADigit(String top, String name) throws IOException {
     assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5,6", null).getFirst().value())

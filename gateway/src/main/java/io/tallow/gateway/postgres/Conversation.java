@@ -86,6 +86,7 @@ final class Conversation implements Stage, Seniority.Sender {
     this.replies = replies;
     this.cursors = new Cursors(engine, session, replies, registry, kept);
     this.probe = new HangUpProbe(channel, this::work);
+    channel.pipeline().addFirst(probe);
   }
 
   @Override
@@ -158,7 +159,7 @@ final class Conversation implements Stage, Seniority.Sender {
 
   private Work work() {
     if (copy != null) {
-      return copy.isLarge() ? Work.LARGE_COPY : Work.NONE;
+      return copy.isLarge() ? Work.LARGE_COPY : Work.SMALL_COPY;
     }
     if (batch != null) {
       return Work.BATCH;

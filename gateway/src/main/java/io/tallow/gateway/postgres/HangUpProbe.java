@@ -1,17 +1,21 @@
 package io.tallow.gateway.postgres;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A client's hang-up waits behind all that it has sent, which can be megabytes, and its changes
- * would go on meanwhile (S9). Its machine answers any bytes with a reset, which does not wait.
+ * would go on meanwhile (S9). Its machine answers any bytes with a reset, which does not wait. It
+ * stands before TLS, since a slow link can take long over one record.
  */
-final class HangUpProbe {
+final class HangUpProbe extends ChannelInboundHandlerAdapter {
   private static final int PERIOD_MILLIS = 100;
 
   /** Users see notices, so those are rarer. */
@@ -22,6 +26,7 @@ final class HangUpProbe {
     NONE,
     STATEMENT,
     BATCH,
+    SMALL_COPY,
     LARGE_COPY
   }
 
@@ -34,7 +39,14 @@ final class HangUpProbe {
   private @Nullable ChannelFuture last;
   private boolean scheduled;
   private boolean streaming;
+
+  /** Bytes have come in this period, and since the last message was taken up. */
+  private boolean arriving;
+
   private int periodsToNotice;
+
+  /** Since a small COPY's data began. Most end before they would need a notice. */
+  private long periodsOfData;
 
   HangUpProbe(Channel channel, Supplier<Work> doing) {
     this.channel = channel;
@@ -42,9 +54,18 @@ final class HangUpProbe {
     this.replies = new Replies(channel);
   }
 
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    arriving |= ((ByteBuf) bytes).isReadable();
+    schedule();
+    context.fireChannelRead(bytes);
+  }
+
   /** {@code moreFollows} is false for a message after which a client may wait for replies. */
   void noteMessage(boolean moreFollows) {
     streaming = moreFollows;
+    arriving = false;
+    periodsOfData = moreFollows ? periodsOfData : 0;
     schedule();
   }
 
@@ -54,7 +75,8 @@ final class HangUpProbe {
     if (last != null && !last.isDone()) {
       return;
     }
-    if (doing.get() == Work.LARGE_COPY) {
+    Work work = doing.get();
+    if (work == Work.SMALL_COPY || work == Work.LARGE_COPY) {
       // During a COPY, lib/pq takes no other message.
       replies.info("COPY is under way");
       periodsToNotice = PERIODS_PER_NOTICE;
@@ -75,15 +97,20 @@ final class HangUpProbe {
     scheduled = false;
     Work work = doing.get();
     boolean behind = !channel.config().isAutoRead();
+    boolean sending = behind || arriving || streaming;
+    periodsOfData =
+        work == Work.SMALL_COPY && (sending || periodsOfData > 0) ? periodsOfData + 1 : 0;
     periodsToNotice = Math.max(0, periodsToNotice - 1);
     boolean due =
         switch (work) {
-          case NONE -> false;
-          case STATEMENT -> behind;
-          case BATCH -> behind || streaming;
-          case LARGE_COPY -> (behind || streaming) && periodsToNotice == 0;
+          case NONE -> arriving || streaming;
+          case STATEMENT -> arriving || behind;
+          case BATCH -> sending;
+          case SMALL_COPY -> sending && periodsToNotice == 0 && periodsOfData >= PERIODS_PER_NOTICE;
+          case LARGE_COPY -> sending && periodsToNotice == 0;
         };
     streaming = false;
+    arriving = false;
     if (due) {
       send();
     }

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The protocol's corners that well-behaved drivers never reach. */
 class PostgresServerTest {
@@ -244,7 +243,6 @@ class PostgresServerTest {
 
   /** On a slow link, a hang-up can wait behind such a message for as long as it takes to arrive. */
   @Test
-  @ExpectedToFail(value = "only whole messages start probes", withExceptions = AssertionError.class)
   void aClientIsProbedWhileALargeMessageArrives() {
     exchange(LOGIN);
     byte[] insert = message('Q', "INSERT INTO north.t VALUES ('" + "x".repeat(200_000) + "')");
@@ -252,6 +250,27 @@ class PostgresServerTest {
     exchange(Arrays.copyOf(insert, 100_000));
 
     assertThat(afterAWhile()).isEqualTo("S");
+    assertThat(afterAWhile()).as("nothing more has come").isEmpty();
+    exchange(Arrays.copyOfRange(insert, 100_000, 150_000));
+    assertThat(afterAWhile()).isEqualTo("S");
+    assertThat(exchange(Arrays.copyOfRange(insert, 150_000, insert.length))).endsWith("Z");
+    assertThat(afterAWhile()).isEmpty();
+  }
+
+  @Test
+  void aSlowStatementIsProbedWhileMoreArrivesBehindIt() {
+    exchange(LOGIN, message('Q', "CREATE DATABASE slow"), message('Q', "SELECT 1"));
+    assertThat(afterAWhile()).isEmpty();
+    exchange(message('Q', "SELECT 2"));
+    assertThat(afterAWhile()).isEqualTo("S");
+    assertThat(afterAWhile()).isEmpty();
+  }
+
+  @Test
+  void statementsWhoseRepliesWaitForASyncAreProbed() {
+    exchange(LOGIN);
+    assertThat(exchange(extended("SET application_name = 'x'"))).isEmpty();
+    assertThat(afterAWhile()).isEqualTo("1 2 C S");
   }
 
   @Test

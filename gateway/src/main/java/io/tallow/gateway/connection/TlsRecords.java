@@ -49,6 +49,11 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
     context.fireChannelRead(message);
   }
 
+  /** Whether bytes have come that TLS cannot pass on yet. */
+  public boolean isWithinRecord() {
+    return headerBytes > 0;
+  }
+
   private void watch(ChannelHandlerContext context) {
     if (watching || missing == 0 || !context.channel().isOpen()) {
       return;

@@ -16,6 +16,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.tallow.gateway.connection.Heads;
 import io.tallow.gateway.connection.Intake;
 import io.tallow.gateway.connection.Places;
+import io.tallow.gateway.connection.TlsRecords;
 import io.tallow.gateway.http.HttpServer.Admitted;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -32,6 +33,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
   private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
+  private static final Duration SLOW_ARRIVAL = Duration.ofMillis(100);
+  private static final Duration LONGEST_WAIT_FOR_RESET = Duration.ofMillis(500);
 
   private enum State {
     IDLE,
@@ -133,6 +136,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
     context.close();
   }
 
+  /**
+   * The client may have died while a slow request arrived, and its hang-up would wait behind the
+   * next one (S9). Gives how long the request must wait for the reset that this would then provoke.
+   */
+  Duration probeIfHangUpMayHide() {
+    long tookNanos = server.now() - arrival;
+    if (tookNanos < SLOW_ARRIVAL.toNanos() || !channel.isOpen() || !hasMoreBehind()) {
+      return Duration.ZERO;
+    }
+    EarlyByte.sendOn(channel);
+    return Duration.ofNanos(Math.min(tookNanos, LONGEST_WAIT_FOR_RESET.toNanos()));
+  }
+
+  private boolean hasMoreBehind() {
+    TlsRecords records = channel.pipeline().get(TlsRecords.class);
+    return !channel.config().isAutoRead() || (records != null && records.isWithinRecord());
+  }
+
   void closeWhenIdle() {
     keepAlive = false;
     if (state == State.IDLE) {
@@ -216,7 +237,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
       watchdog.pause();
       answering = request.call();
       server
-          .answer(request)
+          .answer(request, this)
           .whenComplete((response, failure) -> {
             releaseBody();
             if (failure == null) {

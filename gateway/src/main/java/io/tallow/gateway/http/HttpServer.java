@@ -236,15 +236,15 @@ public final class HttpServer extends ChannelInitializer<Channel> {
    * Runs the endpoint in the request's turn. The socket is first read to its end, so that a request
    * whose client has already left is not begun.
    */
-  CompletableFuture<Response> answer(Admitted request) {
+  CompletableFuture<Response> answer(Admitted request, HttpConnection from) {
     if (request.endpoint().kind() != Endpoint.Kind.ADMIN) {
-      return run(request);
+      return run(request, from);
     }
     Job job = request.call().job();
     return door.admitAdmin(job)
         .thenApply(pass -> charged(job, pass))
         .exceptionallyCompose(refusal -> failedFuture(HttpRefusal.safeToRepeat(refusal, false)))
-        .thenCompose(pass -> run(request).whenComplete((_, _) -> pass.leave()));
+        .thenCompose(pass -> run(request, from).whenComplete((_, _) -> pass.leave()));
   }
 
   private static Door.Pass charged(Job job, Door.Pass pass) {
@@ -257,7 +257,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     }
   }
 
-  private CompletableFuture<Response> run(Admitted request) {
+  private CompletableFuture<Response> run(Admitted request, HttpConnection from) {
     Job job = request.call().job();
     return completedFuture(request.call())
         .thenComposeAsync(
@@ -265,7 +265,18 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               job.check();
               return request.endpoint().handler().apply(call);
             },
-            task -> loop.execute(() -> turns.of(job).execute(task)));
+            task -> loop.execute(() -> afterAnyReset(request, from, task)));
+  }
+
+  private void afterAnyReset(Admitted request, HttpConnection from, Runnable task) {
+    Job job = request.call().job();
+    Duration wait = request.endpoint().onlyReads() ? Duration.ZERO : from.probeIfHangUpMayHide();
+    if (wait.isZero()) {
+      turns.of(job).execute(task);
+    } else {
+      job.heldUp(wait.toNanos());
+      var _ = loop.schedule(wait, () -> turns.of(job).execute(task));
+    }
   }
 
   /** Decodes a query or a form, and names the fault in a malformed one. */

@@ -11,7 +11,6 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The kinds of query by which Grafana, DBeaver and Metabase find tables. PostgreSQL has the right
@@ -19,9 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class CatalogQueriesTest extends WithSampleTables {
   @Test
-  @ExpectedToFail(
-      value = "a constant name is looked up while binding",
-      withExceptions = SQLException.class)
   void aGuardKeepsAMissingTableFromAPrivilegeCheck() throws SQLException {
     try (var statement = connection.createStatement();
         var rows =
@@ -109,6 +105,10 @@ class CatalogQueriesTest extends WithSampleTables {
   void nobodyHasRightsToWhatDoesNotExist() {
     refuse("SELECT has_table_privilege('none', 'select')", "42P01", "does not exist");
     refuse("SELECT has_column_privilege('assets', 'none', 'select')", "42703", "does not exist");
+    refuse(
+        "SELECT * FROM assets WHERE rated < 0 OR has_table_privilege('none', 'select')",
+        "42P01",
+        "does not exist");
     refuse("SELECT has_schema_privilege('none', 'usage')", "42704", "does not exist");
     refuse("SELECT has_database_privilege('none', 'connect')", "3D000", "does not exist");
     refuse("SELECT has_table_privilege('nobody', 'assets', 'select')", "42704", "does not exist");

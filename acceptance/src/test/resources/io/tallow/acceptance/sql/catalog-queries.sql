@@ -106,3 +106,14 @@ SELECT has_table_privilege('assets', 'select'), has_table_privilege(7::oid, 'sel
        has_column_privilege('"Odd.one"', 'select', 'select'), has_column_privilege(current_user, '"Odd.one"', 2::int2, 'select'), has_column_privilege('assets', 99::int2, 'select'),
        has_schema_privilege(2200::oid, 'usage'), has_database_privilege(current_database(), 'connect'),
        (SELECT bool_and(has_database_privilege(10::oid, oid, 'connect') AND has_database_privilege(datname, 'connect')) FROM pg_database);
+SELECT CASE WHEN to_regclass('none') IS NOT NULL THEN has_any_column_privilege('none', 'select') END,
+       CASE WHEN false THEN has_column_privilege('none', 'farm', 'select') WHEN false THEN has_column_privilege('assets', 'none', 'select') END,
+       CASE WHEN EXISTS (SELECT 1 FROM pg_namespace WHERE nspname = 'none') THEN has_schema_privilege('none', 'usage') END,
+       CASE WHEN EXISTS (SELECT 1 FROM pg_database WHERE datname = 'none') THEN has_database_privilege('none', 'connect') END,
+       CASE WHEN EXISTS (SELECT 1 FROM pg_roles WHERE rolname = 'nobody') THEN has_table_privilege('nobody', 'assets', 'select') END,
+       to_regclass('none') IS NOT NULL AND has_table_privilege('none', 'select'), to_regclass('none') IS NULL OR has_table_privilege('none', 'select'),
+       coalesce(true, has_table_privilege('none', 'select'));
+SELECT count(*) FROM (SELECT has_table_privilege('none', 'select') AS may FROM pg_tables WHERE tablename = 'none') found;
+SELECT bool_and(has_table_privilege('none', 'select')) FROM pg_tables WHERE tablename = 'none';
+SELECT count(*) FROM assets WHERE to_regclass('none') IS NOT NULL AND has_table_privilege('none', 'select');
+SELECT count(*) FROM assets WHERE CASE WHEN rated < -1 THEN has_table_privilege('none', 'select') ELSE true END;

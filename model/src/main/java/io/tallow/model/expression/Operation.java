@@ -136,7 +136,7 @@ public enum Operation {
   TO_HEX(TEXTS),
   QUOTE_LITERAL(TEXTS),
   QUOTE_IDENT(TEXTS),
-  /** As QUOTE_IDENT, but null is an error. */
+  /** As QUOTE_IDENT, but null is an error. The name of its code and its message may follow. */
   FORMAT_IDENT(TEXTS),
   PARSE_IDENT(TEXTS),
   /** Text and a regular expression: what its first group matches, or all of it. */

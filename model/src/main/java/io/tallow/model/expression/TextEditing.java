@@ -2,6 +2,8 @@ package io.tallow.model.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
@@ -36,8 +38,9 @@ final class TextEditing {
       case FORMAT_IDENT ->
           row -> {
             if (row.orNull(0) == null) {
-              throw Failures.invalidArgument(
-                  "null values cannot be formatted as an SQL identifier");
+              throw row.count() == 1
+                  ? Failures.invalidArgument("null values cannot be formatted as an SQL identifier")
+                  : new TallowException(ErrorCode.valueOf(row.text(1)), row.text(2));
             }
             return Identifiers.quote(row.text(0));
           };

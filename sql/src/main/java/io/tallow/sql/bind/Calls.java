@@ -109,6 +109,16 @@ final class Calls {
     return call(Operation.CASE, value.type(), condition, Constant.nullOf(value.type()), value);
   }
 
+  /** Fails only if a row needs its value. A storage node of 0.3.0 does too, in other words. */
+  static Expression failing(TallowException failure, ValueType type) {
+    List<Expression> operands =
+        List.of(
+            Constant.nullOf(ValueType.TEXT),
+            Constant.of(failure.code().name()),
+            Constant.of(failure.getMessage()));
+    return convert(new Expression.Call(Operation.FORMAT_IDENT, operands, ValueType.TEXT), type);
+  }
+
   static Constant integer(long value) {
     return Constant.of(ValueType.BIGINT, value);
   }

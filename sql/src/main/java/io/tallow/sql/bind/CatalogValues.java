@@ -55,27 +55,37 @@ final class CatalogValues {
             .filter(each -> each.name().equalsIgnoreCase(target.name()))
             .findAny()
             .orElseThrow(() -> Errors.unsupported("type \"" + target.name() + "\""));
+    Expression oid = oidOfNameOrNumber(label, value);
+    if (isUnknown(value, oid)) {
+      throw new TallowException(
+          label == Label.REGCLASS ? ErrorCode.UNKNOWN_TABLE : ErrorCode.UNKNOWN_OBJECT,
+          (label == Label.REGCLASS ? "relation" : "object")
+              + " \""
+              + ((Constant) value).asText()
+              + "\" does not exist");
+    }
+    return label.on(oid);
+  }
+
+  /** It is null for an unknown name. */
+  Expression oidOfNameOrNumber(Label label, Expression value) {
     if (value.type() != TEXT
         || (value instanceof Constant text && text.hasValue() && text.asText().matches("\\d+"))) {
-      return label.on(binder.convert(value, OID));
+      return binder.convert(value, OID);
     }
     ViewBinder view = binder.context().view();
     if (view != null && label == Label.REGCLASS && value instanceof Constant) {
       view.noteRegclass();
     }
-    Expression oid = oid(label, value);
-    if (value instanceof Constant name
+    return oid(label, value);
+  }
+
+  /** Whether a constant was looked up in vain. */
+  static boolean isUnknown(Expression key, Expression found) {
+    return key instanceof Constant name
         && name.hasValue()
-        && oid instanceof Constant found
-        && !found.hasValue()) {
-      throw new TallowException(
-          label == Label.REGCLASS ? ErrorCode.UNKNOWN_TABLE : ErrorCode.UNKNOWN_OBJECT,
-          (label == Label.REGCLASS ? "relation" : "object")
-              + " \""
-              + name.asText()
-              + "\" does not exist");
-    }
-    return label.on(oid);
+        && found instanceof Constant answer
+        && !answer.hasValue();
   }
 
   /** The oid that a name has, or null. */

@@ -3,6 +3,7 @@ package io.tallow.sql.bind;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
 import static io.tallow.model.expression.ValueType.OID;
 import static io.tallow.model.expression.ValueType.TEXT;
+import static io.tallow.sql.bind.CatalogValues.isUnknown;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.Database;
@@ -16,23 +17,24 @@ import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.pgcatalog.Oids;
 import io.tallow.sql.pgcatalog.PgRelation;
-import io.tallow.sql.syntax.Syntax;
-import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds has_table_privilege and its like. A token has the same rights to all of its database. As in
- * PostgreSQL, an unknown oid gives null, and so does an unknown name unless it is a constant.
+ * PostgreSQL, an unknown oid gives null, and so does an unknown name unless it is a constant. That
+ * is an error once a row needs the answer.
  */
 final class Privileges {
   private final Arguments arguments;
   private final Binder binder;
   private final String own;
   private final List<Backend.Access> asked = new ArrayList<>();
+  private @Nullable TallowException missing;
 
   Privileges(Arguments arguments) {
     this.arguments = arguments;
@@ -52,7 +54,9 @@ final class Privileges {
           case "has_schema_privilege" -> onSchema(object);
           default -> onTable(object, fewest == 3);
         };
-    return Calls.test(Operation.AND, forRole, granted);
+    return missing == null
+        ? Calls.test(Operation.AND, forRole, granted)
+        : Calls.failing(missing, BOOLEAN);
   }
 
   /** Any one of a list will do. */
@@ -101,9 +105,12 @@ final class Privileges {
     if (!may(own, Backend.Access.READ)) {
       return onUnseenTable(index, ofColumn);
     }
-    Syntax written = arguments.call().argument(index);
+    Expression written = binder.bindPreferring(arguments.call().argument(index), TEXT);
     Expression table =
-        Label.strip(new CatalogValues(binder).cast(written, TypeName.of("regclass")));
+        Label.strip(new CatalogValues(binder).oidOfNameOrNumber(Label.REGCLASS, written));
+    if (isUnknown(written, table)) {
+      noteMissing(ErrorCode.UNKNOWN_TABLE, "relation", written);
+    }
     Expression column = ofColumn ? nameOrOid(index + 1) : Constant.of("");
     Map<Constant, Constant> answers = new HashMap<>();
     for (PgRelation relation : binder.tables().snapshot().relations()) {
@@ -118,7 +125,7 @@ final class Privileges {
     Expression key = join(join(table, Constant.of(".")), column);
     Expression found = CatalogValues.lookUp(key, answers, BOOLEAN);
     if (ofColumn && !answers.isEmpty() && column.type() == TEXT && isUnknown(key, found)) {
-      throw missing(ErrorCode.UNKNOWN_COLUMN, "column", (Constant) column);
+      noteMissing(ErrorCode.UNKNOWN_COLUMN, "column", column);
     }
     return found;
   }
@@ -165,25 +172,22 @@ final class Privileges {
     answers.put(Constant.of(OID, oid), truth(answer));
   }
 
-  private static Expression find(
+  private Expression find(
       Expression key, Map<Constant, Constant> answers, ErrorCode code, String kind) {
     answers.keySet().removeIf(each -> each.type() != key.type());
     Expression found = CatalogValues.lookUp(key, answers, BOOLEAN);
     if (key.type() == TEXT && isUnknown(key, found)) {
-      throw missing(code, kind, (Constant) key);
+      noteMissing(code, kind, key);
     }
     return found;
   }
 
-  private static boolean isUnknown(Expression key, Expression found) {
-    return key instanceof Constant name
-        && name.hasValue()
-        && found instanceof Constant answer
-        && !answer.hasValue();
-  }
-
-  private static TallowException missing(ErrorCode code, String kind, Constant name) {
-    return new TallowException(code, kind + " \"" + name.asText() + "\" does not exist");
+  private void noteMissing(ErrorCode code, String kind, Expression name) {
+    if (missing == null) {
+      missing =
+          new TallowException(
+              code, kind + " \"" + ((Constant) name).asText() + "\" does not exist");
+    }
   }
 
   private static Constant truth(boolean value) {

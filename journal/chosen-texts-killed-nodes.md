@@ -8,6 +8,6 @@
 
 **Fix.** Each accumulator counts its texts. A scan is charged for them as for a large row: once as strings, and once more to send them. Gateways count them too.
 
-**Cost.** Groups whose texts pass about half of a node's memory for a scan are refused, where a node with room to spare used to answer. Last values are then read in ranges of keys.
+**Cost.** Groups whose texts pass about half of a node's memory for a scan are refused, where a node with room to spare used to answer. They are then [read in parts](charged-texts-refuse-a-query-that-ran.md).
 
 **Test.** `KeptTextsTest`.

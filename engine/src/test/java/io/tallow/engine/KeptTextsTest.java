@@ -4,7 +4,6 @@ import static io.tallow.engine.Turbines.ALARM;
 import static io.tallow.engine.Turbines.FARM;
 import static io.tallow.engine.Turbines.TURBINE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.expression.Expression;
@@ -14,8 +13,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that groups and the index of last values keep, long after they were decoded. */
 class KeptTextsTest {
@@ -49,26 +48,15 @@ class KeptTextsTest {
     assertThat(region.query(plan(function, TURBINE)).size()).isEqualTo(130);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "its texts count twice, and a scan is not read in parts",
-      withExceptions = AssertionError.class)
-  void anAnswerMayTakeMoreThanHalfOfTheMemory() {
-    write(1, 250, 60_000);
-    region.flush(Turbines.SCHEMA, 2);
-
-    assertThatCode(() -> region.query(plan(Aggregate.Function.MAX, TURBINE)))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void aGatewayCanTellThatGroupsHoldTexts() {
-    write(1, 100, 60_000);
+  @ParameterizedTest
+  @CsvSource({"x, 1", "Ж, 2"})
+  void aGatewayCanTellThatGroupsHoldTexts(String character, int bytes) {
+    write(1, 100, character.repeat(30_000));
 
     try (RegionStore.Snapshot snapshot = region.store.pin()) {
       ScanPlan plan = plan(Aggregate.Function.MAX, TURBINE);
       assertThat(region.engine.scan(plan, List.of(snapshot)).join().weight())
-          .isGreaterThan(100 * 60_000 / 16);
+          .isBetween(100L * 30_000 * bytes / 32, 100L * 31_000 * bytes / 32);
     }
   }
 
@@ -87,13 +75,15 @@ class KeptTextsTest {
   }
 
   private void write(long time, int turbines, int length) {
+    write(time, turbines, "x".repeat(length));
+  }
+
+  private void write(long time, int turbines, String filling) {
     region.apply(
         Turbines.batch(
             IntStream.range(0, turbines)
                 .mapToObj(turbine ->
-                    new Object[] {
-                      time, "north", "t" + turbine, null, null, turbine + "x".repeat(length)
-                    })
+                    new Object[] {time, "north", "t" + turbine, null, null, turbine + filling})
                 .toList()));
   }
 

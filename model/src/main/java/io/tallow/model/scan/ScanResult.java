@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.bytes.TextReader;
 import io.tallow.model.expression.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +53,14 @@ public sealed interface ScanResult {
 
   /** One aggregate's state: a fixed number of cells for each group, and a text if it keeps one. */
   record State(long[] cells, @Nullable String[] texts) {
-    /** A value has 32 bytes, and a character two at most. */
-    private static final int CHARACTERS_PER_VALUE = 16;
+    private static final int BYTES_PER_VALUE = 32;
 
     long weight() {
-      long characters = 0;
+      long bytes = 0;
       for (String text : texts) {
-        characters += text == null ? 0 : text.length();
+        bytes += text == null ? 0 : TextReader.heapBytesOf(text);
       }
-      return cells.length + texts.length + characters / CHARACTERS_PER_VALUE;
+      return cells.length + texts.length + bytes / BYTES_PER_VALUE;
     }
   }
 }

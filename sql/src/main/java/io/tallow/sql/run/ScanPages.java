@@ -72,8 +72,8 @@ final class ScanPages implements Pages {
                   rows.columns(), List.of(), ScanPlan.RawRows.NO_LIMIT, rows.pageRows()));
       return round(null);
     }
-    return isTooLarge(failure) && LastValueParts.suit(plan)
-        ? new LastValueParts(execution, this::round).read()
+    return isTooLarge(failure) && GroupParts.suit(plan)
+        ? new GroupParts(execution, plan, this::round).read(failure)
         : CompletableFuture.failedFuture(failure);
   }
 

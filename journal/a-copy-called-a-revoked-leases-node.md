@@ -11,3 +11,4 @@
 **Wrong guess.** A backup's ordinary copying was suspected too. It waits until the region is confirmed, which in a copy means a new owner.
 
 **Test.** `RebootedCoordinatorsTest.aCopyFromTheMiddleOfASplitAsksNothingOfTheOriginalsNodes`.
+For the last pass, `BackupsUnderChangeTest.aChangeThatWaitsForAPassAsksNothingOfAForgottenOwner` fails with the lease's own address put back.

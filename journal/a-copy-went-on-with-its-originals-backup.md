@@ -16,8 +16,6 @@ The two are then rivals for one folder, of which the second to end fails.
 
 **Cost.** After a blackout a backup reads its objects again, and leaves its first try's notes. One that had written its header in the moment before the blackout reports a failure, though it is whole.
 
-**What stays.** Before cluster version 4 the id stays, so only the first fix holds.
-
 **Tests.** `CopiedBackupTest`, and `RebootedCoordinatorsTest.aBackupEndsAfterABlackout` for a cluster that is no copy.
 
 ## Two more cases
@@ -36,5 +34,4 @@ That last is a precaution: pruning already stops if the latest header is another
 
 **Tests.** `CopiedBackupTest.theCopyAddsNoObjectsOnceTheOriginalHasFinished`, and in `RebootedCoordinatorsTest`, `aBackupThatHadNotBegunFailsAndDeletesNothing` and `aCompleteBackupLeavesItsPruningToTheNext`.
 
-**What stays,** by the code. A copy's backup still leaves such objects if it begins again before the original has added a backup, or before cluster version 4, where it does not claim the folder again.
-There the two can also mix their rows in one backup: `CopiedBackupTest.norDoesItBeforeVersionFour` is expected to fail.
+Two cases remained: [before cluster version 4](a-backup-was-shared-before-version-4.md), and [a copy that goes first](a-copys-objects-failed-the-originals-backups.md).

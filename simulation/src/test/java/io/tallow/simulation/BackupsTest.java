@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Result;
+import io.tallow.procedure.Status;
 import io.tallow.simulation.EveryStepTest.Fault;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
@@ -14,6 +15,7 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
+import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,6 +35,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups that add to earlier ones, and those of the whole cluster. */
@@ -156,6 +159,29 @@ final class BackupsTest {
       assertThat(stage.ledger().result(id)).as("%s", operation).isNotNull();
     }
     assertThat(scene.ask("SELECT count(*) FROM copy.t")).isEqualTo("[[100]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"copy, ROLLED_BACK", "prune, SUCCEEDED"})
+  void aBackupEndsThoughItsFolderHangsWhileItTidiesUp(String step, Status end) {
+    Scene scene = new Scene(5, folders);
+    Stage stage = scene.stage;
+    stage.stopLoad();
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    Machine leader = stage.leader();
+    stage.atCommit(() -> stage.isAt("backup", step), () -> leader.slowDisk(Duration.ofDays(999)));
+    long id = stage.await(stage.start(scene.add("east", 1))).id();
+    stage.until("that step", () -> stage.isAt("backup", step));
+
+    stage.ask(new AdminRequest.CancelProcedure(id));
+    stage.world.runUntil(() -> stage.ledger().result(id) != null, Duration.ofMinutes(3));
+
+    assertThat(stage.ledger().result(id)).isNotNull().extracting(Result::status).isEqualTo(end);
+    leader.slowDisk(Duration.ofMillis(1));
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(scene.numbers()).hasSize(1);
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
   }
 
   @Test

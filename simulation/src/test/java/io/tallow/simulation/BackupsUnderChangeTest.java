@@ -7,9 +7,12 @@ import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import io.tallow.wire.simulated.Machine;
@@ -318,6 +321,67 @@ final class BackupsUnderChangeTest {
     scene.assertRestoresWhole();
   }
 
+  /** Coordinators that have forgotten an owner may be a copy, and it the original's (S17). */
+  @Test
+  void aChangeThatWaitsForAPassAsksNothingOfAForgottenOwner() {
+    Scene scene = new Scene(-2);
+    Stage stage = scene.stage;
+    scene.holdInSecondPass("east");
+    long table = stage.state().catalog().findTable(scene.eastId(), "t3").id();
+    Region region = stage.state().regions().ofTable(table).getFirst();
+    stage.hold("commit", true);
+    stage.change(new SchemaChange.DropTable("east", "t3", false, true, false));
+    stage.until("the marks", () -> stage.isAt("drop_table", "commit"));
+    Machine owner = stage.owner(region);
+    owner.pause();
+    // Without the disks, its regions get no other owner.
+    stage.cluster.machines(Role.DISK).forEach(Machine::pause);
+    RebootedCoordinatorsTest.reboot(stage, List.of());
+    scene.suspend(false);
+    stage.world.runFor(Duration.ofSeconds(1));
+    List<Request<?>> asked = new ArrayList<>();
+    stage.world.links().observeWith((_, request, _, _) -> asked.add(request));
+
+    stage.hold("commit", false);
+    stage.world.runFor(Duration.ofSeconds(1));
+    var show = new AdminRequest.AwaitProcedure(stage.running("drop_table").id(), 0);
+    assertThat(stage.await(stage.ask(show)).waitingFor()).contains("a backup's copy");
+    assertThat(stage.now(region).lease()).isEqualTo(region.lease());
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::pause);
+    owner.resume();
+    stage.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(asked)
+        .noneMatch(request ->
+            request instanceof RegionRequest.Export export && export.filedUnder() == region.id());
+  }
+
+  /** It would file the objects under names that the backup does not look for. */
+  @Test
+  void aPassOfABackupThatBeganAgainAsksNothingOfAnOlderOwner() {
+    Scene scene = new Scene(-2, RebootedCoordinatorsTest.atVersion(3));
+    Stage stage = scene.stage;
+    scene.begin("east");
+    RebootedCoordinatorsTest.reboot(stage, stage.cluster.machines());
+    scene.sql("DROP TABLE t0 CASCADE");
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofMillis(100)));
+    scene.suspend(false);
+    scene.awaitProgress("last pass");
+    scene.suspend(true);
+    for (Machine node : stage.cluster.machines(Role.STORAGE)) {
+      stage.cluster.restartAs(node, new VersionRange(2, 3));
+    }
+    stage.world.runFor(Duration.ofSeconds(20));
+    List<Request<?>> asked = new ArrayList<>();
+    stage.world.links().observeWith((_, request, _, _) -> asked.add(request));
+
+    scene.sql("DROP TABLE t3 CASCADE");
+    scene.finish();
+
+    assertThat(asked).noneMatch(RegionRequest.Export.class::isInstance);
+    assertThat(stage.ledger().result(scene.backup).failure()).asString().contains("run it again");
+  }
+
   @Test
   void aBackupEndsThoughTablesNeverStopChanging() {
     Scene scene = new Scene(-3);
@@ -354,7 +418,11 @@ final class BackupsUnderChangeTest {
     String halfwayAtTheEnd;
 
     Scene(int seed) {
-      stage = new Stage(seed);
+      this(seed, new Stage(seed));
+    }
+
+    Scene(int seed, Stage stage) {
+      this.stage = stage;
       stage.stopLoad();
       client = new TextClient(stage.world, stage.cluster);
       random = new Random(seed * 7919L);

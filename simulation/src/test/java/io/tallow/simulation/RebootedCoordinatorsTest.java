@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Result;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
@@ -12,10 +14,13 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,26 +59,56 @@ final class RebootedCoordinatorsTest {
     stage.settle();
   }
 
-  @Test
-  void aBackupEndsAfterABlackout() {
-    var stage = new Stage(1);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aBackupEndsAfterABlackout(int version) {
+    var stage = atVersion(version);
     stage.stopLoad();
     var backup = new Operation.Backup(Stage.DATABASE, folder.toString(), false, 0);
-    List<Machine> all = stage.cluster.machines();
-    stage.atCommit(
-        () -> stage.isAt("backup", "write_schemas"), () -> all.forEach(Machine::losePower));
-    long id = stage.await(stage.start(backup)).id();
-    stage.until("the blackout", () -> all.stream().noneMatch(Machine::isRunning));
 
-    reboot(stage, all);
+    assertThat(withABlackoutAt("write_schemas", backup, stage).failure()).isNull();
 
-    stage.until("the backup's end", () -> stage.ledger().result(id) != null);
-    assertThat(stage.ledger().result(id).failure()).isNull();
+    assertThat(stage.state().version()).isEqualTo(version);
     var restore = new Operation.Restore("restored", folder.toString(), null, 0, null);
     assertThat(stage.run(restore).failure()).isNull();
     assertThat(stage.cells("restored", "fleet"))
         .isNotEmpty()
         .isEqualTo(stage.cells(Stage.DATABASE, "fleet"));
+  }
+
+  @Test
+  void aBackupThatBeginsAgainFailsOnAnOlderStorageNode() {
+    var stage = atVersion(3);
+    stage
+        .cluster
+        .machines(Role.STORAGE)
+        .forEach(node -> stage.cluster.install(node, new VersionRange(2, 3)));
+
+    Result result = secondBackupWithABlackoutAt("write_schemas", stage);
+
+    assertThat(String.valueOf(result.failure())).contains("apart", "run it again");
+    assertThat(stage.run(restoreOf(1)).failure()).isNull();
+    assertThat(stage.run(backupKeepingOne()).failure()).isNull();
+  }
+
+  @Test
+  void aBackupThatBeganAgainSharesNoObjectAndTheNextPrunesIt() throws IOException {
+    var stage = new Stage(1);
+
+    Result result = secondBackupWithABlackoutAt("write_schemas", stage);
+
+    assertThat(result.failure()).isNull();
+    assertThat(stage.run(restoreOf(1)).failure()).isNull();
+    List<Long> ids = stage.state().regions().all().stream().map(Region::id).toList();
+    List<Long> apart = regionsWithObjects().stream().filter(id -> !ids.contains(id)).toList();
+    assertThat(apart).isNotEmpty();
+    assertThat(folder).isDirectoryNotContaining("glob:**/adding-*");
+
+    assertThat(stage.run(backupKeepingOne()).failure()).isNull();
+    assertThat(regionsWithObjects()).doesNotContainAnyElementsOf(apart);
+    assertThat(stage.run(restoreOf(2)).failure().message()).contains("no backup number 2");
+    assertThat(stage.run(restoreOf(3)).failure()).isNull();
+    assertThat(stage.cells("restored3", "fleet")).isEqualTo(stage.cells(Stage.DATABASE, "fleet"));
   }
 
   @Test
@@ -142,9 +177,13 @@ final class RebootedCoordinatorsTest {
   private Result secondBackupWithABlackoutAt(String step, Stage stage) {
     stage.stopLoad();
     assertThat(stage.run(backupKeepingOne()).failure()).isNull();
+    return withABlackoutAt(step, backupKeepingOne(), stage);
+  }
+
+  private static Result withABlackoutAt(String step, Operation backup, Stage stage) {
     List<Machine> all = stage.cluster.machines();
     stage.atCommit(() -> stage.isAt("backup", step), () -> all.forEach(Machine::losePower));
-    stage.start(backupKeepingOne());
+    stage.start(backup);
     stage.until("the blackout", () -> all.stream().noneMatch(Machine::isRunning));
     long id = stage.running("backup").id();
 
@@ -152,6 +191,28 @@ final class RebootedCoordinatorsTest {
 
     stage.until("the backup's end", () -> stage.ledger().result(id) != null);
     return stage.ledger().result(id);
+  }
+
+  static Stage atVersion(int version) {
+    String name = "coordinator-3";
+    var stage =
+        new Stage(
+            1,
+            null,
+            cluster -> cluster.install(cluster.world.machine(name), new VersionRange(2, 2)));
+    stage.cluster.restartAs(stage.world.machine(name), VersionRange.OF_THIS_BUILD);
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.await(stage.ask(new AdminRequest.RaiseVersion(version)));
+    return stage;
+  }
+
+  private List<Long> regionsWithObjects() throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve("data/regions"))) {
+      return files
+          .filter(Files::isRegularFile)
+          .map(file -> Long.valueOf(file.getParent().getFileName().toString()))
+          .toList();
+    }
   }
 
   private Operation backupKeepingOne() {
@@ -163,7 +224,7 @@ final class RebootedCoordinatorsTest {
   }
 
   /** The coordinators lose power for 5 s, and some others with them. */
-  private static void reboot(Stage stage, List<Machine> others) {
+  static void reboot(Stage stage, List<Machine> others) {
     List<Machine> machines = new ArrayList<>(stage.cluster.machines(Role.COORDINATOR));
     machines.addAll(others);
     machines.forEach(Machine::losePower);

@@ -37,7 +37,8 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
    * Flushes a region, and copies those of its objects that a backup's folder lacks.
    *
    * @param cut names a moment that the flush must follow, so it joins no copy for another
-   * @param alias the id to file the objects under, or 0 for the region's own
+   * @param alias the id to file the objects under, or 0 for the region's own. Before version 4 only
+   *     an owner that speaks it gets one.
    */
   record Export(
       StorageRequest.Target region,

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster is copied in the middle of a backup. The two take turns, with one backup folder. */
 @Timeout(600)
@@ -98,7 +97,6 @@ class CopiedBackupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the copy keeps the job's id", withExceptions = AssertionError.class)
   void norDoesItBeforeVersionFour() throws Exception {
     found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
     cluster.down();
@@ -111,18 +109,44 @@ class CopiedBackupTest {
     Path stall = stallAt("second");
     resume();
     awaitCopyOf("second");
-    Files.writeString(top.resolve("other/coordinator-1/place"), "another machine");
-    changeTurns();
-    client.store("north", "first,k=a v=999 1");
-    resume();
-    awaitCopyOf("second");
     cluster.blackOut();
     Files.delete(stall);
 
-    changeTurns();
+    letTheCopyBackUpItsFirstTable();
 
     assertThat(outcome()).isEqualTo("succeeded");
     assertThat(restoredValue()).isEqualTo(1);
+  }
+
+  /** Both have restarted once, so their flushes give one name to different rows. */
+  @Test
+  void theCopysObjectsFailNoBackupOfTheOriginal() throws IOException {
+    found(THIS_BUILD);
+    copyInTheMiddleOfABackup();
+    client.store("north", "first,k=a v=2 1");
+    order("flush?db=north&table=first");
+
+    letTheCopyBackUpItsFirstTable();
+
+    resume();
+    assertThat(outcome()).as(about("error")).isEqualTo("succeeded");
+    order("backup?db=north&incremental=true&keep=1&folder=" + top.resolve("backups"));
+    assertThat(restoredValue()).isEqualTo(2);
+  }
+
+  /** Its backup then waits for a table that is being made again. */
+  private void letTheCopyBackUpItsFirstTable() throws IOException {
+    Files.writeString(top.resolve("other/coordinator-1/place"), "another machine");
+    changeTurns();
+    client.store("north", "first,k=a v=999 1");
+    client.execute("north", "DROP TABLE \"second\"");
+    order("steps/hold?step=commit");
+    client.sql("north", "CREATE TABLE \"second\" (time TIMESTAMP, k TEXT, PRIMARY KEY (k, time))");
+    String held = "SELECT id FROM system.procedures WHERE waiting_for LIKE '%held%'";
+    Pause.until("the hold", LIMIT, () -> client.execute(null, held).size() > 0);
+    resume();
+    awaitCopyOf("second");
+    changeTurns();
   }
 
   /** The original will give the same names to other objects. */

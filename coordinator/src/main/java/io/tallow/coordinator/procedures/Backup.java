@@ -11,9 +11,11 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
+import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Reports;
@@ -69,14 +71,14 @@ public sealed interface Backup extends Task {
 
   /**
    * For a cluster that may be a copy (S17), whose original may go on with the same backup. Under
-   * another id the two write no file in common but objects, and only one of them can complete it.
-   * One that is complete deletes no more.
+   * another id the two write no file in common, and only one of them can complete it. One that is
+   * complete deletes no more.
    */
   static Task apartFromOriginal(Context context, Task step) {
     if (step instanceof Prune(Job job)) {
       return new Prune(job.keepingAll());
     }
-    return step instanceof Writing writing && context.state().version() >= 4
+    return step instanceof Writing writing
         ? new Claim(writing.job().anewAs(Long.toHexString(context.random().nextLong())))
         : step;
   }
@@ -93,6 +95,7 @@ public sealed interface Backup extends Task {
    * @param earlier the number of the backup before it in the folder, or 0
    * @param catchUps how often it has gone back for what it lacked
    * @param versions of the tables at its start; 0 if a release before 0.4.0 has worked on it
+   * @param firstId the id that it began with, if it has been set apart from an original since
    */
   record Job(
       long databaseId,
@@ -104,7 +107,8 @@ public sealed interface Backup extends Task {
       int earlier,
       int keep,
       @Since(value = 3, hint = true) int catchUps,
-      @Since(value = 4, hint = true) long versions) {
+      @Since(value = 4, hint = true) long versions,
+      @Since(value = 4, hint = true) @Nullable String firstId) {
     boolean isWholeCluster() {
       return databaseId == 0;
     }
@@ -113,6 +117,11 @@ public sealed interface Backup extends Task {
       return with(number, catchUps, versions);
     }
 
+    boolean isApart() {
+      return firstId != null;
+    }
+
+    /** It prunes nothing, since the next backup needs the objects under their usual names. */
     Job anewAs(String newId) {
       return new Job(
           databaseId,
@@ -122,9 +131,10 @@ public sealed interface Backup extends Task {
           expiryTime,
           startedAtMillis,
           earlier,
-          keep,
           0,
-          versions);
+          0,
+          versions,
+          requireNonNullElse(firstId, id));
     }
 
     Job keepingAll() {
@@ -138,7 +148,8 @@ public sealed interface Backup extends Task {
           earlier,
           0,
           catchUps,
-          versions);
+          versions,
+          firstId);
     }
 
     Job catchingUp() {
@@ -170,7 +181,8 @@ public sealed interface Backup extends Task {
           earlier,
           keep,
           catchUps,
-          versions);
+          versions,
+          firstId);
     }
 
     List<Database> databases(Context context) {
@@ -201,6 +213,16 @@ public sealed interface Backup extends Task {
           .filter(region -> parts.stream().noneMatch(p -> p.range().overlaps(region.range())));
     }
 
+    /** An owner of a release before 0.4.0 would ignore the alias. */
+    boolean canExport(Context context, Region region) {
+      if (!isApart() || context.state().version() >= 4) {
+        return true;
+      }
+      NodeIdentity owner = context.state().leases().get(region.lease()).node();
+      VersionRange versions = context.state().versionsOf(owner);
+      return versions != null && versions.contains(4);
+    }
+
     RegionRequest.Export export(Context context, Region region, long cut) {
       return new RegionRequest.Export(
           RegionSteps.target(context, region), folder, id, cut, alias(context, region));
@@ -209,16 +231,19 @@ public sealed interface Backup extends Task {
     /**
      * A region that UNDROP may have brought back is filed under a new id, since a request to delete
      * its earlier files may still be on its way. Its table is then younger than it, or has had its
-     * regions replaced twice.
+     * regions replaced twice. So is every region of a job that is apart, since an original and its
+     * copy give the same names to different objects.
      */
-    private static long alias(Context context, Region region) {
+    private long alias(Context context, Region region) {
       Table table = context.catalog().table(region.tableId());
-      if (context.state().version() < 4 || (table.id() < region.id() && table.truncations() < 2)) {
+      boolean mayBeBack = table.id() >= region.id() || table.truncations() >= 2;
+      if (!isApart() && !(mayBeBack && context.state().version() >= 4)) {
         return 0;
       }
       long life =
           new SplittableRandom((table.id() << Integer.SIZE) + table.truncations()).nextLong();
-      return (life ^ region.id()) & Long.MAX_VALUE;
+      long own = isApart() ? Long.parseUnsignedLong(id, 16) : 0;
+      return (life ^ own ^ region.id()) & Long.MAX_VALUE;
     }
 
     /** These tables as the backup holds them, and those of the views that read no others. */
@@ -265,7 +290,8 @@ public sealed interface Backup extends Task {
                   0,
                   keep,
                   0,
-                  0)
+                  0,
+                  null)
               .withVersions(context);
       String clusterId = context.config().clusterId();
       FolderCalls calls = context.folders();
@@ -379,6 +405,7 @@ public sealed interface Backup extends Task {
       }
       return export(
           context,
+          job,
           next,
           region -> job.export(context, region, 0),
           progress,
@@ -431,6 +458,7 @@ public sealed interface Backup extends Task {
       }
       return export(
           context,
+          job,
           next,
           cut::export,
           cut.progress(),
@@ -473,12 +501,15 @@ public sealed interface Backup extends Task {
   record Prune(Job job) implements Backup, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      // Before version 4, UNDROP brings objects back under the names that are being deleted.
+      boolean mayBeLate = job.keep() == 0 || context.state().version() >= 4;
       return tidy(
           context,
           job,
+          mayBeLate,
           index ->
               job.keep() == 0
-                  ? index.leave(job)
+                  ? index.leave(job).thenCompose(_ -> index.endFirstTry(job))
                   : index
                       .objectsAtStart(job)
                       .thenCompose(found ->
@@ -492,12 +523,13 @@ public sealed interface Backup extends Task {
   record Rollback(Job job) implements Backup, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return tidy(context, job, index -> index.withdraw(job));
+      return tidy(context, job, true, index -> index.withdraw(job));
     }
   }
 
   private static Outcome<Task, Change> export(
       Context context,
+      Job job,
       List<Region> regions,
       Function<Region, RegionRequest.Export> requests,
       String progress,
@@ -508,6 +540,13 @@ public sealed interface Backup extends Task {
           List<Function<Environment, CompletableFuture<BackupIndex.Part>>> calls =
               new ArrayList<>();
           for (Region region : regions) {
+            if (!job.canExport(context, region)) {
+              throw new TallowException(
+                  ErrorCode.NOT_SUPPORTED,
+                  "the cluster was rebooted, moved or copied during this backup, and a storage node"
+                      + " of an earlier release cannot keep its files apart from an original's;"
+                      + " run it again");
+            }
             RegionRequest.Export request = requests.apply(region);
             calls.add(
                 context
@@ -521,14 +560,21 @@ public sealed interface Backup extends Task {
   }
 
   private static Outcome<Task, Change> tidy(
-      Context context, Job job, Function<BackupIndex, CompletableFuture<Done>> work) {
+      Context context,
+      Job job,
+      boolean mayBeLate,
+      Function<BackupIndex, CompletableFuture<Done>> work) {
     context.cuts().end(job);
     FolderCalls calls = context.folders();
     return calls.call(
         job.folder(),
         index ->
             calls
-                .forAWhile(job.folder(), work.apply(index))
+                .forAWhile(
+                    job.folder(),
+                    mayBeLate
+                        ? calls.leavingItIfSlow(index.folder(), work.apply(index))
+                        : work.apply(index))
                 .exceptionally(failure -> {
                   TallowException error = TallowException.of(failure);
                   if (error.code().isTemporary()) {

@@ -104,6 +104,10 @@ final class BackupCut {
         : job.lackingRegions(context, tableId, partsOf(tableId));
   }
 
+  boolean canExport(Region region) {
+    return job.canExport(context, region);
+  }
+
   RegionRequest.Export export(Region region) {
     return job.export(context, region, id);
   }

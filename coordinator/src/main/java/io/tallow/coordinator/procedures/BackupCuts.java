@@ -99,7 +99,7 @@ final class BackupCuts {
       if (regions.isEmpty()) {
         continue;
       }
-      if (now() - deadline < 0) {
+      if (now() - deadline < 0 && regions.stream().allMatch(cut::canExport)) {
         return copy(cut, regions, () -> beforeChanging(tableIds, deadline, commit));
       }
       cut.giveUp();

@@ -150,7 +150,7 @@ record BackupIndex(BackupFolder folder) {
                     throw folder.unusable(
                         "it is not empty; --incremental adds to the backups in it");
                   }
-                  return folder.claim(job.id(), clusterId);
+                  return folder.claimOrJoin(job.id(), job.firstId(), clusterId);
                 });
     byte[] noted = Codec.encode(names.stream().sorted().toArray(String[]::new));
     return entered
@@ -197,7 +197,8 @@ record BackupIndex(BackupFolder folder) {
     var copied = new Copied(copy.tableId(), job.catchUps(), stamp, oldestRegion);
     byte[] bytes = Codec.encode(new Parts(copy.parts()));
     // A leader of 0.2.0 that takes the backup over looks for them here.
-    String former = (job.earlier() == 0 ? "parts" : notesOf(job)) + "/" + copy.tableId();
+    String former =
+        (job.earlier() == 0 && !job.isApart() ? "parts" : notesOf(job)) + "/" + copy.tableId();
     return (clusterVersion < 3 ? folder.write(former, bytes) : DONE)
         .thenCompose(_ -> folder.write(copied.file(job), bytes));
   }
@@ -380,6 +381,11 @@ record BackupIndex(BackupFolder folder) {
   /** Deletes what only the running backup needed. */
   CompletableFuture<Done> leave(Backup.Job job) {
     return folder.deleteFolder(notesOf(job)).thenCompose(_ -> folder.leave(job.id()));
+  }
+
+  /** For a complete backup, whose first try can then no longer succeed in any cluster. */
+  CompletableFuture<Done> endFirstTry(Backup.Job job) {
+    return job.firstId() == null ? DONE : folder.leave(job.firstId());
   }
 
   /** The numbers of the complete backups, rising. */

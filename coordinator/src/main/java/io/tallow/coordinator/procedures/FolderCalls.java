@@ -1,10 +1,12 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
+import io.tallow.disk.backup.BackupFolder;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Address;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -34,6 +36,18 @@ final class FolderCalls {
 
   <R> CompletableFuture<R> forAWhile(String folder, CompletableFuture<R> work) {
     return patience.limit(folder, work);
+  }
+
+  /** A share that hangs never fails. The work goes on, so it must be harmless at any later time. */
+  <R> CompletableFuture<R> leavingItIfSlow(BackupFolder folder, CompletableFuture<R> work) {
+    CompletableFuture<R> waited = work.copy();
+    Loop.Timer timer =
+        folder
+            .loop()
+            .schedule(
+                FolderPatience.LIMIT,
+                () -> waited.completeExceptionally(folder.unusable("it is slow, or hangs")));
+    return waited.whenComplete((_, _) -> timer.cancel());
   }
 
   /**

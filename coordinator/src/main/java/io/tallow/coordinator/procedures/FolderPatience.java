@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * be wrong, and tidying, which nobody can cancel. Other steps wait for ever.
  */
 final class FolderPatience {
-  private static final Duration LIMIT = Duration.ofMinutes(2);
+  static final Duration LIMIT = Duration.ofMinutes(2);
 
   /** A step is repeated sooner than this, so a longer gap lies between two procedures. */
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);

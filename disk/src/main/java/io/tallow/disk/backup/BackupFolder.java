@@ -109,6 +109,15 @@ public record BackupFolder(Loop loop, String path) {
     });
   }
 
+  /** A backup that begins again leaves its first try's claim, which an original may still use. */
+  public CompletableFuture<Done> claimOrJoin(
+      String backupId, @Nullable String firstId, @Nullable String clusterId) {
+    return firstId == null
+        ? claim(backupId, clusterId)
+        : run(store -> store.list("").contains(ownersMark(firstId)))
+            .thenCompose(isClaimed -> isClaimed ? join(backupId) : claim(backupId, clusterId));
+  }
+
   /** Lets a backup add to those that are there. */
   public CompletableFuture<Done> join(String backupId) {
     return run(store -> {

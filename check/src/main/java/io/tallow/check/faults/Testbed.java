@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Testbed implements AutoCloseable {
   private static final int PORTS_PER_NODE = 4;
-  private static final int SPARE_SLOTS = 8;
+  private static final int SPARE_SLOTS = 11;
   private static final String COPY = "copy-of-";
   // Many short-lived nodes share a machine, where the optimising compiler costs more than it saves.
   private static final String JAVA_OPTIONS =
@@ -100,15 +100,18 @@ public final class Testbed implements AutoCloseable {
     return node;
   }
 
-  /** Starts the coordinators a second time, on copies of their folders and at other addresses. */
-  public List<Node> startACopyOfTheCoordinators() throws IOException {
+  /**
+   * Starts these, with all coordinators among them, on copies of their folders at new addresses.
+   */
+  public List<Node> startACopyOf(List<Node> originals) throws IOException {
     List<Node> copies = new ArrayList<>();
-    for (Node original : nodes(Role.COORDINATOR)) {
+    for (Node original : originals) {
       process(original).copyDiskTo(dataFolder().resolve(COPY + original.name()));
       copies.add(new Node(original.name(), original.role(), original.host(), nextSlot++));
     }
+    List<Node> group = copies.stream().filter(copy -> copy.role() == Role.COORDINATOR).toList();
     for (Node copy : copies) {
-      launch(copy, COPY + copy.name(), copies);
+      launch(copy, COPY + copy.name(), group);
     }
     return copies;
   }
@@ -120,7 +123,7 @@ public final class Testbed implements AutoCloseable {
     process.setBuilds(commandLines(moved, process.folder(), nodes(Role.COORDINATOR)));
   }
 
-  /** Where a node other than a gateway serves its status pages. */
+  /** Where a node serves its status pages, and a gateway its clients. */
   public URI statusUrl(Node node) {
     return URI.create("http://" + endpoint(node));
   }

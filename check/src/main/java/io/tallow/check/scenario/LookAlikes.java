@@ -43,7 +43,7 @@ final class LookAlikes extends Scenario {
   private static Assessment copy(Run run) throws IOException {
     Testbed testbed = run.testbed();
     Active copying = run.faults().declare("copy", testbed.nodes(Role.COORDINATOR));
-    List<Node> copies = testbed.startACopyOfTheCoordinators();
+    List<Node> copies = testbed.startACopyOf(testbed.nodes(Role.COORDINATOR));
     var first = new TallowClient(testbed.statusUrl(copies.getFirst()));
     Pause.until(
         "the copy to have a leader", Run.RECOVERY_LIMIT, () -> first.get("/ready").succeeded());

@@ -79,7 +79,7 @@ public final class Admin {
     }
   }
 
-  static Gateways.Attempt ordering(String order) {
+  public static Gateways.Attempt ordering(String order) {
     return client -> client.post("/admin/" + order, new byte[0]);
   }
 
@@ -113,6 +113,10 @@ public final class Admin {
 
   public static String suspend(String procedure) {
     return "procedures/suspend?id=" + procedure;
+  }
+
+  public static String resume(String procedure) {
+    return "procedures/resume?id=" + procedure;
   }
 
   /** Schema changes stop before this step, until it is released. */

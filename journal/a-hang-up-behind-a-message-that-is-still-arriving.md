@@ -21,12 +21,13 @@ A small COPY gets its notices once its data has been coming for a second.
 | One request to `/write` | None, since the hang-up follows its last byte | |
 
 psql, pgjdbc, psycopg 2 and 3 and asyncpg took the probes over that link, with and without TLS, during large statements and parameters, a COPY, and a COPY that had failed.
+A second run, with psycopg's pipeline and the two HTTP cases, lost the correction in all three before the fix and in none after it, nor with TLS. curl, Chromium and a live pipelining client got their usual replies.
 
 **Not chosen.** Interim HTTP replies, or an early byte, during every slow upload: clients and proxies may stop sending on them, and only a client that pipelines needs one.
 
 **Cost.** psql prints notices for a slow COPY of any size. Pipelined HTTP requests that arrive slowly wait up to 0.5 s.
 
-**Left.** HTTP's reset is missed if the round trip is longer than the wait. A client that is killed later, during a long statement with a backlog behind it, is not noticed:
+**Left.** HTTP's reset is missed if the round trip is longer than the wait, and is not provoked if no byte of the next request has come when the first one begins. A client that is killed later, during a long statement with a backlog behind it, is not noticed:
 a reply has only nine bytes that are known ahead. `PipelinedHangUpTest.aLongStatementWithABacklogBehindItIsProbed` is expected to fail.
 
 **Tests.** `PostgresServerTest.aClientIsProbedWhileALargeMessageArrives` and the two after it, `HangUpProbeTest` and `PipelinedHangUpTest`.

@@ -2,7 +2,6 @@ package io.tallow.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.model.batch.RowBatchReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.concurrent.Executors;
@@ -174,25 +173,7 @@ class CrowdedBatchesTest extends GatewayOnPorts {
     return session.readThrough('Z');
   }
 
-  private int storedRows() {
-    int count = 0;
-    for (var batch : storage.stored) {
-      for (var rows = new RowBatchReader(batch.rows()); rows.next(); ) {
-        count++;
-      }
-    }
-    return count;
-  }
-
   private double rowsHeld() {
     return (bytesHeld() - heldWithoutRows) / BYTES_PER_ROW;
-  }
-
-  private double bytesHeld() {
-    return gateway.metrics().stream()
-        .filter(metric -> metric.labels().containsValue("bodies"))
-        .findFirst()
-        .orElseThrow()
-        .value();
   }
 }

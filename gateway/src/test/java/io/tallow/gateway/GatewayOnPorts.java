@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.Database;
+import io.tallow.model.batch.RowBatchReader;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -146,5 +147,23 @@ abstract class GatewayOnPorts {
 
   void onLoop(Runnable task) {
     CompletableFuture.runAsync(task, loop).join();
+  }
+
+  int storedRows() {
+    int count = 0;
+    for (var batch : storage.stored) {
+      for (var rows = new RowBatchReader(batch.rows()); rows.next(); ) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  double bytesHeld() {
+    return gateway.metrics().stream()
+        .filter(metric -> metric.labels().containsValue("bodies"))
+        .findFirst()
+        .orElseThrow()
+        .value();
   }
 }

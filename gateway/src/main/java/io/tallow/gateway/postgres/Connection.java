@@ -65,7 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   /** From now on, all that the connection holds is charged to the tenant of this account. */
   void loggedIn(Reservation memory) {
-    place.watch(memory, this::end);
+    place.watch(memory, this::breakOff);
     intake.chargeTo(memory.tenant());
     unsent.chargeTo(memory.tenant());
   }
@@ -99,10 +99,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure.getCause() instanceof TallowException refusal) {
-      end(stage.lastError(refusal));
+      breakOff(refusal);
     } else {
       channel.close();
     }
+  }
+
+  /** Nothing more may begin, or the stage's account would be wrong. */
+  private void breakOff(TallowException reason) {
+    waiting.clear();
+    end(stage.lastError(reason));
   }
 
   private void end(TallowException reason) {

@@ -180,8 +180,9 @@ final class Conversation implements Stage, Seniority.Sender {
   @Override
   public TallowException lastError(TallowException reason) {
     if (busy) {
+      String text = copy == null ? reason.getMessage() : copy.breakOff(reason.getMessage());
       return new TallowException(
-          reason.code(), reason.getMessage() + "; earlier statements may have taken effect");
+          reason.code(), text + "; earlier statements may have taken effect");
     }
     if (batch != null && batch.bytes() > 0) {
       batch.retract();

@@ -93,6 +93,13 @@ final class CopyIn {
     session.backend().close();
   }
 
+  /** For a connection that is about to close. Adds what has become of the rows to the reason. */
+  String breakOff(String reason) {
+    var cancelled = new TallowException(ErrorCode.CANCELLED, reason);
+    stopped = cancelled;
+    return load.abandon(cancelled).getMessage();
+  }
+
   /** Ends the COPY, as soon as no write is under way. */
   void stop(Throwable reason) {
     stopped = reason;

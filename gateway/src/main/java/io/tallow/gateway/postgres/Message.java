@@ -16,10 +16,21 @@ final class Message {
 
   private final char type;
   private final ByteBuffer body;
+  private final @Nullable TallowException refusal;
 
   Message(char type, byte[] body) {
+    this(type, body, null);
+  }
+
+  private Message(char type, byte[] body, @Nullable TallowException refusal) {
     this.type = type;
     this.body = ByteBuffer.wrap(body);
+    this.refusal = refusal;
+  }
+
+  /** One whose body was dropped. It fails in its turn, when any of its fields is read. */
+  static Message refused(char type, TallowException refusal) {
+    return new Message(type, new byte[0], refusal);
   }
 
   static TallowException violation(String what) {
@@ -47,7 +58,7 @@ final class Message {
   }
 
   byte[] all() {
-    return body.array();
+    return need(0).array();
   }
 
   char character() {
@@ -109,6 +120,9 @@ final class Message {
   }
 
   private ByteBuffer need(int bytes) {
+    if (refusal != null) {
+      throw refusal;
+    }
     if (bytes < 0 || body.remaining() < bytes) {
       throw violation("invalid message format");
     }

@@ -28,6 +28,10 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private @Nullable ByteBuf unfinished;
 
   private char unfinishedType;
+
+  /** What is still to come of a long message that found no room. */
+  private int toDrop;
+
   private final Set<Integer> answered = new HashSet<>();
   private int longest = LONGEST_BEFORE_LOGIN;
   private boolean started;
@@ -47,9 +51,9 @@ final class MessageDecoder extends ByteToMessageDecoder {
     longest = LONGEST;
   }
 
-  /** What is still to come of a long message, for which there is room already. */
+  /** What is still to come of a long message, which needs no more room. */
   int missingBytes() {
-    return unfinished == null ? 0 : unfinished.writableBytes();
+    return unfinished == null ? toDrop : unfinished.writableBytes();
   }
 
   void handled(Message message) {
@@ -62,6 +66,12 @@ final class MessageDecoder extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (failed) {
       input.skipBytes(input.readableBytes());
+      return;
+    }
+    if (toDrop > 0) {
+      int dropped = Math.min(toDrop, input.readableBytes());
+      input.skipBytes(dropped);
+      toDrop -= dropped;
       return;
     }
     if (unfinished != null) {
@@ -81,10 +91,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
       throw fail("invalid message length: the limit is " + longest + " bytes");
     }
     if (memory != null && length > LONGEST_BEFORE_LOGIN) {
-      charge(memory, length - Integer.BYTES);
       unfinishedType = (char) input.readUnsignedByte();
-      input.skipBytes(Integer.BYTES);
-      unfinished = Unpooled.wrappedBuffer(new byte[length - Integer.BYTES]).clear();
+      beginLong(memory, input.readInt() - Integer.BYTES, output);
       return;
     }
     if (input.readableBytes() < typeLength + length) {
@@ -112,12 +120,13 @@ final class MessageDecoder extends ByteToMessageDecoder {
     }
   }
 
-  private void charge(Seniority.Account account, int length) {
+  private void beginLong(Seniority.Account account, int length, List<Object> output) {
     try {
       account.charge((long) HELD_PER_BYTE * length);
+      unfinished = Unpooled.wrappedBuffer(new byte[length]).clear();
     } catch (TallowException full) {
-      failed = true;
-      throw full;
+      toDrop = length;
+      output.add(Message.refused(unfinishedType, full));
     }
   }
 

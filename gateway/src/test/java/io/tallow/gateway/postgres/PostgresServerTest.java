@@ -189,6 +189,27 @@ class PostgresServerTest {
   }
 
   @Test
+  void aMessageThatFindsNoMemoryFailsAlone() {
+    exchange(LOGIN, parse("", "SELECT $1"), message('S'));
+    long before = cluster.memory.held();
+    String text = "SELECT '" + "x".repeat(2 << 20) + "'";
+    byte[] query = message('Q', text);
+    byte[] value = text.getBytes(UTF_8);
+    byte[] bind = message('B', "", "", (short) 0, (short) 1, value.length, value, (short) 0);
+
+    assertThat(exchange(query, message('Q', "SELECT 1"))).isEqualTo("E53000 Z T D C Z");
+    assertThat(exchange(parse("", "SELECT $1"), bind, message('E', "", 0), bind, message('S')))
+        .isEqualTo("1 E53000 Z");
+    assertThat(cluster.memory.held()).isEqualTo(before);
+    assertThat(exchange(Arrays.copyOf(query, 100))).isEqualTo("E53000 Z");
+    assertThat(exchange(Arrays.copyOfRange(query, 100, query.length))).isEmpty();
+    assertThat(exchange(extended("INSERT INTO north.t VALUES (1)"), extended(text), message('S')))
+        .endsWith("E53000 Z");
+    assertThat(lastError).contains("no INSERT that was waiting in this batch was stored");
+    assertThat(exchange(message('Q', "SELECT 1"))).isEqualTo("T D C Z");
+  }
+
+  @Test
   void aBatchThatEndsWithAFlushIsNoLongerCharged() {
     exchange(LOGIN, parse("", "INSERT INTO north.t VALUES ($1)"), message('S'));
     long before = cluster.memory.held();

@@ -7,7 +7,7 @@
 **Cause.** Only constants were checked ahead, and only if the query was sure to give a row. A row's TTL, size and series were checked only as it was written.
 
 **Fix.** Before a batch stores anything, each of its writes is rehearsed: the query runs, and its rows are encoded and dropped (`Backend.rehearse`).
-That covers plain INSERTs into several tables too. A query that reads [the batch's own rows](a-batch-with-subqueries-stored-in-part.md) cannot be rehearsed.
+That covers plain INSERTs into several tables too. A query that reads the batch's own rows needs [a trial](a-query-of-a-batchs-own-rows.md).
 
 **Wrong guess.** We took running ahead to need room for all rows. It does only if they are kept.
 

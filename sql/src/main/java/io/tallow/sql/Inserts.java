@@ -9,6 +9,7 @@ import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
 import io.tallow.sql.bind.Targets;
@@ -71,7 +72,13 @@ public final class Inserts {
 
   /** Fails as {@link #store} would for a bad value or a refused row, and stores nothing. */
   public CompletableFuture<?> check() {
-    return inTurn((run, table, values) -> session.backend().rehearse(table, joined(run, values)));
+    return inTurn((run, table, values) -> {
+      WaitingRows waiting = session.waitingRows();
+      if (waiting != null) {
+        values.forEach(each -> each.addTo(waiting));
+      }
+      return session.backend().rehearse(table, joined(run, values));
+    });
   }
 
   public CompletableFuture<?> store() {

@@ -17,6 +17,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
+import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.UpsertedKeys;
 import io.tallow.sql.catalog.Replanning;
@@ -213,6 +214,10 @@ public final class Load {
       Held next = held.remove();
       IntStream.range(0, next.rows().size()).forEach(row -> rows.add(new Row(next.rows(), row)));
       bytes += next.bytes();
+    }
+    WaitingRows waiting = session.waitingRows();
+    if (waiting != null) {
+      rows.forEach(row -> waiting.add(targets.table(), columns(), row.values(targets)));
     }
     long taken = bytes;
     return write(new Piece(targets, rows, stored, !sources.read().isEmpty()))

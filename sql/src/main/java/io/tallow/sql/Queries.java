@@ -108,7 +108,7 @@ final class Queries {
   }
 
   /** See {@link SqlEngine#check}. */
-  CompletableFuture<?> check(
+  CompletableFuture<List<TableSchema>> check(
       Context context, Statement.InsertQuery insert, Predicate<TableSchema> awaitsRows) {
     var latest = new AtomicReference<InsertSelect>();
     Consumer<InsertSelect> onBound =
@@ -119,10 +119,11 @@ final class Queries {
           }
         };
     return withPlan(context, planning(insert, onBound), CompletableFuture::completedFuture)
-        .thenCompose(_ ->
-            requireNonNull(latest.get()).read().stream().anyMatch(awaitsRows)
-                ? completedFuture(0L)
-                : load(context, insert, Load::rehearse));
+        .thenApply(_ -> requireNonNull(latest.get()).read().stream().filter(awaitsRows).toList())
+        .thenCompose(awaiting ->
+            awaiting.isEmpty()
+                ? load(context, insert, Load::rehearse).thenApply(_ -> awaiting)
+                : completedFuture(awaiting));
   }
 
   /** See {@link SqlEngine#asValues}. */

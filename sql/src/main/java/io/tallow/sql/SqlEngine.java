@@ -120,10 +120,10 @@ public final class SqlEngine {
   }
 
   /**
-   * Fails if the INSERT would fail now, and stores no row. If it reads a table for which earlier
-   * rows are waiting, it fails only for what is wrong whatever the tables hold.
+   * Fails if the INSERT would fail now, and stores no row. If it reads tables for which earlier
+   * rows are waiting, it gives those, and fails only for what is wrong whatever they hold.
    */
-  public CompletableFuture<?> check(
+  public CompletableFuture<List<TableSchema>> check(
       Session session,
       Statement.InsertQuery insert,
       List<Argument> arguments,

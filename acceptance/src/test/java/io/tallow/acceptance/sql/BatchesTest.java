@@ -10,12 +10,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of INSERTs that hold queries. */
 class BatchesTest extends InDatabase {
   private static final String RATED = "(SELECT rated FROM assets WHERE turbine = 't01')";
   private static final String COUNT = "(SELECT count(*) FROM readings)";
+  private static final String MANY =
+      "SELECT to_timestamp(g), 1, 0 FROM generate_series(1, 100000) g";
 
   @BeforeEach
   void createTables() throws SQLException {
@@ -138,20 +139,24 @@ class BatchesTest extends InDatabase {
   }
 
   @Test
-  void aQueryThatFailsAsItRunsSaysWhatWasStored() throws SQLException {
+  void aBatchTooLargeForATrialSaysWhatWasStored() throws SQLException {
     assertThatThrownBy(() ->
             batch(
-                "VALUES (to_timestamp(1), 1, 0)",
-                "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 1))",
+                MANY,
+                "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 100000))",
                 "VALUES (to_timestamp(3), 1, 0)"))
         .hasMessageContainingAll("entry 1", "division by zero", "the last 1 ");
-    expect("SELECT count(*) FROM readings", "[[1]]");
+    expect("SELECT count(*) FROM readings", "[[100000]]");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rows are stored before a query can see them",
-      withExceptions = AssertionError.class)
+  void aGoodBatchTooLargeForATrialIsStored() throws SQLException {
+    assertThat(batch(MANY, "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
+        .containsExactly(100000, 1);
+    expect("SELECT max(n) FROM readings", "[[100000.0]]");
+  }
+
+  @Test
   void aBadValueThatComesFromTheBatchsOwnRowsStopsIt() throws SQLException {
     assertThatThrownBy(() -> insert("1 / (" + COUNT + " - 2)", "1", "2", "3"))
         .isInstanceOf(SQLException.class);

@@ -1,24 +1,31 @@
 package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.sql.Inserts;
 import io.tallow.sql.ListedRows;
 import io.tallow.sql.Sources;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class InsertBatch {
   private static final int MOST_BYTES = 1 << 20;
+  private static final Set<ErrorCode> OUT_OF_ROOM =
+      Set.of(ErrorCode.TOO_LARGE, ErrorCode.LIMIT_EXCEEDED, ErrorCode.OVERLOADED);
 
   /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(
@@ -47,6 +56,9 @@ final class InsertBatch {
 
   /** The {@code now()} of the first INSERT into each table, which gives its place in the batch. */
   private final Map<TableName, Long> firstWrites = new HashMap<>();
+
+  /** The ids of the tables that a query reads after the batch has written to them. */
+  private final Set<Long> reread = new HashSet<>();
 
   private final List<String> prepared = new ArrayList<>();
   private @Nullable Session running;
@@ -129,7 +141,9 @@ final class InsertBatch {
   CompletableFuture<?> store() {
     storing = true;
     CompletableFuture<?> checked =
-        hasQueries && waiting.size() > 1 ? inTurn(this::check) : completedFuture(this);
+        hasQueries && waiting.size() > 1
+            ? inTurn(this::check).thenCompose(_ -> trial())
+            : completedFuture(this);
     return checked
         .thenCompose(_ -> inTurn(this::store))
         .whenComplete((_, failure) -> {
@@ -137,6 +151,27 @@ final class InsertBatch {
             retractFrom(waiting.get(blamed));
           }
         });
+  }
+
+  /**
+   * Checks all again, with each query seeing the rows of those before it. That needs more memory
+   * than the real run, so a lack of it says nothing about the batch.
+   */
+  private CompletableFuture<?> trial() {
+    if (reread.isEmpty()) {
+      return completedFuture(this);
+    }
+    var rows = new WaitingRows(reread, connection.backend().reserve(connection.database()));
+    return inTurn(
+            (own, part) -> {
+              own.setWaitingRows(rows);
+              return check(own, part);
+            })
+        .whenComplete((_, _) -> rows.close())
+        .exceptionallyCompose(failure ->
+            OUT_OF_ROOM.contains(TallowException.of(failure).code())
+                ? completedFuture(null)
+                : failedFuture(failure));
   }
 
   /** Takes back all replies, as if the first INSERT had failed. */
@@ -193,8 +228,11 @@ final class InsertBatch {
   private CompletableFuture<?> check(Session own, List<Waiting> part) {
     Waiting first = part.getFirst();
     if (first.insert() instanceof Statement.InsertQuery insert) {
-      return engine.check(
-          own, insert, first.arguments(), first.now(), table -> mayWriteBefore(first.now(), table));
+      Predicate<TableSchema> awaitsRows =
+          table -> own.waitingRows() == null && mayWriteBefore(first.now(), table);
+      return engine
+          .check(own, insert, first.arguments(), first.now(), awaitsRows)
+          .thenAccept(awaiting -> awaiting.forEach(table -> reread.add(table.id())));
     }
     return insertsOf(own, part).check();
   }

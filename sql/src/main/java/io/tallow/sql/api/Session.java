@@ -16,6 +16,7 @@ public final class Session {
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
   private List<TableSchema> tablesRead = List.of();
+  private @Nullable WaitingRows waitingRows;
 
   /** The database need not exist until a table name is resolved. */
   public Session(Backend backend, @Nullable String database) {
@@ -71,6 +72,15 @@ public final class Session {
 
   public void setTablesRead(List<TableSchema> tables) {
     tablesRead = tables;
+  }
+
+  /** In a batch's trial, the rows that queries see besides the stored ones, and checks add to. */
+  public @Nullable WaitingRows waitingRows() {
+    return waitingRows;
+  }
+
+  public void setWaitingRows(WaitingRows rows) {
+    waitingRows = rows;
   }
 
   public static TallowException cancelled() {

@@ -6,6 +6,7 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
@@ -46,6 +47,10 @@ public final class InsertValues implements InsertedRows {
 
   public boolean needsLatestVersion() {
     return targets.needsLatestVersion();
+  }
+
+  public void addTo(WaitingRows waiting) {
+    rows.forEach(row -> waiting.add(targets.table(), targets.columns(), row::get));
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.syntax.Errors;
@@ -119,6 +120,11 @@ public final class Execution {
   /** How many regions all scans so far would have read without their filters. */
   public int regionsInReach() {
     return regionsInReach;
+  }
+
+  Pages pagesOf(Plan.Scan scan) {
+    WaitingRows waiting = session.waitingRows();
+    return waiting == null ? new ScanPages(this, scan) : new OverlaidScan(this, waiting, scan);
   }
 
   CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {

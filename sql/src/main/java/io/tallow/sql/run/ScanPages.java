@@ -10,6 +10,7 @@ import io.tallow.model.scan.ScanResults;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,9 +34,14 @@ final class ScanPages implements Pages {
 
   @Override
   public CompletableFuture<Page> next() {
+    return nextWith(List.of());
+  }
+
+  /** The next page, which also takes in other answers to the plan. */
+  CompletableFuture<Page> nextWith(List<ScanResult> others) {
     Resume resume = unfinished.poll();
-    return round(resume)
-        .exceptionallyCompose(this::inPartsIfTooLarge)
+    return unmerged(resume)
+        .thenApply(found -> others.isEmpty() ? found : Expressions.concat(found, others))
         .thenCompose(
             results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
         .thenApply(page -> {
@@ -46,6 +52,10 @@ final class ScanPages implements Pages {
           page.unfinished().reversed().forEach(unfinished::push);
           return new Page(page.columns(), page.size(), unfinished.isEmpty());
         });
+  }
+
+  CompletableFuture<List<ScanResult>> unmerged(@Nullable Resume rest) {
+    return round(rest).exceptionallyCompose(this::inPartsIfTooLarge);
   }
 
   private CompletableFuture<List<ScanResult>> round(@Nullable Resume rest) {

@@ -184,7 +184,8 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
       Function<Page, List<ScanPlan>> cut) {
     ScanPlan groups =
         source.scan.scan().giving(Planner.groups(keys, aggregates, execution.limits()));
-    return new ScanPages(execution, new Plan.Scan(source.scan.table(), groups))
+    return execution
+        .pagesOf(new Plan.Scan(source.scan.table(), groups))
         .next()
         .thenCompose(found -> execution.work(found.size(), () -> cut.apply(found)));
   }

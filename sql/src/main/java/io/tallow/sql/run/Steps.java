@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
 record Steps(Execution execution) {
   Pages pages(Plan plan) {
     return switch (plan) {
-      case Plan.Scan scan -> new ScanPages(execution, scan);
+      case Plan.Scan scan -> execution.pagesOf(scan);
       case Plan.Values(_, Page rows) ->
           () -> CompletableFuture.completedFuture(rows.range(0, rows.size(), true));
       case Plan.Filter filter ->

@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 @ExtendWith(SqlCluster.Provider.class)
@@ -50,6 +52,16 @@ class PgjdbcTest {
   @AfterEach
   void disconnect() throws SQLException {
     connection.close();
+  }
+
+  /** The driver sends its JVM's zone as it connects, and these have no ZoneId. */
+  @ParameterizedTest
+  @CsvSource({"EST, 07:00:00-05", "MST, 05:00:00-07", "hst, 02:00:00-10", "ROC, 20:00:00+08"})
+  void everyZoneOfTheTzDatabaseIsKnown(String zone, String noon) throws SQLException {
+    Jdbc.execute(connection, "SET TIME ZONE '" + zone + "'");
+
+    assertThat(Jdbc.query(connection, "SELECT timestamptz '2024-07-01 12:00Z'::text"))
+        .containsExactly(List.of("2024-07-01 " + noon));
   }
 
   @Test

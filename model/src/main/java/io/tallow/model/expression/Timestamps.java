@@ -23,6 +23,14 @@ public final class Timestamps {
       ZoneId.getAvailableZoneIds().stream()
           .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
 
+  /** Names of the tz database that Java leaves out. */
+  private static final Map<String, String> LINKS =
+      Map.of(
+          "est", "America/Panama",
+          "mst", "America/Phoenix",
+          "hst", "Pacific/Honolulu",
+          "roc", "Asia/Taipei");
+
   private Timestamps() {}
 
   /** Reads a time; the zone applies when the text names none. */
@@ -113,7 +121,8 @@ public final class Timestamps {
       return ZoneOffset.UTC;
     }
     try {
-      return ZoneId.of(ZONE_BY_LOWER_CASE_NAME.getOrDefault(name.toLowerCase(Locale.ROOT), name))
+      String lower = name.toLowerCase(Locale.ROOT);
+      return ZoneId.of(ZONE_BY_LOWER_CASE_NAME.getOrDefault(lower, LINKS.getOrDefault(lower, name)))
           .normalized();
     } catch (DateTimeException unknown) {
       throw Failures.unknownZone(name);
